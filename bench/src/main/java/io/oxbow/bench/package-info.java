@@ -1,0 +1,2 @@
+/** Workloads and benchmarks. */
+package io.oxbow.bench;

@@ -1,0 +1,2 @@
+/** The oxbow command. */
+package io.oxbow.cli;

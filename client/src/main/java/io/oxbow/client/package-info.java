@@ -1,0 +1,2 @@
+/** The Java client: failover, session token, durable outbox and verdict callbacks. */
+package io.oxbow.client;

@@ -1,0 +1,2 @@
+/** Values, expressions, procedures and the deterministic write executor. */
+package io.oxbow.engine;

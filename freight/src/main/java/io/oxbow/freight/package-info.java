@@ -1,0 +1,2 @@
+/** The freight rules, as a procedure pack. */
+package io.oxbow.freight;

@@ -1,0 +1,25 @@
+package io.oxbow.runtime;
+
+/** The purpose of a link. Each has its own connections, so that one cannot delay another. */
+public enum Channel {
+  /** Between commit nodes: Raft and the restart rule. */
+  CONSENSUS(1),
+  /** Between commit nodes: log catch-up and checkpoint transfer. */
+  CATCH_UP(2),
+  /** Between the nodes of one replica set. */
+  PEER(3),
+  /** To the commit leader: upload blocks and credits. */
+  UPLOAD(4),
+  /** To any commit node: frames, snapshots and queries. */
+  FEED(5);
+
+  private final int wireId;
+
+  Channel(int wireId) {
+    this.wireId = wireId;
+  }
+
+  public int getWireId() {
+    return wireId;
+  }
+}

@@ -1,0 +1,32 @@
+package io.oxbow.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything nondeterministic that a node uses, apart from its disk. The server implements it with
+ * threads and sockets, and the simulator with one seeded thread. Protocol logic therefore never
+ * starts a thread, and never blocks on the completion of another task.
+ */
+public interface Environment {
+  Clock getClock();
+
+  /** Returns the random source. Any thread may use it. */
+  RandomGenerator getRandom();
+
+  Network getNetwork();
+
+  Metrics getMetrics();
+
+  /** Returns the loop on which client requests are served. */
+  EventLoop getMainLoop();
+
+  /** Starts another loop. Its tasks may block on the disk. */
+  EventLoop createLoop(String name);
+
+  /** Starts a pool whose tasks run in any order. An exception from a task stops the node. */
+  Executor createWorkerPool(String name, int threadCount);
+
+  /** Stops the node at once, because of an I/O error, damaged data or a broken invariant. */
+  void stopNode(Throwable cause);
+}

@@ -1,0 +1,25 @@
+package io.oxbow.runtime;
+
+/**
+ * A connection that delivers whole messages in order. It may stall or close at any time, losing a
+ * suffix of what was sent. Use it only on the loop that its listener runs on.
+ */
+public interface Link {
+  /** The largest message that a link carries. */
+  int MAX_MESSAGE_BYTES = 64 << 20;
+
+  /** Returns the authenticated name of the node at the other end. */
+  String getPeerName();
+
+  /** Returns the authenticated site of the node at the other end; "hq" for a commit node. */
+  String getPeerSite();
+
+  /** Queues {@code message}, which must not be modified afterwards. A closed link drops it. */
+  void send(byte[] message);
+
+  /** Returns how many sent bytes the operating system has not taken yet. */
+  long getQueuedBytes();
+
+  /** Closes the link. The listener gets no further message, and later one {@code onClose}. */
+  void close();
+}

@@ -1,0 +1,21 @@
+package io.oxbow.runtime;
+
+import java.util.function.DoubleSupplier;
+
+/** Registers metrics by name, such as {@code site_accepted_writes}. Any thread may use it. */
+public interface Metrics {
+  /** Returns the counter of that name, creating it on first use. */
+  Counter getCounter(String name, String description);
+
+  /** Registers a gauge. {@code value} is read on the main loop. */
+  void registerGauge(String name, String description, DoubleSupplier value);
+
+  /** A count that only grows. */
+  interface Counter {
+    void add(long amount);
+
+    default void increment() {
+      add(1);
+    }
+  }
+}

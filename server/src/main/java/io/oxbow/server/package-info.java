@@ -1,0 +1,2 @@
+/** Wiring, HTTP API, transport, security, metrics and dashboard. */
+package io.oxbow.server;

@@ -1,0 +1,2 @@
+/** Seeded whole-cluster simulation of the production state machines. */
+package io.oxbow.simulator;

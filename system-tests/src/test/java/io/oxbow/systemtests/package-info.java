@@ -1,0 +1,2 @@
+/** Tests on real processes, and the architecture rules. */
+package io.oxbow.systemtests;

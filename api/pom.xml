@@ -12,4 +12,10 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
+  <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,0 +1,25 @@
+package io.oxbow.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A page of exceptions in CSN order. {@code next} is the following request's {@code after}. */
+public record ExceptionsReply(List<Entry> exceptions, long next) {
+  /** A write whose verdict differs from the prediction that its client was told. */
+  public record Entry(
+      long csn,
+      String principal,
+      String session,
+      long sequence,
+      String site,
+      String acceptedAt,
+      @Nullable String procedure,
+      @Nullable JsonNode args,
+      Decision predicted,
+      Decision verdict) {}
+
+  /** An outcome with its result or reason. */
+  public record Decision(
+      WriteReply.Outcome outcome, @Nullable JsonNode result, @Nullable Reason reason) {}
+}

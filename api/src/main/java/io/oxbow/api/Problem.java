@@ -1,0 +1,22 @@
+package io.oxbow.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@code application/problem+json} body.
+ *
+ * @param code the {@link ErrorCode#getCode code}
+ * @param field the offending field, such as {@code args.quantity}
+ * @param expectedSequence for {@code sequence_gap}, the first sequence to resend
+ */
+public record Problem(
+    int status,
+    String code,
+    String detail,
+    @Nullable String field,
+    boolean retrySafe,
+    @Nullable Long expectedSequence) {
+  public boolean hasCode(ErrorCode errorCode) {
+    return errorCode.getCode().equals(code);
+  }
+}

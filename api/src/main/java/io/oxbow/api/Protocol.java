@@ -1,0 +1,17 @@
+package io.oxbow.api;
+
+/** Header names and limits that are part of the HTTP API. */
+public final class Protocol {
+  public static final String SESSION_TOKEN_HEADER = "Oxbow-Session-Token";
+
+  /** The most writes in one {@code POST /v1/writes/batch}. */
+  public static final int MAX_BATCH_WRITES = 1000;
+
+  /** The largest {@code limit} of a page. */
+  public static final int MAX_PAGE_SIZE = 10_000;
+
+  /** The largest {@code wait_ms}. */
+  public static final int MAX_WAIT_MILLIS = 60_000;
+
+  private Protocol() {}
+}

@@ -1,5 +1,6 @@
 package io.oxbow.engine;
 
+import io.oxbow.runtime.MalformedDataException;
 import java.util.Arrays;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,16 @@ public final class VersionVector {
   private VersionVector(long[] originIds, long[] timestamps) {
     this.originIds = originIds;
     this.timestamps = timestamps;
+  }
+
+  /** Takes ownership of parallel arrays. Origin ids must ascend and timestamps be positive. */
+  public static VersionVector fromSorted(long[] originIds, long[] timestamps) {
+    for (int index = 0; index < originIds.length; index++) {
+      if (timestamps[index] <= 0 || (index > 0 && originIds[index] <= originIds[index - 1])) {
+        throw new MalformedDataException("vector element " + index + " is out of order or range");
+      }
+    }
+    return new VersionVector(originIds, timestamps);
   }
 
   public int size() {

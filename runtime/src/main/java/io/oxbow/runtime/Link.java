@@ -20,6 +20,14 @@ public interface Link {
   /** Returns how many sent bytes the operating system has not taken yet. */
   long getQueuedBytes();
 
+  /**
+   * Returns how many bytes of an incomplete message have arrived. It tells a slow link, which must
+   * stay open, from a silent one.
+   */
+  default long getPartialMessageBytes() {
+    return 0;
+  }
+
   /** Closes the link. The listener gets no further message, and later one {@code onClose}. */
   void close();
 }

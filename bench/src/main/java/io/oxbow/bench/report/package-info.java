@@ -1,0 +1,2 @@
+/** The result that every benchmark prints, as text or as one line of JSON. */
+package io.oxbow.bench.report;

@@ -1,0 +1,2 @@
+/** What clients sent and received, as events, and the file format that stores them. */
+package io.oxbow.checker.history;

@@ -1,0 +1,68 @@
+package io.oxbow.consensus;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One member's end of a totally ordered, durable log of opaque commands. {@code RaftGroup} creates
+ * and opens it.
+ *
+ * <p>Any thread may call any method, and none blocks. Futures complete on the loop of the {@link
+ * LogListener}, and fail with {@link ConsensusException}.
+ */
+public interface ReplicatedLog {
+  /** The largest command. */
+  int MAX_COMMAND_BYTES = 16 << 20;
+
+  /**
+   * Appends {@code command}, which must not be modified afterwards, if this member still leads
+   * {@code term}. The commands that one thread proposes in one term commit as a prefix, in call
+   * order: one is lost only together with all later ones, and {@link LogListener#onLeaderChanged}
+   * then follows. The caller bounds the bytes that it has proposed and not yet been delivered.
+   *
+   * @param term the argument of the last {@link LogListener#onLeaderReady}
+   */
+  void propose(long term, byte[] command);
+
+  /**
+   * Reports that the entries through {@code index} no longer occupy the state machine's queue.
+   * Delivery pauses at {@link ConsensusSettings#maxUnacknowledgedBytes}, and resumes from disk.
+   */
+  void acknowledgeDelivery(long index);
+
+  /**
+   * Reports that the state machine survives a power loss through {@code index}. Only such entries
+   * are truncated, once they exceed the retention settings.
+   */
+  void markStateDurable(long index);
+
+  /**
+   * Returns an index that is at least that of every entry committed before this call. A read is
+   * linearizable once the state machine has applied that index. Any member may call this.
+   */
+  CompletableFuture<Long> requestReadIndex();
+
+  /**
+   * Returns whether the restart rule has admitted this member, and it has been delivered every
+   * entry that was committed before it started. Once true, it stays true.
+   */
+  boolean isCaughtUp();
+
+  /** Returns a recent status. */
+  LogStatus getStatus();
+
+  /**
+   * On the leader, adds {@code newMember}, waits until it has caught up, makes it a voter and
+   * removes {@code oldMember}. Calling it again resumes a replacement that failed midway.
+   */
+  CompletableFuture<Void> replaceMember(String oldMember, String newMember);
+
+  /**
+   * The operator's assertion that this member's disk is neither old nor empty, so that it may vote
+   * without the reports that the restart rule requires. A wrong assertion can lose committed
+   * entries.
+   */
+  CompletableFuture<Void> overrideRestartRule();
+
+  /** Closes the links and files. No listener call starts after the future completes. */
+  CompletableFuture<Void> close();
+}

@@ -99,7 +99,7 @@ public final class ClusterOptions {
 
   /** Appends a JVM option for {@code target}, after the defaults of its role. */
   public ClusterOptions addJvmOption(String target, String option) {
-    jvmOptions.computeIfAbsent(target, unused -> new ArrayList<>()).add(option);
+    jvmOptions.computeIfAbsent(target, _ -> new ArrayList<>()).add(option);
     return this;
   }
 

@@ -1,0 +1,95 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.value.Values;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome and effects of running one write once. Effects have distinct keys and a deterministic
+ * order; only an applied or merged write has any. Immutable: nobody may modify the arrays.
+ */
+public final class Execution {
+  /** The reason code of a write that exceeds the rights of its site or credential. */
+  public static final String FORBIDDEN = "forbidden";
+
+  private static final RecordKey[] NO_KEYS = {};
+  private static final byte[][] NO_VALUES = {};
+
+  public static final Execution DEFERRED =
+      new Execution(Outcome.DEFERRED, null, NO_KEYS, NO_VALUES);
+
+  private final Outcome outcome;
+  private final byte @Nullable [] resultOrReason;
+  private final RecordKey[] keys;
+  private final byte[] @Nullable [] values;
+
+  Execution(
+      Outcome outcome,
+      byte @Nullable [] resultOrReason,
+      RecordKey[] keys,
+      byte[] @Nullable [] values) {
+    this.outcome = outcome;
+    this.resultOrReason = resultOrReason;
+    this.keys = keys;
+    this.values = values;
+  }
+
+  /** Creates an applied or merged execution. A null value in {@code effects} is a deletion. */
+  public static Execution createSuccess(
+      Outcome outcome,
+      byte @Nullable [] result,
+      SequencedMap<RecordKey, byte @Nullable []> effects) {
+    return new Execution(
+        outcome, result, effects.keySet().toArray(NO_KEYS), effects.values().toArray(NO_VALUES));
+  }
+
+  /** Creates a conflict whose reason is the canonical map {@code {code, details, message}}. */
+  public static Execution createConflict(String code, String message, Map<String, ?> details) {
+    return createConflict(
+        Values.fromJava(Map.of("code", code, "message", message, "details", details)));
+  }
+
+  public static Execution createConflict(byte[] reason) {
+    return new Execution(Outcome.CONFLICT, reason, NO_KEYS, NO_VALUES);
+  }
+
+  public Outcome getOutcome() {
+    return outcome;
+  }
+
+  /** Returns the canonical result of an applied or merged write, or null if it has none. */
+  public byte @Nullable [] getResult() {
+    return outcome == Outcome.CONFLICT ? null : resultOrReason;
+  }
+
+  /** Returns the canonical reason of a conflict, and null for any other outcome. */
+  public byte @Nullable [] getReason() {
+    return outcome == Outcome.CONFLICT ? resultOrReason : null;
+  }
+
+  /** Returns whether the reason is {@link #FORBIDDEN}, which at accept time is a refusal. */
+  public boolean isForbidden() {
+    byte[] reason = getReason();
+    return reason != null && FORBIDDEN.equals(Values.toJavaMap(reason).get("code"));
+  }
+
+  public int getEffectCount() {
+    return keys.length;
+  }
+
+  public RecordKey getEffectKey(int index) {
+    return keys[index];
+  }
+
+  /** Returns the record's new value, or null if the write deletes the record. */
+  public byte @Nullable [] getEffectValue(int index) {
+    return values[index];
+  }
+
+  @Override
+  public String toString() {
+    String payload = resultOrReason == null ? "" : " " + Values.toJson(resultOrReason);
+    return outcome + payload + " with " + keys.length + " effects";
+  }
+}

@@ -1,0 +1,109 @@
+package io.oxbow.engine;
+
+import io.oxbow.runtime.MalformedDataException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * The address of a record, encoded as {@code partition 0x00 key} and ordered as unsigned bytes.
+ * Immutable: arrays are shared, not copied, and nobody may modify them.
+ */
+public final class RecordKey implements Comparable<RecordKey> {
+  public static final int MAX_PARTITION_BYTES = 64;
+
+  /** The longest key that a write may use, without its partition. */
+  public static final int MAX_KEY_BYTES = 512;
+
+  private final byte[] encoded;
+  private final int partitionLength;
+  private final int hash;
+
+  RecordKey(byte[] encoded, int partitionLength) {
+    this.encoded = encoded;
+    this.partitionLength = partitionLength;
+    this.hash = (int) ByteHashing.computeHash(encoded, 0, encoded.length);
+  }
+
+  public static RecordKey of(String partition, String key) {
+    return of(partition, key.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static RecordKey of(String partition, byte[] key) {
+    if (partition.indexOf(0) >= 0) {
+      throw new IllegalArgumentException("partition contains U+0000");
+    }
+    byte[] partitionBytes = partition.getBytes(StandardCharsets.UTF_8);
+    byte[] encoded = Arrays.copyOf(partitionBytes, partitionBytes.length + 1 + key.length);
+    System.arraycopy(key, 0, encoded, partitionBytes.length + 1, key.length);
+    return new RecordKey(encoded, partitionBytes.length);
+  }
+
+  /** Takes ownership of the result of {@link #getEncoded}. */
+  public static RecordKey wrap(byte[] encoded) {
+    for (int index = 0; index < encoded.length; index++) {
+      if (encoded[index] == 0) {
+        return new RecordKey(encoded, index);
+      }
+    }
+    throw new MalformedDataException("record key of " + encoded.length + " bytes has no separator");
+  }
+
+  public byte[] getEncoded() {
+    return encoded;
+  }
+
+  /** Returns the index of the separator in {@link #getEncoded}. */
+  public int getPartitionLength() {
+    return partitionLength;
+  }
+
+  public String getPartition() {
+    return new String(encoded, 0, partitionLength, StandardCharsets.UTF_8);
+  }
+
+  public String getKey() {
+    return new String(getKeyBytes(), StandardCharsets.UTF_8);
+  }
+
+  public byte[] getKeyBytes() {
+    return Arrays.copyOfRange(encoded, partitionLength + 1, encoded.length);
+  }
+
+  /** Returns whether the partition starts with an underscore. */
+  public boolean isInternal() {
+    return encoded[0] == '_';
+  }
+
+  public boolean hasSamePartition(RecordKey other) {
+    return Arrays.equals(encoded, 0, partitionLength, other.encoded, 0, other.partitionLength);
+  }
+
+  /** Returns whether this key is in the partition of {@code prefix} and starts with its key. */
+  public boolean startsWith(RecordKey prefix) {
+    int length = prefix.encoded.length;
+    return length <= encoded.length && Arrays.equals(encoded, 0, length, prefix.encoded, 0, length);
+  }
+
+  @Override
+  public int compareTo(RecordKey other) {
+    return Arrays.compareUnsigned(encoded, other.encoded);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof RecordKey key
+        && hash == key.hash
+        && Arrays.equals(encoded, key.encoded);
+  }
+
+  /** Returns a well-mixed hash that is the same in every process. */
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return getPartition() + "/" + getKey();
+  }
+}

@@ -1,0 +1,26 @@
+package io.oxbow.engine;
+
+/** What a credential may do. Each role includes the ones before it. */
+public enum Role {
+  /** Calls stored procedures. */
+  SCANNER(0),
+  /** Also lists and clears the site's exceptions. */
+  SUPERVISOR(1),
+  /** Also sends inline writes, imports records and changes the catalog. */
+  ADMIN(2);
+
+  private final int rank;
+
+  Role(int rank) {
+    this.rank = rank;
+  }
+
+  public boolean includes(Role other) {
+    return rank >= other.rank;
+  }
+
+  /** Returns the number that stands for this role in an encoded {@link Write}. */
+  int getRank() {
+    return rank;
+  }
+}

@@ -1,0 +1,43 @@
+package io.oxbow.engine;
+
+import org.jspecify.annotations.Nullable;
+
+/** A request was not accepted and had no effect. The message is meant for the client. */
+public final class WriteRefusedException extends Exception {
+  private static final long serialVersionUID = 1L;
+
+  /** The class of a refusal, which selects the HTTP status. */
+  public enum Kind {
+    /** HTTP 400. */
+    INVALID,
+    /** HTTP 403. */
+    FORBIDDEN,
+    /** HTTP 413. */
+    TOO_LARGE
+  }
+
+  private final Kind kind;
+  private final String code;
+  private final @Nullable String field;
+
+  public WriteRefusedException(Kind kind, String code, @Nullable String field, String message) {
+    super(message, null, false, false);
+    this.kind = kind;
+    this.code = code;
+    this.field = field;
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+
+  /** Returns a stable code, such as {@code invalid_argument}. */
+  public String getCode() {
+    return code;
+  }
+
+  /** Returns the path of the offending field, such as {@code args.lines[2].quantity}. */
+  public @Nullable String getField() {
+    return field;
+  }
+}

@@ -1,0 +1,221 @@
+package io.oxbow.engine.value;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.oxbow.runtime.MalformedDataException;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts canonical values (see {@link Encoding}) to and from JSON and plain Java objects.
+ *
+ * <p>The {@code from} and {@code read} methods throw {@link MalformedDataException}, with a message
+ * for the client, for a duplicate key, an unpaired surrogate, an integer beyond 64 bits or an
+ * exceeded limit. The other conversions expect a valid value. Thread-safe.
+ */
+public final class Values {
+  /** The most lists and maps that may be nested in one another. */
+  public static final int MAX_DEPTH = 64;
+
+  public static final int MAX_BYTES = 4 << 20;
+
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private Values() {}
+
+  /** Checks bytes from an untrusted source. */
+  public static void validate(byte[] value) {
+    ValueValidator.validate(value, 0, value.length, MAX_DEPTH);
+  }
+
+  /**
+   * Reads the value that starts at the parser's current token, or at its first token if it has none
+   * yet. The parser is left on the value's last token.
+   */
+  public static byte[] readJson(JsonParser parser) throws IOException {
+    if (!parser.hasCurrentToken()) {
+      parser.nextToken();
+    }
+    return readJsonValue(parser, 0);
+  }
+
+  public static void writeJson(byte[] value, JsonGenerator generator) throws IOException {
+    writeJsonValue(value, 0, generator);
+  }
+
+  public static byte[] fromJson(String json) {
+    try (JsonParser parser = JSON.createParser(json)) {
+      byte[] value = readJson(parser);
+      if (parser.nextToken() != null) {
+        throw new MalformedDataException("JSON value is followed by more input");
+      }
+      return value;
+    } catch (IOException e) {
+      throw new MalformedDataException("invalid JSON: " + e.getMessage(), e);
+    }
+  }
+
+  public static String toJson(byte[] value) {
+    StringWriter text = new StringWriter();
+    try (JsonGenerator generator = JSON.createGenerator(text)) {
+      writeJson(value, generator);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString();
+  }
+
+  /**
+   * Encodes null, a Boolean, an Integer, a Long, a BigDecimal, a String, a Collection or a Map with
+   * String keys. The iteration order of a map does not affect the result.
+   */
+  public static byte[] fromJava(@Nullable Object object) {
+    return encodeObject(object, 0);
+  }
+
+  /** Returns null, a Boolean, a Long, a BigDecimal, a String, a List, or a Map in key order. */
+  public static @Nullable Object toJava(byte[] value) {
+    return toJava(value, 0);
+  }
+
+  /** Decodes the value that starts at {@code offset}. */
+  public static @Nullable Object toJava(byte[] buffer, int offset) {
+    return switch (Encoding.getType(buffer, offset)) {
+      case NULL -> null;
+      case BOOL -> buffer[offset] == Encoding.TRUE;
+      case INT -> Encoding.readInt(buffer, offset);
+      case DECIMAL -> new BigDecimal(Encoding.readString(buffer, offset));
+      case STRING -> Encoding.readString(buffer, offset);
+      case LIST -> decodeList(buffer, offset);
+      case MAP -> decodeMap(buffer, offset);
+    };
+  }
+
+  /** Decodes a value that must be a map. */
+  public static Map<String, @Nullable Object> toJavaMap(byte[] value) {
+    if (value[0] != Encoding.MAP) {
+      throw new MalformedDataException("expected a map, found " + Encoding.getType(value, 0));
+    }
+    return decodeMap(value, 0);
+  }
+
+  private static byte[] readJsonValue(JsonParser parser, int depth) throws IOException {
+    return switch (parser.currentToken()) {
+      case VALUE_NULL -> encodeObject(null, depth);
+      case VALUE_TRUE, VALUE_FALSE -> encodeObject(parser.getBooleanValue(), depth);
+      case VALUE_NUMBER_INT -> {
+        if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
+          throw new MalformedDataException("integer does not fit in 64 bits");
+        }
+        yield ValueBuilder.encodeInt(parser.getLongValue());
+      }
+      case VALUE_NUMBER_FLOAT -> ValueBuilder.encodeDecimal(parser.getText());
+      case VALUE_STRING -> ValueBuilder.encodeString(parser.getText());
+      case START_ARRAY -> {
+        ValueBuilder list = new ValueBuilder(depth);
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          list.addElement(readJsonValue(parser, depth + 1));
+        }
+        yield list.buildList();
+      }
+      case START_OBJECT -> {
+        ValueBuilder map = new ValueBuilder(depth);
+        while (parser.nextToken() != JsonToken.END_OBJECT) {
+          String key = parser.currentName();
+          parser.nextToken();
+          map.addEntry(key, readJsonValue(parser, depth + 1));
+        }
+        yield map.buildMap();
+      }
+      case null, default -> throw new MalformedDataException("expected a JSON value");
+    };
+  }
+
+  private static void writeJsonValue(byte[] buffer, int offset, JsonGenerator generator)
+      throws IOException {
+    int end = Encoding.getEnd(buffer, offset);
+    switch (Encoding.getType(buffer, offset)) {
+      case NULL -> generator.writeNull();
+      case BOOL -> generator.writeBoolean(buffer[offset] == Encoding.TRUE);
+      case INT -> generator.writeNumber(Encoding.readInt(buffer, offset));
+      case DECIMAL -> generator.writeNumber(Encoding.readString(buffer, offset));
+      case STRING -> generator.writeString(Encoding.readString(buffer, offset));
+      case LIST -> {
+        generator.writeStartArray();
+        int element = Encoding.getContentStart(buffer, offset);
+        for (; element < end; element = Encoding.getEnd(buffer, element)) {
+          writeJsonValue(buffer, element, generator);
+        }
+        generator.writeEndArray();
+      }
+      case MAP -> {
+        generator.writeStartObject();
+        for (int key = Encoding.getContentStart(buffer, offset); key < end; ) {
+          int value = Encoding.getEnd(buffer, key);
+          generator.writeFieldName(Encoding.readString(buffer, key));
+          writeJsonValue(buffer, value, generator);
+          key = Encoding.getEnd(buffer, value);
+        }
+        generator.writeEndObject();
+      }
+    }
+  }
+
+  private static byte[] encodeObject(@Nullable Object object, int depth) {
+    return switch (object) {
+      case null -> new byte[] {Encoding.NULL};
+      case Boolean flag -> new byte[] {flag ? Encoding.TRUE : Encoding.FALSE};
+      case Integer number -> ValueBuilder.encodeInt(number);
+      case Long number -> ValueBuilder.encodeInt(number);
+      case BigDecimal number ->
+          ValueBuilder.encodeDecimal(number.scale() == 0 ? number + "e0" : number.toString());
+      case String text -> ValueBuilder.encodeString(text);
+      case Collection<?> elements -> {
+        ValueBuilder list = new ValueBuilder(depth);
+        for (Object element : elements) {
+          list.addElement(encodeObject(element, depth + 1));
+        }
+        yield list.buildList();
+      }
+      case Map<?, ?> entries -> {
+        ValueBuilder map = new ValueBuilder(depth);
+        for (Map.Entry<?, ?> entry : entries.entrySet()) {
+          map.addEntry((String) entry.getKey(), encodeObject(entry.getValue(), depth + 1));
+        }
+        yield map.buildMap();
+      }
+      default -> throw new IllegalArgumentException("cannot encode a " + object.getClass());
+    };
+  }
+
+  private static List<@Nullable Object> decodeList(byte[] buffer, int offset) {
+    List<@Nullable Object> list = new ArrayList<>();
+    int end = Encoding.getEnd(buffer, offset);
+    int element = Encoding.getContentStart(buffer, offset);
+    for (; element < end; element = Encoding.getEnd(buffer, element)) {
+      list.add(toJava(buffer, element));
+    }
+    return list;
+  }
+
+  private static Map<String, @Nullable Object> decodeMap(byte[] buffer, int offset) {
+    Map<String, @Nullable Object> map = new LinkedHashMap<>();
+    int end = Encoding.getEnd(buffer, offset);
+    for (int key = Encoding.getContentStart(buffer, offset); key < end; ) {
+      int value = Encoding.getEnd(buffer, key);
+      map.put(Encoding.readString(buffer, key), toJava(buffer, value));
+      key = Encoding.getEnd(buffer, value);
+    }
+    return map;
+  }
+}

@@ -1,0 +1,85 @@
+package io.oxbow.server.config;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.RecordComponent;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Applies dotted settings to settings records. The key {@code log.retention_bytes} names the
+ * component {@code logRetentionBytes}, or {@code retentionBytes} of the nested record {@code log}.
+ */
+public final class SettingsBinder {
+  private final Map<String, String> settings;
+  private final Set<String> unboundKeys;
+
+  public SettingsBinder(Map<String, String> settings) {
+    this.settings = settings;
+    this.unboundKeys = new TreeSet<>(settings.keySet());
+  }
+
+  /** Returns {@code defaults} with the settings that name one of its components applied. */
+  public <T extends Record> T bind(Class<T> type, T defaults) {
+    try {
+      return type.cast(bindRecord(defaults, ""));
+    } catch (InvocationTargetException e) {
+      throw new ConfigurationException("settings: " + e.getTargetException().getMessage(), e);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("settings record " + type.getName() + " is not accessible", e);
+    }
+  }
+
+  /** Throws if a key matched no component in any earlier call of {@link #bind}. */
+  public void checkAllKeysBound() {
+    if (!unboundKeys.isEmpty()) {
+      throw new ConfigurationException("unknown setting " + String.join(", ", unboundKeys));
+    }
+  }
+
+  private Record bindRecord(Record defaults, String prefix) throws ReflectiveOperationException {
+    RecordComponent[] components = defaults.getClass().getRecordComponents();
+    Class<?>[] types = new Class<?>[components.length];
+    Object[] values = new Object[components.length];
+    for (int index = 0; index < components.length; index++) {
+      String path = prefix + normalizeKey(components[index].getName());
+      Object value = components[index].getAccessor().invoke(defaults);
+      types[index] = components[index].getType();
+      values[index] =
+          value instanceof Record nested ? bindRecord(nested, path) : bindValue(value, path);
+    }
+    return defaults.getClass().getDeclaredConstructor(types).newInstance(values);
+  }
+
+  private Object bindValue(Object defaultValue, String path) {
+    Object value = defaultValue;
+    for (Map.Entry<String, String> setting : settings.entrySet()) {
+      if (normalizeKey(setting.getKey()).equals(path)) {
+        unboundKeys.remove(setting.getKey());
+        value = parseValue(setting.getKey(), String.valueOf(setting.getValue()), defaultValue);
+      }
+    }
+    return value;
+  }
+
+  private static Object parseValue(String key, String text, Object defaultValue) {
+    try {
+      return switch (defaultValue) {
+        case Integer _ -> Integer.valueOf(text);
+        case Long _ -> Long.valueOf(text);
+        case Double _ -> Double.valueOf(text);
+        case Boolean _ when text.equals("true") || text.equals("false") -> Boolean.valueOf(text);
+        case String _ -> text;
+        default -> throw new IllegalArgumentException(text);
+      };
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException(
+          "setting " + key + " is \"" + text + "\", expected a value such as " + defaultValue, e);
+    }
+  }
+
+  private static String normalizeKey(String key) {
+    return key.replace(".", "").replace("_", "").toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,156 @@
+package io.oxbow.server.config;
+
+import static io.oxbow.server.config.ConfigurationFiles.requireField;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topology file: every node and site of the fleet. Running nodes reload it when it changes.
+ *
+ * @param nodes all nodes; those of site {@value #COMMIT_SITE} form the commit group
+ * @param sites all sites but {@value #COMMIT_SITE}
+ */
+public record Topology(int formatVersion, String clusterId, List<Node> nodes, List<Site> sites) {
+  public static final int FORMAT_VERSION = 1;
+
+  /** The site of the commit nodes. */
+  public static final String COMMIT_SITE = "hq";
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
+  /** A node. It serves clients on {@code httpPort} and other nodes on {@code nodePort}. */
+  public record Node(String name, String site, String host, int httpPort, int nodePort) {
+    public Node {
+      checkName(name, "node name");
+      checkName(site, "site of node " + name);
+      requireField(host, "host of node " + name);
+      checkPort(httpPort, "http_port of node " + name);
+      checkPort(nodePort, "node_port of node " + name);
+    }
+
+    public boolean isCommitNode() {
+      return site.equals(COMMIT_SITE);
+    }
+
+    /** Returns {@code "commit"} or {@code "site"}. */
+    public String getRole() {
+      return isCommitNode() ? "commit" : "site";
+    }
+
+    /** Returns the base URL of the HTTP API, without a trailing slash. */
+    public String formatUrl(boolean tls) {
+      String authority = host.contains(":") ? "[" + host + "]" : host;
+      return (tls ? "https://" : "http://") + authority + ":" + httpPort;
+    }
+  }
+
+  /**
+   * A site. Nodes take only {@code replicaSet} from here. Subscriptions and write rights are
+   * replicated state, which an admin registers with the commit group from this description.
+   */
+  public record Site(
+      String name, String replicaSet, List<String> subscriptions, List<String> writablePartitions) {
+    public Site {
+      checkName(name, "site name");
+      checkName(replicaSet, "replica_set of site " + name);
+      subscriptions = List.copyOf(requireField(subscriptions, "subscriptions of site " + name));
+      writablePartitions =
+          List.copyOf(requireField(writablePartitions, "writable_partitions of site " + name));
+      if (name.equals(COMMIT_SITE) || replicaSet.equals(COMMIT_SITE)) {
+        throw new ConfigurationException(COMMIT_SITE + " is reserved for the commit group");
+      }
+    }
+  }
+
+  public Topology {
+    ConfigurationFiles.checkFormatVersion(formatVersion, FORMAT_VERSION);
+    checkName(clusterId, "cluster_id");
+    nodes = List.copyOf(requireField(nodes, "nodes"));
+    sites = List.copyOf(requireField(sites, "sites"));
+    checkReferences(nodes, sites);
+  }
+
+  public Topology(String clusterId, List<Node> nodes, List<Site> sites) {
+    this(FORMAT_VERSION, clusterId, nodes, sites);
+  }
+
+  public static Topology read(Path file) {
+    return ConfigurationFiles.readJson(file, Topology.class);
+  }
+
+  /** Replaces {@code file} atomically. */
+  public void write(Path file) throws IOException {
+    ConfigurationFiles.writeJson(file, this);
+  }
+
+  public @Nullable Node findNode(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst().orElse(null);
+  }
+
+  public Node getNode(String name) {
+    return requireField(findNode(name), "the topology's node " + name);
+  }
+
+  public Site getSite(String name) {
+    Site found = sites.stream().filter(site -> site.name().equals(name)).findFirst().orElse(null);
+    return requireField(found, "the topology's site " + name);
+  }
+
+  public List<Node> listCommitNodes() {
+    return nodes.stream().filter(Node::isCommitNode).toList();
+  }
+
+  /** Returns the nodes of all sites of {@code replicaSet}, in file order. */
+  public List<Node> listReplicaSetNodes(String replicaSet) {
+    List<String> siteNames =
+        sites.stream()
+            .filter(site -> site.replicaSet().equals(replicaSet))
+            .map(Site::name)
+            .toList();
+    return nodes.stream().filter(node -> siteNames.contains(node.site())).toList();
+  }
+
+  private static void checkReferences(List<Node> nodes, List<Site> sites) {
+    Set<String> siteNames = new HashSet<>();
+    for (Site site : sites) {
+      checkUnique(siteNames, "site " + site.name());
+    }
+    Set<String> nodeKeys = new HashSet<>();
+    for (Node node : nodes) {
+      checkUnique(nodeKeys, "node " + node.name());
+      checkUnique(nodeKeys, "address " + node.host() + ":" + node.httpPort());
+      checkUnique(nodeKeys, "address " + node.host() + ":" + node.nodePort());
+      if (!node.isCommitNode() && !siteNames.contains("site " + node.site())) {
+        throw new ConfigurationException(
+            "node " + node.name() + " names site " + node.site() + ", which is not in sites");
+      }
+    }
+    if (nodes.stream().noneMatch(Node::isCommitNode)) {
+      throw new ConfigurationException("nodes has no commit node (site " + COMMIT_SITE + ")");
+    }
+  }
+
+  private static void checkUnique(Set<String> seen, String description) {
+    if (!seen.add(description)) {
+      throw new ConfigurationException(description + " is listed twice");
+    }
+  }
+
+  private static void checkName(@Nullable String name, String field) {
+    if (!NAME.matcher(requireField(name, field)).matches()) {
+      throw new ConfigurationException(field + " is \"" + name + "\", expected " + NAME);
+    }
+  }
+
+  private static void checkPort(int port, String field) {
+    if (port < 1 || port > 65_535) {
+      throw new ConfigurationException(field + " is " + port + ", expected 1 to 65535");
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.oxbow.server.security;
+
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * The claims of an access token.
+ *
+ * @param id what a revocation names
+ * @param principal the owner of the sessions that are written with the token
+ * @param sites the sites whose nodes accept the token, or {@link #ALL_SITES}
+ */
+public record Credential(
+    String id, String principal, Role role, List<String> sites, Instant expiresAt) {
+  public static final List<String> ALL_SITES = List.of("*");
+
+  static final String ROLE_CLAIM = "role";
+
+  public boolean isValidAt(String site) {
+    return sites.contains(site) || sites.equals(ALL_SITES);
+  }
+}

@@ -1,0 +1,110 @@
+package io.oxbow.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import io.oxbow.server.config.ConfigurationException;
+import io.oxbow.server.config.ConfigurationFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Signs access tokens, which are ES256 JSON Web Tokens. Nodes hold only the public key, so a
+ * disconnected site verifies tokens and no site can issue one. Thread-safe.
+ */
+public final class TokenIssuer {
+  /** Far longer than any outage, since a disconnected site's scanners cannot get new tokens. */
+  public static final Duration DEFAULT_LIFETIME = Duration.ofDays(90);
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final ECKey signingKey;
+
+  /** A bearer token and its claims. */
+  public record IssuedToken(String bearerToken, Credential credential) {
+    @Override
+    public String toString() {
+      return "IssuedToken[" + credential + "]";
+    }
+  }
+
+  private TokenIssuer(ECKey signingKey) {
+    this.signingKey = signingKey;
+  }
+
+  /** Creates an issuer with a new key. */
+  public static TokenIssuer generate() {
+    try {
+      return new TokenIssuer(new ECKeyGenerator(Curve.P_256).keyIDFromThumbprint(true).generate());
+    } catch (JOSEException e) {
+      throw new IllegalStateException("the JDK cannot generate a P-256 key", e);
+    }
+  }
+
+  /** Reads what {@link #writePrivateKey} wrote. */
+  public static TokenIssuer read(Path privateKeyFile) {
+    String errorMessage = privateKeyFile + " is not a private token signing key";
+    try {
+      ECKey key = ECKey.parse(new String(ConfigurationFiles.readBytes(privateKeyFile), UTF_8));
+      if (!key.isPrivate()) {
+        throw new ConfigurationException(errorMessage);
+      }
+      return new TokenIssuer(key);
+    } catch (ParseException e) {
+      throw new ConfigurationException(errorMessage, e);
+    }
+  }
+
+  public void writePrivateKey(Path file) throws IOException {
+    ConfigurationFiles.writeSecretFile(file, signingKey.toJSONString().getBytes(UTF_8));
+  }
+
+  /** Writes the file that a node's {@code token_public_key} names. */
+  public void writePublicKey(Path file) throws IOException {
+    String keySet = new JWKSet(signingKey.toPublicJWK()).toString();
+    ConfigurationFiles.writePublicFile(file, keySet.getBytes(UTF_8));
+  }
+
+  /** Issues a token that the nodes of {@code sites} accept; {@code "hq"} names the commit nodes. */
+  public IssuedToken issueToken(
+      String principal, Role role, List<String> sites, Duration lifetime) {
+    Credential credential =
+        new Credential(
+            HexFormat.of().toHexDigits(RANDOM.nextLong()),
+            principal,
+            role,
+            List.copyOf(sites),
+            Instant.now().plus(lifetime).truncatedTo(ChronoUnit.SECONDS));
+    JWTClaimsSet claims =
+        new JWTClaimsSet.Builder()
+            .jwtID(credential.id())
+            .subject(principal)
+            .claim(Credential.ROLE_CLAIM, role.getLabel())
+            .audience(credential.sites())
+            .claim("exp", credential.expiresAt().getEpochSecond())
+            .build();
+    SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims);
+    try {
+      token.sign(new ECDSASigner(signingKey));
+    } catch (JOSEException e) {
+      throw new IllegalStateException("the JDK cannot sign with ES256", e);
+    }
+    return new IssuedToken(token.serialize(), credential);
+  }
+}

@@ -1,0 +1,2 @@
+/** Access tokens for clients, and the fleet CA and TLS contexts for nodes. */
+package io.oxbow.server.security;

@@ -1,0 +1,57 @@
+package io.oxbow.storage;
+
+import java.util.List;
+
+/**
+ * An ordered store without a write-ahead log: its owner has a log from which it can redo recent
+ * batches. A crash leaves a prefix of the batches and ingestions, each whole or absent. Any thread
+ * may use it; concurrent changes have no defined order.
+ */
+public interface KeyValueStore extends KeyValueReader, AutoCloseable {
+  /** Applies {@code batch} atomically. It blocks only while flushes or compactions lag. */
+  void write(StoreBatch batch);
+
+  /**
+   * Writes {@code sortedBatch} to a table file, without changing the store. Threads may prepare
+   * several runs in parallel.
+   *
+   * @param sortedBatch one or more puts and deletes in strictly ascending key order
+   */
+  PreparedRun prepareRun(StoreBatch sortedBatch);
+
+  /**
+   * Applies and closes {@code runs}, which must have no key in common, atomically and durably.
+   * Earlier batches become durable first. Metadata that must match the data is one more run.
+   */
+  void ingest(List<PreparedRun> runs);
+
+  /** Blocks until all earlier batches are durable. */
+  void flush();
+
+  /** Returns the current state, without I/O. */
+  StoreSnapshot openSnapshot();
+
+  /**
+   * Flushes, and replaces {@code directory} of the store's {@link Disk} by a durable copy of the
+   * store. Another node copies its files and calls {@link Disk#installCheckpoint}.
+   *
+   * @return the sorted names of the checkpoint's files
+   */
+  List<String> createCheckpoint(String directory);
+
+  /** Returns an estimate of the bytes that compaction has to rewrite to catch up. */
+  long getCompactionDebtBytes();
+
+  /** Returns the size of the store's files. */
+  long getSizeBytes();
+
+  /** Closes the store and its snapshots, once its iterators are closed. It need not flush. */
+  @Override
+  void close();
+
+  /** A sorted run on disk. Closing it before ingestion discards it. */
+  interface PreparedRun extends AutoCloseable {
+    @Override
+    void close();
+  }
+}

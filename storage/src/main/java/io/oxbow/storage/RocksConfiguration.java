@@ -1,0 +1,69 @@
+package io.oxbow.storage;
+
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+
+/** The native option objects of one store, derived from its {@link StoreOptions}. */
+final class RocksConfiguration implements AutoCloseable {
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int LEVEL0_COMPACTION_FILE_COUNT = 4;
+  private static final long MAX_INFO_LOG_BYTES = 1 << 20;
+
+  private final Cache cache;
+  private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final Options options = new Options();
+
+  RocksConfiguration(StoreOptions settings) {
+    cache = new LRUCache(settings.cacheBytes());
+    // Partitioned indexes and filters in the cache keep memory bounded whatever the data size.
+    BlockBasedTableConfig tables =
+        new BlockBasedTableConfig()
+            .setBlockCache(cache)
+            .setFilterPolicy(filter)
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setCacheIndexAndFilterBlocks(true)
+            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+            .setPinTopLevelIndexAndFilter(true);
+    options
+        .setTableFormatConfig(tables)
+        .setCompressionPerLevel(
+            List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
+        .setWriteBufferSize(settings.memtableBytes())
+        .setMaxWriteBufferNumber(2)
+        .setTargetFileSizeBase(settings.tableFileBytes())
+        .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
+        .setMaxBytesForLevelBase(LEVEL0_COMPACTION_FILE_COUNT * settings.tableFileBytes())
+        .setMaxBackgroundJobs(settings.backgroundThreadCount())
+        .setMaxSubcompactions(Math.max(1, settings.backgroundThreadCount() / 2))
+        .setMaxFileOpeningThreads(settings.backgroundThreadCount())
+        // Write-back in small steps keeps a table file from delaying the log's syncs.
+        .setBytesPerSync(1 << 20)
+        .setAllowFAllocate(false)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
+        .setKeepLogFileNum(2)
+        .setCreateIfMissing(true);
+  }
+
+  Options getOptions() {
+    return options;
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    filter.close();
+    cache.close();
+  }
+}

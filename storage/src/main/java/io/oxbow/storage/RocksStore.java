@@ -1,0 +1,221 @@
+package io.oxbow.storage;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A {@link KeyValueStore} on one RocksDB column family. Memtables are flushed whole and in order,
+ * which gives the batch-atomic prefix after a crash.
+ */
+final class RocksStore implements KeyValueStore {
+  private static final long CLOSE_TIMEOUT_SECONDS = 30;
+
+  private final LocalDisk disk;
+  private final RocksConfiguration configuration;
+  private final RocksDB database;
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+  private final ReadOptions readOptions = new ReadOptions();
+  private final ReferenceCount references = new ReferenceCount("store", this::freeResources);
+  private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+  private final CountDownLatch freed = new CountDownLatch(1);
+  private final RocksReader reader;
+
+  private RocksStore(LocalDisk disk, RocksConfiguration configuration, RocksDB database) {
+    this.disk = disk;
+    this.configuration = configuration;
+    this.database = database;
+    this.reader = new RocksReader(database, readOptions, references);
+  }
+
+  static RocksStore open(LocalDisk disk, String name, StoreOptions options) {
+    NativeLibraryCache.loadRocksDb();
+    RocksConfiguration configuration = new RocksConfiguration(options);
+    try {
+      String path = disk.resolvePath(name).toString();
+      return new RocksStore(disk, configuration, RocksDB.open(configuration.getOptions(), path));
+    } catch (RocksDBException e) {
+      configuration.close();
+      throw RocksErrors.translateError(e);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return reader.get(key);
+  }
+
+  @Override
+  public List<byte @Nullable []> multiGet(List<byte[]> keys) {
+    return reader.multiGet(keys);
+  }
+
+  @Override
+  public StoreIterator openIterator(byte[] startKey, byte[] endKey) {
+    return reader.openIterator(startKey, endKey);
+  }
+
+  @Override
+  public void write(StoreBatch batch) {
+    runNative(
+        () -> {
+          try (WriteBatch nativeBatch = new WriteBatch(batch.toByteArray())) {
+            database.write(writeOptions, nativeBatch);
+          }
+        });
+  }
+
+  @Override
+  public PreparedRun prepareRun(StoreBatch sortedBatch) {
+    return callNative(
+        () ->
+            RocksRun.write(
+                disk.createScratchPath(".sst"), configuration.getOptions(), sortedBatch));
+  }
+
+  @Override
+  public void ingest(List<PreparedRun> runs) {
+    // RocksDB flushes only memtables that overlap the runs, which would break the prefix order.
+    flush();
+    if (runs.isEmpty()) {
+      return;
+    }
+    List<String> paths = runs.stream().map(run -> ((RocksRun) run).path().toString()).toList();
+    runNative(
+        () -> {
+          try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
+            database.ingestExternalFile(paths, options.setMoveFiles(true));
+          }
+        });
+    runs.forEach(PreparedRun::close);
+  }
+
+  @Override
+  public void flush() {
+    runNative(
+        () -> {
+          try (FlushOptions options = new FlushOptions()) {
+            database.flush(options.setWaitForFlush(true).setAllowWriteStall(true));
+          }
+        });
+  }
+
+  @Override
+  public StoreSnapshot openSnapshot() {
+    references.retain();
+    Snapshot snapshot = database.getSnapshot();
+    ReadOptions options = new ReadOptions().setSnapshot(snapshot);
+    Runnable freeSnapshot =
+        () -> {
+          options.close();
+          database.releaseSnapshot(snapshot);
+          references.release();
+        };
+    RocksSnapshot opened = new RocksSnapshot(options, new ReferenceCount("snapshot", freeSnapshot));
+    openSnapshots.add(opened);
+    return opened;
+  }
+
+  @Override
+  public List<String> createCheckpoint(String directory) {
+    disk.delete(directory);
+    disk.createDirectory(Disk.getParent(directory));
+    runNative(
+        () -> {
+          try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(disk.resolvePath(directory).toString());
+          }
+        });
+    disk.syncDirectory(Disk.getParent(directory));
+    return disk.listFiles(directory);
+  }
+
+  @Override
+  public long getCompactionDebtBytes() {
+    return callNative(() -> database.getLongProperty("rocksdb.estimate-pending-compaction-bytes"));
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return callNative(() -> database.getLongProperty("rocksdb.live-sst-files-size"));
+  }
+
+  /** Waits for calls on other threads, because the caller may go on to replace the directory. */
+  @Override
+  public void close() {
+    openSnapshots.forEach(RocksSnapshot::close);
+    references.close();
+    try {
+      if (!freed.await(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        throw new IllegalStateException(
+            "store is still in use " + CLOSE_TIMEOUT_SECONDS + " s after close");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void freeResources() {
+    database.close();
+    writeOptions.close();
+    readOptions.close();
+    configuration.close();
+    freed.countDown();
+  }
+
+  private void runNative(NativeAction action) {
+    callNative(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T callNative(NativeCall<T> call) {
+    references.retain();
+    try {
+      return call.call();
+    } catch (RocksDBException e) {
+      throw RocksErrors.translateError(e);
+    } finally {
+      references.release();
+    }
+  }
+
+  private interface NativeAction {
+    void run() throws RocksDBException;
+  }
+
+  private interface NativeCall<T> {
+    T call() throws RocksDBException;
+  }
+
+  private final class RocksSnapshot extends RocksReader implements StoreSnapshot {
+    private final ReferenceCount snapshotReferences;
+
+    RocksSnapshot(ReadOptions options, ReferenceCount snapshotReferences) {
+      super(database, options, snapshotReferences);
+      this.snapshotReferences = snapshotReferences;
+    }
+
+    @Override
+    public void close() {
+      openSnapshots.remove(this);
+      snapshotReferences.close();
+    }
+  }
+}

@@ -1,0 +1,230 @@
+package io.oxbow.storage;
+
+import io.oxbow.runtime.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of a {@link SegmentLog}; docs/storage.md has the format. One thread at a time writes,
+ * and any thread reads.
+ *
+ * <p>The header holds a sync mark, which is written after each sync and so never exceeds what is
+ * durable. An invalid record below the mark is damage, and one at or above it is a torn write. The
+ * mark alternates between two slots, so that tearing one leaves the other.
+ */
+final class Segment implements AutoCloseable {
+  static final int FORMAT_VERSION = 1;
+  static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
+
+  private static final int MAGIC = 0x4f58_4c47; // "OXLG"
+  private static final int IDENTITY_BYTES = 3 * Integer.BYTES + Long.BYTES;
+  private static final int MARK_BYTES = Long.BYTES + Integer.BYTES;
+  private static final int HEADER_BYTES = IDENTITY_BYTES + 2 * MARK_BYTES;
+  private static final int MIN_PREWRITE_BYTES = 16 << 10;
+
+  private final String path;
+  private final DiskFile file;
+  private final long startPosition;
+  private volatile long endPosition;
+  private long fileBytes;
+  private int nextMarkSlot;
+
+  private Segment(String path, DiskFile file, long startPosition) {
+    this.path = path;
+    this.file = file;
+    this.startPosition = startPosition;
+    this.endPosition = startPosition;
+    this.fileBytes = file.getSizeBytes();
+  }
+
+  /** Creates an empty segment atomically, so that an invalid header always means damage. */
+  static Segment create(Disk disk, String path, long startPosition) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    header.putInt(MAGIC).putInt(FORMAT_VERSION).putLong(startPosition);
+    header.putInt(computeChecksum(startPosition, header.array(), 0, header.position()));
+    header.put(encodeMark(startPosition)).put(encodeMark(startPosition));
+    SmallFiles.writeAtomically(disk, path, header.array());
+    return new Segment(path, disk.openFile(path), startPosition);
+  }
+
+  /** Opens a file. {@link #recoverSealed} or {@link #recoverTail} must follow. */
+  static Segment open(Disk disk, String path, long startPosition) {
+    return new Segment(path, disk.openFile(path), startPosition);
+  }
+
+  /** Checks a segment that was completely synced before its successor was created. */
+  void recoverSealed(long nextStartPosition) {
+    long markPosition = readMark();
+    if (markPosition != nextStartPosition || fileBytes < getOffset(nextStartPosition)) {
+      throw createDamageError(
+          "of %d bytes is synced to position %d, but the next segment starts at %d"
+              .formatted(fileBytes, markPosition, nextStartPosition));
+    }
+    endPosition = nextStartPosition;
+  }
+
+  /** Finds the last valid record, and removes what follows it. */
+  void recoverTail(int readAheadBytes) {
+    long markPosition = readMark();
+    endPosition = startPosition + fileBytes - HEADER_BYTES;
+    SegmentReader reader = new SegmentReader(readAheadBytes);
+    long position = startPosition;
+    for (byte[] record; (record = reader.readRecord(this, position)) != null; ) {
+      position = SegmentLog.getNextPosition(position, record);
+    }
+    if (position < markPosition) {
+      throw createDamageError(
+          "has an invalid record at position %d, but was synced to %d"
+              .formatted(position, markPosition));
+    }
+    // After a process crash, the records may be in the page cache only.
+    file.sync();
+    truncate(position);
+  }
+
+  String getPath() {
+    return path;
+  }
+
+  long getStartPosition() {
+    return startPosition;
+  }
+
+  long getEndPosition() {
+    return endPosition;
+  }
+
+  void read(long position, byte[] target, int offset, int length) {
+    file.read(getOffset(position), target, offset, length);
+  }
+
+  /** Writes records from {@link #encodeRecord} at the end, without syncing. */
+  void write(ByteWriter records) {
+    file.write(getOffset(endPosition), records.getBuffer(), 0, records.getLength());
+    long newEndPosition = endPosition + records.getLength();
+    fileBytes = Math.max(fileBytes, getOffset(newEndPosition));
+    endPosition = newEndPosition;
+  }
+
+  void sync() {
+    file.sync();
+    writeMark(endPosition);
+  }
+
+  /** Makes the records, and then both copies of the mark, durable. */
+  void seal() {
+    file.sync();
+    syncMarks(endPosition);
+  }
+
+  /**
+   * Removes the records from {@code position}. The bytes are dropped rather than overwritten later,
+   * because a stale record that happened to follow a new one would be valid.
+   */
+  void truncate(long position) {
+    syncMarks(position);
+    endPosition = position;
+    fileBytes = getOffset(position);
+    file.truncate(fileBytes);
+    file.sync();
+  }
+
+  /**
+   * Keeps zeros ahead of the records, so that a sync need not journal a new file size. The amount
+   * grows with the segment, which keeps an idle log small.
+   */
+  void prewriteZeros(int maxBytes) {
+    long stepBytes = Math.min(maxBytes, Math.max(MIN_PREWRITE_BYTES, endPosition - startPosition));
+    if (fileBytes - getOffset(endPosition) < stepBytes / 4) {
+      file.write(fileBytes, new byte[(int) stepBytes]);
+      fileBytes += stepBytes;
+      file.sync();
+    }
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  DamagedDataException createDamageError(String problem) {
+    return new DamagedDataException("log segment " + path + " " + problem);
+  }
+
+  static void encodeRecord(long position, byte[] record, ByteWriter output) {
+    long checksum = computeChecksum(position, record, 0, record.length);
+    output.writeLong(checksum << Integer.SIZE | (RECORD_HEADER_BYTES + record.length));
+    output.writeRaw(record);
+  }
+
+  /** Covers the position too, so that a record is valid only where it was written. */
+  static int computeChecksum(long position, byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(
+        ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(position).putInt(length).array());
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  private long readMark() {
+    if (fileBytes < HEADER_BYTES) {
+      throw createDamageError("has only " + fileBytes + " bytes");
+    }
+    ByteBuffer header = ByteBuffer.wrap(file.read(0, HEADER_BYTES));
+    int checksumOffset = IDENTITY_BYTES - Integer.BYTES;
+    if (header.getInt(checksumOffset)
+        != computeChecksum(startPosition, header.array(), 0, checksumOffset)) {
+      throw createDamageError("has an invalid header");
+    }
+    SmallFiles.checkFormatVersion(path, header.getInt(Integer.BYTES), FORMAT_VERSION);
+    Long first = decodeMark(header, 0);
+    Long second = decodeMark(header, 1);
+    if (first != null) {
+      return second == null ? first : Math.max(first, second);
+    }
+    if (second == null) {
+      throw createDamageError("has no valid sync mark");
+    }
+    return second;
+  }
+
+  /** Syncs each slot before it writes the other, so that one of them is valid at every moment. */
+  private void syncMarks(long position) {
+    for (int slot = 0; slot < 2; slot++) {
+      writeMark(position);
+      file.sync();
+    }
+  }
+
+  private void writeMark(long position) {
+    file.write(getMarkOffset(nextMarkSlot), encodeMark(position));
+    nextMarkSlot ^= 1;
+  }
+
+  private static byte[] encodeMark(long position) {
+    return ByteBuffer.allocate(MARK_BYTES)
+        .putLong(position)
+        .putInt(computeChecksum(position, new byte[0], 0, 0))
+        .array();
+  }
+
+  private @Nullable Long decodeMark(ByteBuffer header, int slot) {
+    long position = header.getLong(getMarkOffset(slot));
+    if (header
+        .slice(getMarkOffset(slot), MARK_BYTES)
+        .equals(ByteBuffer.wrap(encodeMark(position)))) {
+      return position;
+    }
+    nextMarkSlot = slot;
+    return null;
+  }
+
+  private static int getMarkOffset(int slot) {
+    return IDENTITY_BYTES + slot * MARK_BYTES;
+  }
+
+  private long getOffset(long position) {
+    return HEADER_BYTES + position - startPosition;
+  }
+}

@@ -1,0 +1,106 @@
+package io.oxbow.storage;
+
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * Changes that a {@link KeyValueStore} applies atomically, in order. They are encoded as RocksDB's
+ * WriteBatch, so a batch crosses JNI once instead of once a record. One thread at a time uses it.
+ */
+public final class StoreBatch {
+  private static final int COUNT_OFFSET = Long.BYTES;
+  private static final int HEADER_BYTES = COUNT_OFFSET + Integer.BYTES;
+  private static final int DELETE = 0x0;
+  private static final int PUT = 0x1;
+  private static final int DELETE_RANGE = 0xf;
+
+  private final ByteWriter output;
+  private int operationCount;
+
+  public StoreBatch() {
+    this(256);
+  }
+
+  public StoreBatch(int initialCapacityBytes) {
+    output = new ByteWriter(initialCapacityBytes);
+    output.writeRaw(new byte[HEADER_BYTES]);
+  }
+
+  public void put(byte[] key, byte[] value) {
+    put(key, value, value.length);
+  }
+
+  /** Puts the first {@code valueLength} bytes of {@code valueBuffer}. */
+  public void put(byte[] key, byte[] valueBuffer, int valueLength) {
+    startOperation(PUT, key);
+    output.writeVarint(valueLength);
+    output.writeRaw(valueBuffer, 0, valueLength);
+  }
+
+  public void delete(byte[] key) {
+    startOperation(DELETE, key);
+  }
+
+  /** Deletes the keys in {@code [startKey, endKey)}, which must not be empty. */
+  public void deleteRange(byte[] startKey, byte[] endKey) {
+    startOperation(DELETE_RANGE, startKey);
+    output.writeBytes(endKey);
+  }
+
+  public boolean isEmpty() {
+    return operationCount == 0;
+  }
+
+  public int getSizeBytes() {
+    return output.getLength();
+  }
+
+  public void clear() {
+    output.truncate(HEADER_BYTES);
+    operationCount = 0;
+  }
+
+  public byte[] toByteArray() {
+    byte[] bytes = output.toByteArray();
+    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(COUNT_OFFSET, operationCount);
+    return bytes;
+  }
+
+  /** Passes the operations to {@code visitor}, in order. */
+  public void visitOperations(Visitor visitor) {
+    visitOperations(new ByteReader(output.getBuffer(), 0, output.getLength()), visitor);
+  }
+
+  /** Passes the operations of what {@link #toByteArray} returned to {@code visitor}, in order. */
+  public static void visitOperations(ByteReader input, Visitor visitor) {
+    input.skip(HEADER_BYTES);
+    while (input.hasRemaining()) {
+      int type = input.readByte();
+      byte[] key = input.readBytes();
+      switch (type) {
+        case PUT -> visitor.put(key, input.readBytes());
+        case DELETE -> visitor.delete(key);
+        case DELETE_RANGE -> visitor.deleteRange(key, input.readBytes());
+        default -> throw new MalformedDataException("batch has unknown operation type " + type);
+      }
+    }
+  }
+
+  private void startOperation(int type, byte[] key) {
+    output.writeByte(type);
+    output.writeBytes(key);
+    operationCount++;
+  }
+
+  /** Receives the operations of a batch. */
+  public interface Visitor {
+    void put(byte[] key, byte[] value);
+
+    void delete(byte[] key);
+
+    void deleteRange(byte[] startKey, byte[] endKey);
+  }
+}

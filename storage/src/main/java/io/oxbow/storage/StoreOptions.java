@@ -1,0 +1,39 @@
+package io.oxbow.storage;
+
+/**
+ * The resources of a {@link KeyValueStore}.
+ *
+ * @param cacheBytes the block cache, which also holds the indexes and filters
+ * @param memtableBytes the size of each of the two memtables
+ * @param tableFileBytes the target size of a table file
+ * @param backgroundThreadCount threads for flushes and compactions, at least 2
+ */
+public record StoreOptions(
+    long cacheBytes, long memtableBytes, long tableFileBytes, int backgroundThreadCount) {
+  private static final long MIN_COMMIT_NODE_BYTES = 16 << 20;
+
+  public StoreOptions {
+    if (cacheBytes <= 0 || memtableBytes <= 0 || tableFileBytes <= 0 || backgroundThreadCount < 2) {
+      throw new IllegalArgumentException(
+          ("cacheBytes %d, memtableBytes %d and tableFileBytes %d must be positive,"
+                  + " and backgroundThreadCount %d at least 2")
+              .formatted(cacheBytes, memtableBytes, tableFileBytes, backgroundThreadCount));
+    }
+  }
+
+  /** Returns options that keep native memory near 15 MB, for many nodes on one machine. */
+  public static StoreOptions forSiteNode() {
+    return new StoreOptions(6 << 20, 4 << 20, 16 << 20, 2);
+  }
+
+  /** Returns options whose cache and memtables together take {@code memoryBytes}, or 16 MiB. */
+  public static StoreOptions forCommitNode(long memoryBytes, int backgroundThreadCount) {
+    long totalBytes = Math.max(memoryBytes, MIN_COMMIT_NODE_BYTES);
+    long memtableBytes = Math.min(totalBytes / 8, 64 << 20);
+    return new StoreOptions(
+        totalBytes - 2 * memtableBytes,
+        memtableBytes,
+        128 << 20,
+        Math.max(2, backgroundThreadCount));
+  }
+}

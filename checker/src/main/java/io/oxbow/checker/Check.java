@@ -1,0 +1,25 @@
+package io.oxbow.checker;
+
+/** The store's ten promises. Each violation names one. */
+public enum Check {
+  ALWAYS_WRITABLE("AlwaysWritable"),
+  ACKNOWLEDGED_WRITE_SURVIVES("AcknowledgedWriteSurvives"),
+  EXACTLY_ONE_VERDICT("ExactlyOneVerdict"),
+  AT_MOST_ONCE("AtMostOnce"),
+  COMMIT_IS_DURABLE("CommitIsDurable"),
+  SERIAL_EXECUTION("SerialExecution"),
+  IDENTICAL_PREFIX("IdenticalPrefix"),
+  SESSION_GUARANTEES("SessionGuarantees"),
+  CONSISTENT_VIEW("ConsistentView"),
+  CONVERGENCE("Convergence");
+
+  private final String displayName;
+
+  Check(String displayName) {
+    this.displayName = displayName;
+  }
+
+  public String getDisplayName() {
+    return displayName;
+  }
+}

@@ -1,0 +1,163 @@
+package io.oxbow.checker;
+
+import io.oxbow.checker.CheckResult.Counter;
+import io.oxbow.checker.history.HistoryEvent.Read;
+import io.oxbow.checker.history.HistoryEvent.ReadRecord;
+import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
+import io.oxbow.checker.history.HistoryEvent.Verdict;
+import io.oxbow.checker.history.HistoryEvent.Write;
+import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordDigest;
+import io.oxbow.checker.model.FreightModel;
+import io.oxbow.checker.model.ModelResult;
+import io.oxbow.checker.model.ModelState;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs all writes through the model in CSN order. It compares each verdict with the model's, and
+ * each read and replica digest with the model's state at that CSN. CSNs need not be dense.
+ */
+final class CommitOrderCheck implements AutoCloseable {
+  // A sort key is (CSN, rank). The sort is stable, so a write stays directly before its verdict.
+  private static final int RANK_BITS = 2;
+  private static final int EXECUTION_RANK = 0;
+  private static final int DEPENDENCY_REJECTED_RANK = 1;
+  private static final int OBSERVATION_RANK = 2;
+
+  private final CheckResult result;
+  private final EventSorter sorter;
+  private final ModelState state = new ModelState();
+  private final FreightModel model = new FreightModel(state);
+  private @Nullable Write currentWrite;
+  private @Nullable Verdict lastVerdict;
+
+  CommitOrderCheck(CheckResult result, EventSorter sorter) {
+    this.result = result;
+    this.sorter = sorter;
+  }
+
+  void addExecution(
+      long csn, EncodedEvent write, EncodedEvent verdict, boolean isDependencyRejected) {
+    long key = createKey(csn, isDependencyRejected ? DEPENDENCY_REJECTED_RANK : EXECUTION_RANK);
+    sorter.addEvent(key, write);
+    sorter.addEvent(key, verdict);
+  }
+
+  void addObservation(long csn, EncodedEvent observation) {
+    sorter.addEvent(createKey(csn, OBSERVATION_RANK), observation);
+  }
+
+  void checkCommitOrder() {
+    sorter.drainEvents(
+        (encoded, key) -> {
+          switch (encoded.event()) {
+            case Write write -> currentWrite = write;
+            case Verdict verdict ->
+                checkVerdict(verdict, key == createKey(verdict.csn(), DEPENDENCY_REJECTED_RANK));
+            case Read read -> checkRead(read);
+            case ReplicaDigest digest -> checkDigest(digest);
+            default -> throw new IllegalStateException("unexpected event " + encoded.event());
+          }
+        });
+  }
+
+  long getLastVerdictCsn() {
+    return lastVerdict == null ? 0 : lastVerdict.csn();
+  }
+
+  @Override
+  public void close() {
+    sorter.close();
+  }
+
+  private static long createKey(long csn, int rank) {
+    if (csn >>> (Long.SIZE - 1 - RANK_BITS) != 0) {
+      throw new MalformedDataException("history has the out-of-range CSN " + csn);
+    }
+    return (csn << RANK_BITS) | rank;
+  }
+
+  private void checkVerdict(Verdict verdict, boolean isDependencyRejected) {
+    Write write = Objects.requireNonNull(currentWrite);
+    if (lastVerdict != null && lastVerdict.csn() == verdict.csn()) {
+      result.addViolation(
+          Check.COMMIT_IS_DURABLE, "one CSN has both " + lastVerdict + " and " + verdict);
+    }
+    lastVerdict = verdict;
+    result.incrementCount(Counter.VERDICTS);
+    if (verdict.isCommitted()) {
+      result.incrementCount(Counter.COMMITTED_WRITES);
+    }
+    if (verdict.outcome() == Outcome.MERGED) {
+      result.incrementCount(Counter.MERGED_WRITES);
+    }
+    ModelResult expected =
+        isDependencyRejected
+            ? ModelResult.DEPENDENCY_REJECTED
+            : model.executeOperation(write.operation(), verdict.csn());
+    if (!expected.matchesVerdict(verdict)) {
+      result.addViolation(
+          Check.SERIAL_EXECUTION,
+          "%s has %s; the model gives %s".formatted(write.operation(), verdict, expected));
+    }
+  }
+
+  private void checkRead(Read read) {
+    Map<String, Map<String, Object>> unlisted = ReadSets.getExpected(read, state);
+    for (ReadRecord record : read.records()) {
+      Map<String, Object> committedValue = unlisted.remove(record.key());
+      if (record.isTentative() && read.isTentativeView()) {
+        if (!FreightModel.isValidRecord(record.key(), record.value())) {
+          reportRead(Check.CONSISTENT_VIEW, read, record, "no sequential run produces it");
+        }
+      } else if (!record.value().equals(committedValue) || record.version() > read.csn()) {
+        // A version beyond the model's is the effect of a CSN that no verdict accounts for.
+        long modelVersion = state.getVersion(read.partition(), record.key());
+        boolean isUnaccounted = record.version() > modelVersion && record.version() <= read.csn();
+        reportRead(
+            isUnaccounted ? Check.AT_MOST_ONCE : getStateCheck(read),
+            read,
+            record,
+            "the model has " + committedValue + " at version " + modelVersion);
+      }
+    }
+    unlisted.forEach(
+        (key, value) -> {
+          if (!read.isTentativeView() || !FreightModel.isDeletable(key)) {
+            reportRead(getStateCheck(read), read, "no " + key, "the model has " + value);
+          }
+        });
+  }
+
+  private static Check getStateCheck(Read read) {
+    return read.isTentativeView() ? Check.CONSISTENT_VIEW : Check.SERIAL_EXECUTION;
+  }
+
+  private void reportRead(Check check, Read read, Object observed, String explanation) {
+    result.addViolation(
+        check,
+        "%s returned %s of %s from its %s view at CSN %d; %s"
+            .formatted(
+                read.node(),
+                observed,
+                read.partition(),
+                read.isTentativeView() ? "tentative" : "committed",
+                read.csn(),
+                explanation));
+  }
+
+  private void checkDigest(ReplicaDigest digest) {
+    result.incrementCount(Counter.REPLICA_DIGESTS);
+    RecordDigest expected = state.getDigest(digest.partition());
+    if (digest.recordCount() != expected.getRecordCount()
+        || digest.digest() != expected.getDigest()) {
+      result.addViolation(
+          Check.IDENTICAL_PREFIX,
+          "%s; the model has %d records with digest %d"
+              .formatted(digest, expected.getRecordCount(), expected.getDigest()));
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package io.oxbow.checker.history;
+
+import io.oxbow.checker.history.HistoryEvent.Acknowledgement;
+import io.oxbow.checker.history.HistoryEvent.DiskLoss;
+import io.oxbow.checker.history.HistoryEvent.Extent;
+import io.oxbow.checker.history.HistoryEvent.FinalStatus;
+import io.oxbow.checker.history.HistoryEvent.MissingWrite;
+import io.oxbow.checker.history.HistoryEvent.Read;
+import io.oxbow.checker.history.HistoryEvent.ReadRecord;
+import io.oxbow.checker.history.HistoryEvent.Refusal;
+import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
+import io.oxbow.checker.history.HistoryEvent.SessionContext;
+import io.oxbow.checker.history.HistoryEvent.SiteOutage;
+import io.oxbow.checker.history.HistoryEvent.Stall;
+import io.oxbow.checker.history.HistoryEvent.Verdict;
+import io.oxbow.checker.history.HistoryEvent.Write;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The binary form of events: a type byte, then the record's components in order. An event depends
+ * on no other, so encoded events can be sorted as opaque bytes.
+ */
+public final class EventCodec {
+  private static final int WRITE = 1;
+  private static final int ACKNOWLEDGEMENT = 2;
+  private static final int VERDICT = 3;
+  private static final int READ = 4;
+  private static final int REFUSAL = 5;
+  private static final int STALL = 6;
+  private static final int MISSING_WRITE = 7;
+  private static final int SITE_OUTAGE = 8;
+  private static final int DISK_LOSS = 9;
+  private static final int REPLICA_DIGEST = 10;
+  private static final int FINAL_STATUS = 11;
+  private static final List<Outcome> OUTCOMES =
+      List.of(Outcome.APPLIED, Outcome.MERGED, Outcome.CONFLICT, Outcome.DEFERRED);
+  private static final List<Extent> EXTENTS = List.of(Extent.KEY, Extent.PREFIX, Extent.PAGE);
+
+  private EventCodec() {}
+
+  public static void writeEvent(ByteWriter output, HistoryEvent event) {
+    switch (event) {
+      case Write write -> {
+        writeHeader(output, WRITE, write.session(), write.sequence());
+        ValueCodec.writeValue(output, write.operation().procedure());
+        ValueCodec.writeMap(output, write.operation().arguments());
+        output.writeVarint(write.requires().size());
+        write.requires().forEach(output::writeVarint);
+        writeFlag(output, write.isExclusive());
+      }
+      case Acknowledgement(String session, long sequence) ->
+          writeHeader(output, ACKNOWLEDGEMENT, session, sequence);
+      case Verdict verdict -> {
+        writeHeader(output, VERDICT, verdict.session(), verdict.sequence());
+        output.writeVarint(verdict.csn());
+        writeFlag(output, verdict.isCommitted());
+        output.writeByte(OUTCOMES.indexOf(verdict.outcome()));
+        ValueCodec.writeMap(output, verdict.detail());
+        writeFlag(output, verdict.isRetryResponse());
+      }
+      case Read read -> writeRead(output, read);
+      case Refusal refusal -> {
+        writeHeader(output, REFUSAL, refusal.node(), refusal.session(), refusal.sequence());
+        output.writeString(refusal.code());
+      }
+      case Stall stall -> {
+        writeHeader(output, STALL, stall.site(), stall.session(), stall.sequence());
+        output.writeVarint(stall.startMicros());
+        output.writeVarint(stall.endMicros());
+      }
+      case MissingWrite missing -> {
+        writeHeader(output, MISSING_WRITE, missing.site(), missing.session(), missing.sequence());
+        writeFlag(output, missing.wasReplicated());
+      }
+      case SiteOutage(String site, long startMicros, long endMicros) -> {
+        writeHeader(output, SITE_OUTAGE, site, startMicros);
+        output.writeVarint(endMicros);
+      }
+      case DiskLoss(String site) -> {
+        output.writeByte(DISK_LOSS);
+        output.writeString(site);
+      }
+      case ReplicaDigest digest -> {
+        writeHeader(output, REPLICA_DIGEST, digest.node(), digest.partition(), digest.csn());
+        output.writeVarint(digest.recordCount());
+        output.writeLong(digest.digest());
+      }
+      case FinalStatus status -> {
+        output.writeByte(FINAL_STATUS);
+        output.writeString(status.node());
+        writeFlag(output, status.isReady());
+        output.writeVarint(status.csn());
+        output.writeVarint(status.tentativeCount());
+      }
+    }
+  }
+
+  /** Reads one event, or throws {@link MalformedDataException}. */
+  public static HistoryEvent readEvent(ByteReader input) {
+    int type = input.readByte();
+    String name = input.readString();
+    return switch (type) {
+      case WRITE ->
+          new Write(
+              name,
+              input.readVarint(),
+              new Operation(ValueCodec.readText(input), ValueCodec.readMap(input)),
+              readList(input, ByteReader::readVarint),
+              readFlag(input));
+      case ACKNOWLEDGEMENT -> new Acknowledgement(name, input.readVarint());
+      case VERDICT ->
+          new Verdict(
+              name,
+              input.readVarint(),
+              input.readVarint(),
+              readFlag(input),
+              readConstant(input, OUTCOMES),
+              ValueCodec.readMap(input),
+              readFlag(input));
+      case READ -> readRead(name, input);
+      case REFUSAL -> new Refusal(name, input.readString(), input.readVarint(), input.readString());
+      case STALL ->
+          new Stall(
+              name, input.readString(), input.readVarint(), input.readVarint(), input.readVarint());
+      case MISSING_WRITE ->
+          new MissingWrite(name, input.readString(), input.readVarint(), readFlag(input));
+      case SITE_OUTAGE -> new SiteOutage(name, input.readVarint(), input.readVarint());
+      case DISK_LOSS -> new DiskLoss(name);
+      case REPLICA_DIGEST ->
+          new ReplicaDigest(
+              name, input.readString(), input.readVarint(), input.readVarint(), input.readLong());
+      case FINAL_STATUS ->
+          new FinalStatus(name, readFlag(input), input.readVarint(), input.readVarint());
+      default -> throw new MalformedDataException("history has unknown event type " + type);
+    };
+  }
+
+  private static void writeRead(ByteWriter output, Read read) {
+    output.writeByte(READ);
+    output.writeString(read.node());
+    writeFlag(output, read.isTentativeView());
+    output.writeString(read.partition());
+    output.writeString(read.key());
+    output.writeByte(EXTENTS.indexOf(read.extent()));
+    output.writeVarint(read.csn());
+    output.writeVarint(read.records().size());
+    for (ReadRecord record : read.records()) {
+      output.writeString(record.key());
+      ValueCodec.writeMap(output, record.value());
+      output.writeVarint(record.version());
+      writeFlag(output, record.isTentative());
+    }
+    SessionContext context = read.context();
+    output.writeString(context.session());
+    output.writeVarint(context.minimumCsn());
+    output.writeVarint(context.writtenSequence());
+    output.writeVarint(context.issuedSequence());
+    writeFlag(output, context.isExclusive());
+    output.writeVarint(context.startMicros());
+    output.writeVarint(context.endMicros());
+  }
+
+  private static Read readRead(String node, ByteReader input) {
+    return new Read(
+        node,
+        readFlag(input),
+        input.readString(),
+        input.readString(),
+        readConstant(input, EXTENTS),
+        input.readVarint(),
+        readList(input, EventCodec::readRecord),
+        new SessionContext(
+            input.readString(),
+            input.readVarint(),
+            input.readVarint(),
+            input.readVarint(),
+            readFlag(input),
+            input.readVarint(),
+            input.readVarint()));
+  }
+
+  private static ReadRecord readRecord(ByteReader input) {
+    return new ReadRecord(
+        input.readString(), ValueCodec.readMap(input), input.readVarint(), readFlag(input));
+  }
+
+  private static void writeHeader(ByteWriter output, int type, String name, long number) {
+    output.writeByte(type);
+    output.writeString(name);
+    output.writeVarint(number);
+  }
+
+  private static void writeHeader(
+      ByteWriter output, int type, String firstName, String secondName, long number) {
+    output.writeByte(type);
+    output.writeString(firstName);
+    output.writeString(secondName);
+    output.writeVarint(number);
+  }
+
+  private static void writeFlag(ByteWriter output, boolean flag) {
+    output.writeByte(flag ? 1 : 0);
+  }
+
+  private static boolean readFlag(ByteReader input) {
+    return input.readByte() != 0;
+  }
+
+  private static <T> T readConstant(ByteReader input, List<T> constants) {
+    int index = input.readByte();
+    if (index >= constants.size()) {
+      throw new MalformedDataException("history has index " + index + " outside " + constants);
+    }
+    return constants.get(index);
+  }
+
+  private static <T> List<T> readList(ByteReader input, Function<ByteReader, T> elementReader) {
+    List<T> list = new ArrayList<>();
+    for (int remaining = input.readLength(); remaining > 0; remaining--) {
+      list.add(elementReader.apply(input));
+    }
+    return list;
+  }
+}

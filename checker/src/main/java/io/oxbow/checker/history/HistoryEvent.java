@@ -1,0 +1,116 @@
+package io.oxbow.checker.history;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One observation by a client or by the fault injector. Events may be recorded in any order.
+ * Session names must be unique across principals. Times are microseconds on a clock that all
+ * recorders share. JSON values are {@code String}, {@code Long}, {@code Boolean}, {@code List},
+ * {@code Map} or null.
+ */
+public sealed interface HistoryEvent {
+  /**
+   * A client issued a write. Record it once, however often it is sent.
+   *
+   * @param isExclusive whether it touches only records that no other session ever writes
+   */
+  record Write(
+      String session, long sequence, Operation operation, List<Long> requires, boolean isExclusive)
+      implements HistoryEvent {}
+
+  /** A node acknowledged this write, and so all earlier ones of the session. */
+  record Acknowledgement(String session, long sequence) implements HistoryEvent {}
+
+  /**
+   * A client received a final status. Record every one, including repeated ones.
+   *
+   * @param detail the result, or the reason with or without its message
+   * @param isRetryResponse whether it answered a repeated submission of the write
+   */
+  record Verdict(
+      String session,
+      long sequence,
+      long csn,
+      boolean isCommitted,
+      Outcome outcome,
+      Map<String, Object> detail,
+      boolean isRetryResponse)
+      implements HistoryEvent {}
+
+  /**
+   * A node answered a read.
+   *
+   * @param key the key or the key prefix, depending on {@code extent}
+   * @param csn the view's committed prefix
+   * @param records empty for an absent record
+   */
+  record Read(
+      String node,
+      boolean isTentativeView,
+      String partition,
+      String key,
+      Extent extent,
+      long csn,
+      List<ReadRecord> records,
+      SessionContext context)
+      implements HistoryEvent {}
+
+  /** A node refused a valid write with this error code. */
+  record Refusal(String node, String session, long sequence, String code) implements HistoryEvent {}
+
+  /** A client retried a write at the nodes of {@code site} for this long without success. */
+  record Stall(String site, String session, long sequence, long startMicros, long endMicros)
+      implements HistoryEvent {}
+
+  /** Every node of the site that acknowledged a write later denied holding it. */
+  record MissingWrite(String site, String session, long sequence, boolean wasReplicated)
+      implements HistoryEvent {}
+
+  /** Injected faults may have left {@code site} without a ready node during this interval. */
+  record SiteOutage(String site, long startMicros, long endMicros) implements HistoryEvent {}
+
+  /** The disk of one node of {@code site} was wiped or rolled back. */
+  record DiskLoss(String site) implements HistoryEvent {}
+
+  /** A node's committed records of one partition at {@code csn}, as a {@link RecordDigest}. */
+  record ReplicaDigest(String node, String partition, long csn, long recordCount, long digest)
+      implements HistoryEvent {}
+
+  /** A node's status after all faults and writes ended and it had time to converge. */
+  record FinalStatus(String node, boolean isReady, long csn, long tentativeCount)
+      implements HistoryEvent {}
+
+  /** Which records a read claims to list. */
+  enum Extent {
+    /** The record with this key. */
+    KEY,
+    /** All records with this key prefix. */
+    PREFIX,
+    /** Some of the records with this key prefix, such as one page of a longer scan. */
+    PAGE
+  }
+
+  /** One record of a read's response. */
+  record ReadRecord(String key, Map<String, Object> value, long version, boolean isTentative) {}
+
+  /**
+   * What the reading session knew, which bounds the views that may answer it.
+   *
+   * @param minimumCsn the highest CSN in the responses whose tokens the request carried
+   * @param writtenSequence the last acknowledged write that those tokens cover
+   * @param issuedSequence the session's last issued write when the response arrived
+   * @param isExclusive whether only this session's exclusive writes touch the records
+   */
+  record SessionContext(
+      String session,
+      long minimumCsn,
+      long writtenSequence,
+      long issuedSequence,
+      boolean isExclusive,
+      long startMicros,
+      long endMicros) {
+    /** The context of a read without a session token. */
+    public static final SessionContext NONE = new SessionContext("", 0, 0, 0, false, 0, 0);
+  }
+}

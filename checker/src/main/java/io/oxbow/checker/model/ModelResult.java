@@ -1,0 +1,39 @@
+package io.oxbow.checker.model;
+
+import io.oxbow.checker.history.HistoryEvent.Verdict;
+import io.oxbow.checker.history.Outcome;
+import java.util.Map;
+
+/**
+ * The model's verdict on one write.
+ *
+ * @param detail the result, or a reason without its message
+ */
+public record ModelResult(Outcome outcome, Map<String, Object> detail) {
+  /** The store's own reason, not a procedure's, so only its code is modelled. */
+  public static final ModelResult DEPENDENCY_REJECTED = createRejection("dependency_rejected");
+
+  static ModelResult createApplied(Map<String, Object> result) {
+    return new ModelResult(Outcome.APPLIED, result);
+  }
+
+  static ModelResult createGranted(boolean isAsRequested, Map<String, Object> result) {
+    return new ModelResult(isAsRequested ? Outcome.APPLIED : Outcome.MERGED, result);
+  }
+
+  static ModelResult createRejection(String code) {
+    return new ModelResult(Outcome.CONFLICT, Map.of("code", code));
+  }
+
+  static ModelResult createRejection(String code, Map<String, Object> details) {
+    return new ModelResult(Outcome.CONFLICT, Map.of("code", code, "details", details));
+  }
+
+  /** Returns whether the outcomes and the results are equal. A reason's message is ignored. */
+  public boolean matchesVerdict(Verdict verdict) {
+    return outcome == verdict.outcome()
+        && (outcome == Outcome.CONFLICT
+            ? verdict.detail().entrySet().containsAll(detail.entrySet())
+            : detail.equals(verdict.detail()));
+  }
+}

@@ -1,0 +1,72 @@
+package io.oxbow.replication;
+
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.wire.Block;
+import io.oxbow.runtime.ByteWriter;
+
+/**
+ * Encodes entries as a {@link Block}, which {@link Blocks} decodes. The payload is a version byte,
+ * then for each entry its origin id, its timestamp's distance from the previous one, and its body.
+ */
+public final class BlockBuilder {
+  /** Below this size compression gains less than it costs. */
+  private static final int MIN_COMPRESSED_BYTES = 256;
+
+  private static final int COMPRESSION_LEVEL = 3;
+
+  private final VersionVector base;
+  private final ByteWriter payload = new ByteWriter(512);
+  private VersionVector end = VersionVector.EMPTY;
+  private long lastTimestamp;
+  private int writeCount;
+
+  /** Starts a block that builds on the writes of {@code base}. */
+  public BlockBuilder(VersionVector base) {
+    this.base = base;
+    payload.writeByte(Blocks.FORMAT_VERSION);
+  }
+
+  /** Adds the next entry in tentative order. */
+  public void addEntry(Entry entry) {
+    payload.writeLong(entry.originId());
+    payload.writeVarint(entry.timestamp() - lastTimestamp);
+    entry.writeBody(payload);
+    lastTimestamp = entry.timestamp();
+    end = end.advance(entry.originId(), entry.timestamp());
+    writeCount += entry.writeCount();
+  }
+
+  public int getRawBytes() {
+    return payload.getLength();
+  }
+
+  public int getWriteCount() {
+    return writeCount;
+  }
+
+  /** Returns the vector of the entries added so far. */
+  public VersionVector getEnd() {
+    return end;
+  }
+
+  /** Finishes the block. The builder must not be used afterwards. */
+  public Block build(boolean allowCompression) {
+    boolean compressed = allowCompression && payload.getLength() >= MIN_COMPRESSED_BYTES;
+    ByteString bytes =
+        compressed
+            ? UnsafeByteOperations.unsafeWrap(
+                Zstd.compress(payload.toByteArray(), COMPRESSION_LEVEL))
+            : UnsafeByteOperations.unsafeWrap(payload.getBuffer(), 0, payload.getLength());
+    return Block.newBuilder()
+        .setBase(Vectors.toWire(base))
+        .setEnd(Vectors.toWire(end))
+        .setWriteCount(writeCount)
+        .setRawBytes(payload.getLength())
+        .setCompressed(compressed)
+        .setPayload(bytes)
+        .build();
+  }
+}

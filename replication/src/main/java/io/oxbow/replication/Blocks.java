@@ -1,0 +1,67 @@
+package io.oxbow.replication;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import io.oxbow.replication.wire.Block;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Decodes what {@link BlockBuilder} encoded. Any thread may use it. */
+public final class Blocks {
+  /** The largest payload, after decompression. */
+  public static final int MAX_RAW_BYTES = 8 << 20;
+
+  static final int FORMAT_VERSION = 1;
+
+  private Blocks() {}
+
+  /**
+   * Returns the block's entries in tentative order, or throws {@link MalformedDataException}. The
+   * writes inside them are not examined.
+   */
+  public static List<Entry> decodeEntries(Block block) {
+    ByteReader input = new ByteReader(decompressPayload(block));
+    input.expectVersion(FORMAT_VERSION, "block");
+    List<Entry> entries = new ArrayList<>();
+    long timestamp = 0;
+    long previousOriginId = Long.MAX_VALUE;
+    long writeCount = 0;
+    while (input.hasRemaining()) {
+      long originId = input.readLong();
+      long distance = input.readVarint();
+      timestamp += distance;
+      if (distance < 0 || timestamp < 0 || (distance == 0 && originId <= previousOriginId)) {
+        throw new MalformedDataException("block entry " + entries.size() + " is out of order");
+      }
+      Entry entry = Entry.readBody(originId, timestamp, input);
+      entries.add(entry);
+      writeCount += entry.writeCount();
+      previousOriginId = originId;
+    }
+    if (writeCount != block.getWriteCount()) {
+      throw new MalformedDataException(
+          "block holds " + writeCount + " writes but declares " + block.getWriteCount());
+    }
+    return entries;
+  }
+
+  private static byte[] decompressPayload(Block block) {
+    int rawBytes = block.getRawBytes();
+    if (rawBytes < 0 || rawBytes > MAX_RAW_BYTES) {
+      throw new MalformedDataException("block declares raw_bytes " + rawBytes);
+    }
+    byte[] payload = block.getPayload().toByteArray();
+    try {
+      byte[] raw = block.getCompressed() ? Zstd.decompress(payload, rawBytes) : payload;
+      if (raw.length != rawBytes) {
+        throw new MalformedDataException(
+            "block holds " + raw.length + " bytes but declares " + rawBytes);
+      }
+      return raw;
+    } catch (ZstdException e) {
+      throw new MalformedDataException("block payload does not decompress", e);
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package io.oxbow.replication;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.Heartbeat;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Link;
+import io.oxbow.runtime.LinkListener;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A link that carries {@link Envelope}s, sends heartbeats while idle, and closes after silence, so
+ * that a silent or one-way cut looks like any other disconnection. Owned by its listener's loop.
+ */
+public final class MessageLink {
+  private static final Logger LOG = LoggerFactory.getLogger(MessageLink.class);
+  private static final byte[] HEARTBEAT =
+      Envelope.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance()).build().toByteArray();
+
+  /** Receives one link's events. A {@link MalformedDataException} from it closes the link. */
+  public interface Handler {
+    void onOpen(MessageLink link);
+
+    void onMessage(MessageLink link, Envelope message);
+
+    /** Called once, never from inside a call to the link; also if it never opened. */
+    void onClose(MessageLink link);
+  }
+
+  /** How often an idle link sends, how long it may be silent, and how long it may take to open. */
+  public record Timeouts(long heartbeatMillis, long silenceMillis, long connectMillis) {
+    public static final Timeouts DEFAULT = new Timeouts(500, 3000, 2000);
+  }
+
+  private final Clock clock;
+  private final EventLoop loop;
+  private final Timeouts timeouts;
+  private final Link link;
+  private final Handler handler;
+  private boolean open;
+  private boolean closed;
+  private boolean sentSinceTick;
+  private long lastReceiveMillis;
+  private long silentMillis;
+  private long lastPartialBytes;
+
+  private MessageLink(Clock clock, EventLoop loop, Timeouts timeouts, Link link, Handler handler) {
+    this.clock = clock;
+    this.loop = loop;
+    this.timeouts = timeouts;
+    this.link = link;
+    this.handler = handler;
+    this.lastReceiveMillis = clock.getMonotonicMillis();
+    loop.schedule(timeouts.heartbeatMillis(), this::checkLiveness);
+  }
+
+  /** Makes one connection attempt. Call it on {@code loop}. */
+  public static MessageLink connect(
+      Environment environment,
+      EventLoop loop,
+      Timeouts timeouts,
+      String nodeName,
+      Channel channel,
+      Handler handler) {
+    Dispatcher dispatcher = new Dispatcher(null);
+    Link link = environment.getNetwork().connect(nodeName, channel, loop, dispatcher);
+    MessageLink created = new MessageLink(environment.getClock(), loop, timeouts, link, handler);
+    dispatcher.links.put(link, created);
+    return created;
+  }
+
+  /** Accepts links of {@code channel}, with one handler from {@code handlerFactory} for each. */
+  public static void listen(
+      Environment environment,
+      EventLoop loop,
+      Timeouts timeouts,
+      Channel channel,
+      Function<Link, Handler> handlerFactory) {
+    Clock clock = environment.getClock();
+    Dispatcher dispatcher =
+        new Dispatcher(
+            link -> new MessageLink(clock, loop, timeouts, link, handlerFactory.apply(link)));
+    environment.getNetwork().listen(channel, loop, dispatcher);
+  }
+
+  public String getPeerName() {
+    return link.getPeerName();
+  }
+
+  public String getPeerSite() {
+    return link.getPeerSite();
+  }
+
+  public boolean isOpen() {
+    return open && !closed;
+  }
+
+  public long getQueuedBytes() {
+    return link.getQueuedBytes();
+  }
+
+  /** Returns the monotonic time of the last message, heartbeats included. */
+  public long getLastReceiveMillis() {
+    return lastReceiveMillis;
+  }
+
+  public void send(Envelope.Builder message) {
+    sendEncoded(message.build().toByteArray());
+  }
+
+  /** Sends an envelope that is already encoded. A link that is not open drops it. */
+  public void sendEncoded(byte[] envelope) {
+    if (isOpen()) {
+      sentSinceTick = true;
+      link.send(envelope);
+    }
+  }
+
+  /** Returns whether part of a message has arrived, as it does on a slow link. */
+  public boolean isMessageArriving() {
+    return link.getPartialMessageBytes() > 0;
+  }
+
+  /** Closes the link because the peer sent something that {@code cause} describes. */
+  public void closeMalformed(Exception cause) {
+    LOG.warn("closing the link to {}: malformed message: {}", getPeerName(), cause.getMessage());
+    close();
+  }
+
+  public void close() {
+    if (!closed) {
+      closed = true;
+      link.close();
+      loop.execute(() -> handler.onClose(this));
+    }
+  }
+
+  /**
+   * Counts ticks instead of elapsed time, so that a pause of this node is not the peer's silence.
+   */
+  private void checkLiveness() {
+    if (closed) {
+      return;
+    }
+    long partialBytes = link.getPartialMessageBytes();
+    boolean progressed = partialBytes > lastPartialBytes;
+    lastPartialBytes = partialBytes;
+    silentMillis = progressed ? 0 : silentMillis + timeouts.heartbeatMillis();
+    if (silentMillis >= (open ? timeouts.silenceMillis() : timeouts.connectMillis())) {
+      close();
+      return;
+    }
+    if (!sentSinceTick) {
+      sendEncoded(HEARTBEAT);
+    }
+    sentSinceTick = false;
+    loop.schedule(timeouts.heartbeatMillis(), this::checkLiveness);
+  }
+
+  private void handleOpen() {
+    if (!closed) {
+      open = true;
+      silentMillis = 0;
+      lastReceiveMillis = clock.getMonotonicMillis();
+      handler.onOpen(this);
+    }
+  }
+
+  private void handleMessage(byte[] bytes) {
+    if (closed) {
+      return;
+    }
+    silentMillis = 0;
+    lastReceiveMillis = clock.getMonotonicMillis();
+    try {
+      Envelope message = Envelope.parseFrom(bytes);
+      if (!message.hasHeartbeat()) {
+        handler.onMessage(this, message);
+      }
+    } catch (InvalidProtocolBufferException | MalformedDataException e) {
+      closeMalformed(e);
+    }
+  }
+
+  /** Routes the network's events to the wrapper of each link. */
+  private static final class Dispatcher implements LinkListener {
+    private final Map<Link, MessageLink> links = new HashMap<>();
+    private final @Nullable Function<Link, MessageLink> acceptor;
+
+    Dispatcher(@Nullable Function<Link, MessageLink> acceptor) {
+      this.acceptor = acceptor;
+    }
+
+    @Override
+    public void onOpen(Link link) {
+      MessageLink target =
+          acceptor == null ? links.get(link) : links.computeIfAbsent(link, acceptor);
+      if (target != null) {
+        target.handleOpen();
+      }
+    }
+
+    @Override
+    public void onMessage(Link link, byte[] message) {
+      MessageLink target = links.get(link);
+      if (target != null) {
+        target.handleMessage(message);
+      }
+    }
+
+    @Override
+    public void onClose(Link link) {
+      MessageLink target = links.remove(link);
+      if (target != null) {
+        target.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.oxbow.replication;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * The keys of a replica set's internal partition. Keeping the set's bookkeeping as records lets
+ * frames and snapshots carry it atomically with the data.
+ *
+ * <ul>
+ *   <li>{@code 'e' csn}: an {@link ExceptionRecord}.
+ *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.
+ *   <li>{@code 'v' session 0x00 lastSequence}: a {@link VerdictRun}.
+ * </ul>
+ *
+ * Numbers in keys are 8 bytes, big-endian.
+ */
+public final class SetRecords {
+  private static final byte EXCEPTION = 'e';
+  private static final byte ORIGIN = 'o';
+  private static final byte VERDICT_RUN = 'v';
+
+  private final String partition;
+  private final RecordKey exceptionPrefix;
+  private final RecordKey originPrefix;
+  private final RecordKey verdictPrefix;
+
+  public SetRecords(String replicaSet) {
+    partition = Catalog.getSetPartition(replicaSet);
+    exceptionPrefix = RecordKey.of(partition, new byte[] {EXCEPTION});
+    originPrefix = RecordKey.of(partition, new byte[] {ORIGIN});
+    verdictPrefix = RecordKey.of(partition, new byte[] {VERDICT_RUN});
+  }
+
+  public String getPartition() {
+    return partition;
+  }
+
+  public RecordKey getExceptionPrefix() {
+    return exceptionPrefix;
+  }
+
+  public RecordKey getOriginPrefix() {
+    return originPrefix;
+  }
+
+  public RecordKey getVerdictPrefix() {
+    return verdictPrefix;
+  }
+
+  /** Returns the prefix of the verdict runs of {@code session}. */
+  public RecordKey createSessionPrefix(SessionKey session) {
+    byte[] prefix = verdictPrefix.getEncoded();
+    byte[] name = session.getEncoded();
+    byte[] encoded = Arrays.copyOf(prefix, prefix.length + name.length + 1);
+    System.arraycopy(name, 0, encoded, prefix.length, name.length);
+    return RecordKey.wrap(encoded);
+  }
+
+  public RecordKey createExceptionKey(long csn) {
+    return appendNumber(exceptionPrefix, csn);
+  }
+
+  public RecordKey createOriginKey(long originId) {
+    return appendNumber(originPrefix, originId);
+  }
+
+  public RecordKey createVerdictRunKey(SessionKey session, long lastSequence) {
+    return appendNumber(createSessionPrefix(session), lastSequence);
+  }
+
+  /** Returns the CSN, origin id or last sequence with which {@code key} ends. */
+  public static long getKeyNumber(RecordKey key) {
+    byte[] encoded = key.getEncoded();
+    return new ByteReader(encoded, encoded.length - Long.BYTES, Long.BYTES).readLong();
+  }
+
+  /** Returns the session of a verdict run's key. */
+  public static SessionKey getKeySession(RecordKey key) {
+    byte[] encoded = key.getEncoded();
+    return SessionKey.wrap(
+        Arrays.copyOfRange(encoded, key.getPartitionLength() + 2, encoded.length - Long.BYTES - 1));
+  }
+
+  public static byte[] encodeTimestamp(long timestamp) {
+    ByteWriter output = new ByteWriter(10);
+    output.writeVarint(timestamp);
+    return output.toByteArray();
+  }
+
+  public static long decodeTimestamp(byte[] value) {
+    return new ByteReader(value).readVarint();
+  }
+
+  private static RecordKey appendNumber(RecordKey prefix, long number) {
+    ByteWriter output = new ByteWriter(prefix.getEncoded().length + Long.BYTES);
+    output.writeRaw(prefix.getEncoded());
+    output.writeLong(number);
+    return RecordKey.wrap(output.getBuffer());
+  }
+}

@@ -1,0 +1,69 @@
+package io.oxbow.replication;
+
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.Invariants;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The verdicts of consecutive writes of one session, stored as one record. The record's key holds
+ * the session and {@code lastSequence}. The runs of one session in one partition never overlap.
+ *
+ * @param commitTimeMillis when the run was stored, by the leader's clock, for retention
+ * @param verdicts one for each sequence of the run; empty once they have expired
+ */
+public record VerdictRun(
+    long firstSequence, long lastSequence, long commitTimeMillis, List<Verdict> verdicts) {
+  private static final int FORMAT_VERSION = 1;
+
+  public boolean isExpired() {
+    return verdicts.isEmpty();
+  }
+
+  public static VerdictRun decode(long lastSequence, byte[] value) {
+    ByteReader input = new ByteReader(value);
+    input.expectVersion(FORMAT_VERSION, "verdict run");
+    long firstSequence = input.readVarint();
+    long commitTimeMillis = input.readVarint();
+    List<Verdict> verdicts = new ArrayList<>();
+    long csn = 0;
+    while (input.hasRemaining()) {
+      Verdict verdict = Verdict.readFrom(input, firstSequence + verdicts.size(), csn);
+      verdicts.add(verdict);
+      csn = verdict.csn();
+    }
+    return new VerdictRun(firstSequence, lastSequence, commitTimeMillis, verdicts);
+  }
+
+  /** Encodes a run. Without any verdict added, it encodes an expired one. */
+  public static final class Builder {
+    private final ByteWriter output = new ByteWriter(128);
+    private long nextSequence;
+    private long lastCsn;
+
+    public Builder(long firstSequence, long commitTimeMillis) {
+      output.writeByte(FORMAT_VERSION);
+      output.writeVarint(firstSequence);
+      output.writeVarint(commitTimeMillis);
+      nextSequence = firstSequence;
+    }
+
+    public long getNextSequence() {
+      return nextSequence;
+    }
+
+    public void addVerdict(Verdict verdict) {
+      if (verdict.sequence() != nextSequence) {
+        Invariants.check(false, "sequence %s follows %s", verdict.sequence(), nextSequence - 1);
+      }
+      verdict.writeTo(output, lastCsn);
+      lastCsn = verdict.csn();
+      nextSequence++;
+    }
+
+    public byte[] build() {
+      return output.toByteArray();
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.oxbow.service;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.replication.ExceptionRecord;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What a node offers to clients, in either role. The threading rule of {@link ReadService} applies.
+ * The server authenticates the caller, checks its role, and refuses internal partitions; the node
+ * checks what depends on replicated state, such as partition rights.
+ */
+public interface NodeService extends ReadService, AutoCloseable {
+  /**
+   * Accepts writes in order, and responds with one result for each. After a refusal, that session's
+   * later writes in {@code submissions} are refused too. With {@code waitMillis} above 0 the
+   * response waits that long for verdicts.
+   */
+  void submitWrites(
+      RequestContext context,
+      List<WriteSubmission> submissions,
+      long waitMillis,
+      Responder<List<WriteResult>> responder);
+
+  /**
+   * Calls {@code listener} whenever the predicted outcome of one of the session's writes changes.
+   */
+  Registration watchPredictions(
+      RequestContext context, String session, Consumer<WriteStatus> listener);
+
+  /** Lists the replica set's writes whose verdict differs from their prediction, in CSN order. */
+  void listExceptions(
+      RequestContext context, long afterCsn, int limit, Responder<List<ExceptionRecord>> responder);
+
+  /**
+   * Responds with the committed changes to {@code partition} after {@code afterCsn}, as one frame
+   * that ends at the first boundary past {@code limit} changes. Waits up to {@code waitMillis} for
+   * a change. Refuses with {@code expired} if the node no longer has them.
+   */
+  void listChanges(
+      RequestContext context,
+      String partition,
+      long afterCsn,
+      int limit,
+      long waitMillis,
+      Responder<ChangePage> responder);
+
+  NodeStatus getStatus();
+
+  /** Returns the catalog of the node's committed prefix. Any thread may call this. */
+  Catalog getCatalog();
+
+  /** Releases the node's files, after its loops have stopped. No state depends on this call. */
+  @Override
+  void close();
+
+  /** A listener's registration. */
+  interface Registration {
+    void cancel();
+  }
+}

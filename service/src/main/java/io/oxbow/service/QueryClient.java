@@ -1,0 +1,117 @@
+package io.oxbow.service;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The reads of the commit group, as a site sees them through {@link QueryServer}. */
+public final class QueryClient implements ReadService {
+  /** Carries one query to the commit group. */
+  public interface Transport {
+    /**
+     * Sends {@code payload}, which the member may take {@code waitMillis} to answer, and calls
+     * exactly one of the two callbacks.
+     */
+    void sendQuery(
+        byte[] payload, long waitMillis, Consumer<byte[]> onReply, Consumer<Refusal> onFailure);
+  }
+
+  private final Transport transport;
+
+  public QueryClient(Transport transport) {
+    this.transport = transport;
+  }
+
+  @Override
+  public void getRecord(
+      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+    ByteWriter query = startQuery(QueryCodec.GET_RECORD, context);
+    query.writeBytes(key.getEncoded());
+    QueryCodec.writeView(query, view);
+    sendQuery(query, 0, QueryCodec::readRecord, responder);
+  }
+
+  @Override
+  public void scanRecords(
+      RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
+    ByteWriter query = startQuery(QueryCodec.SCAN_RECORDS, context);
+    query.writeString(request.partition());
+    query.writeString(request.prefix());
+    QueryCodec.writeOptional(query, request.after(), ByteWriter::writeString);
+    query.writeVarint(request.limit());
+    QueryCodec.writeView(query, request.view());
+    sendQuery(query, 0, QueryCodec::readPage, responder);
+  }
+
+  @Override
+  public void getWrite(
+      RequestContext context,
+      String session,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    ByteWriter query = startQuery(QueryCodec.GET_WRITE, context);
+    query.writeString(session);
+    query.writeVarint(sequence);
+    query.writeVarint(waitMillis);
+    sendQuery(query, waitMillis, QueryCodec::readStatus, responder);
+  }
+
+  @Override
+  public void getSession(
+      RequestContext context, String session, Responder<SessionStatus> responder) {
+    ByteWriter query = startQuery(QueryCodec.GET_SESSION, context);
+    query.writeString(session);
+    sendQuery(query, 0, QueryCodec::readSession, responder);
+  }
+
+  @Override
+  public void listVerdicts(
+      RequestContext context,
+      String session,
+      long afterSequence,
+      int limit,
+      long waitMillis,
+      Responder<List<WriteStatus>> responder) {
+    ByteWriter query = startQuery(QueryCodec.LIST_VERDICTS, context);
+    query.writeString(session);
+    query.writeVarint(afterSequence);
+    query.writeVarint(limit);
+    query.writeVarint(waitMillis);
+    sendQuery(query, waitMillis, QueryCodec::readStatuses, responder);
+  }
+
+  @Override
+  public void resolveToken(RequestContext context, Responder<Long> responder) {
+    sendQuery(startQuery(QueryCodec.RESOLVE_TOKEN, context), 0, ByteReader::readVarint, responder);
+  }
+
+  private static ByteWriter startQuery(int kind, RequestContext context) {
+    ByteWriter query = new ByteWriter(256);
+    query.writeByte(QueryCodec.FORMAT_VERSION);
+    query.writeByte(kind);
+    query.writeString(context.caller().principal());
+    query.writeString(context.token().encode());
+    return query;
+  }
+
+  private <T> void sendQuery(
+      ByteWriter query, long waitMillis, Function<ByteReader, T> reader, Responder<T> responder) {
+    transport.sendQuery(
+        query.toByteArray(),
+        waitMillis,
+        reply -> {
+          ByteReader input = new ByteReader(reply);
+          if (QueryCodec.readFlag(input)) {
+            SessionToken token = SessionToken.decode(input.readString());
+            responder.respond(reader.apply(input), token);
+          } else {
+            responder.refuse(QueryCodec.readRefusal(input));
+          }
+        },
+        responder::refuse);
+  }
+}

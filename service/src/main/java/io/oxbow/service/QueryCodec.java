@@ -1,0 +1,149 @@
+package io.oxbow.service;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payloads that {@link QueryClient} and {@link QueryServer} exchange. A query is a version, a
+ * kind, the principal, the token and the arguments. A reply is a flag and then a refusal, or the
+ * token and the value.
+ */
+final class QueryCodec {
+  static final int FORMAT_VERSION = 1;
+
+  static final int GET_RECORD = 1;
+  static final int SCAN_RECORDS = 2;
+  static final int GET_WRITE = 3;
+  static final int GET_SESSION = 4;
+  static final int LIST_VERDICTS = 5;
+  static final int RESOLVE_TOKEN = 6;
+
+  private QueryCodec() {}
+
+  static void writeFlag(ByteWriter output, boolean flag) {
+    output.writeByte(flag ? 1 : 0);
+  }
+
+  static boolean readFlag(ByteReader input) {
+    return input.readByte() != 0;
+  }
+
+  /** Writes the view of a query: the commit group has no tentative one. */
+  static void writeView(ByteWriter output, View view) {
+    writeFlag(output, view == View.LATEST);
+  }
+
+  static View readView(ByteReader input) {
+    return readFlag(input) ? View.LATEST : View.COMMITTED;
+  }
+
+  static <T> void writeOptional(
+      ByteWriter output, @Nullable T value, BiConsumer<ByteWriter, T> writer) {
+    writeFlag(output, value != null);
+    if (value != null) {
+      writer.accept(output, value);
+    }
+  }
+
+  static <T> @Nullable T readOptional(ByteReader input, Function<ByteReader, T> reader) {
+    return readFlag(input) ? reader.apply(input) : null;
+  }
+
+  static void writeRefusal(ByteWriter output, Refusal refusal) {
+    output.writeString(refusal.code().getCode());
+    output.writeString(refusal.message());
+  }
+
+  static Refusal readRefusal(ByteReader input) {
+    ErrorCode code = ErrorCode.findByCode(input.readString());
+    if (code == null) {
+      throw new MalformedDataException("query reply has an unknown error code");
+    }
+    return new Refusal(code, input.readString());
+  }
+
+  static void writeRecord(ByteWriter output, RecordResult record) {
+    output.writeBytes(record.key().getEncoded());
+    writeOptional(output, record.value(), ByteWriter::writeBytes);
+    output.writeVarint(record.version());
+    output.writeVarint(record.csn());
+  }
+
+  static RecordResult readRecord(ByteReader input) {
+    return new RecordResult(
+        RecordKey.wrap(input.readBytes()),
+        readOptional(input, ByteReader::readBytes),
+        input.readVarint(),
+        false,
+        input.readVarint());
+  }
+
+  static void writePage(ByteWriter output, RecordPage page) {
+    output.writeVarint(page.records().size());
+    page.records().forEach(record -> writeRecord(output, record));
+    writeOptional(output, page.next(), ByteWriter::writeString);
+    output.writeVarint(page.csn());
+  }
+
+  static RecordPage readPage(ByteReader input) {
+    return new RecordPage(
+        readList(input, QueryCodec::readRecord),
+        readOptional(input, ByteReader::readString),
+        input.readVarint());
+  }
+
+  static void writeStatus(ByteWriter output, WriteStatus status) {
+    output.writeString(status.session());
+    output.writeVarint(status.sequence());
+    output.writeVarint(status.csn());
+    output.writeByte(status.outcome().getCode());
+    writeOptional(output, status.detail(), ByteWriter::writeBytes);
+    output.writeLong(status.contentHash());
+  }
+
+  static WriteStatus readStatus(ByteReader input) {
+    return new WriteStatus(
+        input.readString(),
+        input.readVarint(),
+        input.readVarint(),
+        Outcome.fromCode(input.readByte()),
+        readOptional(input, ByteReader::readBytes),
+        input.readLong(),
+        false);
+  }
+
+  static void writeStatuses(ByteWriter output, List<WriteStatus> statuses) {
+    output.writeVarint(statuses.size());
+    statuses.forEach(status -> writeStatus(output, status));
+  }
+
+  static List<WriteStatus> readStatuses(ByteReader input) {
+    return readList(input, QueryCodec::readStatus);
+  }
+
+  static void writeSession(ByteWriter output, SessionStatus session) {
+    output.writeVarint(session.verdictSequence());
+  }
+
+  static SessionStatus readSession(ByteReader input) {
+    long verdictSequence = input.readVarint();
+    return new SessionStatus(verdictSequence + 1, verdictSequence, 0, List.of());
+  }
+
+  private static <T> List<T> readList(ByteReader input, Function<ByteReader, T> reader) {
+    List<T> elements = new ArrayList<>();
+    for (int remaining = input.readLength(); remaining > 0; remaining--) {
+      elements.add(reader.apply(input));
+    }
+    return elements;
+  }
+}

@@ -1,0 +1,118 @@
+package io.oxbow.service;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Answers the queries of {@link QueryClient} from a commit node's own service, on its main loop.
+ */
+public final class QueryServer {
+  private static final int MAX_LIMIT = 10_000;
+  private static final int MAX_WAIT_MILLIS = 60_000;
+
+  private final NodeService service;
+
+  public QueryServer(NodeService service) {
+    this.service = service;
+  }
+
+  /**
+   * Answers {@code payload}, which a node of {@code site} sent, by calling {@code onReply} once. It
+   * throws {@code MalformedDataException} instead if the payload is not a query.
+   */
+  public void answerQuery(String site, byte[] payload, Consumer<byte[]> onReply) {
+    ByteReader input = new ByteReader(payload);
+    input.expectVersion(QueryCodec.FORMAT_VERSION, "query");
+    int kind = input.readByte();
+    Caller caller = new Caller(input.readString(), "", Role.SCANNER, site);
+    RequestContext context = new RequestContext(caller, SessionToken.decode(input.readString()));
+    switch (kind) {
+      case QueryCodec.GET_RECORD -> {
+        RecordKey key = RecordKey.wrap(input.readBytes());
+        Responder<RecordResult> responder = createResponder(onReply, QueryCodec::writeRecord);
+        if (checkReadRight(site, key.getPartition(), responder)) {
+          service.getRecord(context, key, QueryCodec.readView(input), responder);
+        }
+      }
+      case QueryCodec.SCAN_RECORDS -> {
+        ScanRequest request =
+            new ScanRequest(
+                input.readString(),
+                input.readString(),
+                QueryCodec.readOptional(input, ByteReader::readString),
+                Math.clamp(input.readVarint(), 1, MAX_LIMIT),
+                QueryCodec.readView(input));
+        Responder<RecordPage> responder = createResponder(onReply, QueryCodec::writePage);
+        if (checkReadRight(site, request.partition(), responder)) {
+          service.scanRecords(context, request, responder);
+        }
+      }
+      case QueryCodec.GET_WRITE ->
+          service.getWrite(
+              context,
+              readSession(input, caller),
+              input.readVarint(),
+              Math.clamp(input.readVarint(), 0, MAX_WAIT_MILLIS),
+              createResponder(onReply, QueryCodec::writeStatus));
+      case QueryCodec.GET_SESSION ->
+          service.getSession(
+              context,
+              readSession(input, caller),
+              createResponder(onReply, QueryCodec::writeSession));
+      case QueryCodec.LIST_VERDICTS ->
+          service.listVerdicts(
+              context,
+              readSession(input, caller),
+              input.readVarint(),
+              Math.clamp(input.readVarint(), 1, MAX_LIMIT),
+              Math.clamp(input.readVarint(), 0, MAX_WAIT_MILLIS),
+              createResponder(onReply, QueryCodec::writeStatuses));
+      case QueryCodec.RESOLVE_TOKEN ->
+          service.resolveToken(context, createResponder(onReply, ByteWriter::writeVarint));
+      default ->
+          createResponder(onReply, (output, value) -> {})
+              .refuse(new Refusal(ErrorCode.INVALID, "unknown query kind " + kind));
+    }
+  }
+
+  private static String readSession(ByteReader input, Caller caller) {
+    return SessionKey.of(caller.principal(), input.readString()).getSession();
+  }
+
+  private boolean checkReadRight(String site, String partition, Responder<?> responder) {
+    boolean allowed = CommittedReads.canRead(service.getCatalog(), site, partition);
+    if (!allowed) {
+      responder.refuse(Refusal.createReadForbidden(site, partition));
+    }
+    return allowed;
+  }
+
+  private static <T> Responder<T> createResponder(
+      Consumer<byte[]> onReply, BiConsumer<ByteWriter, T> writer) {
+    return new Responder<>() {
+      @Override
+      public void respond(T value, SessionToken token) {
+        ByteWriter output = new ByteWriter(256);
+        QueryCodec.writeFlag(output, true);
+        output.writeString(token.encode());
+        writer.accept(output, value);
+        onReply.accept(output.toByteArray());
+      }
+
+      @Override
+      public void refuse(Refusal refusal) {
+        ByteWriter output = new ByteWriter(128);
+        QueryCodec.writeFlag(output, false);
+        QueryCodec.writeRefusal(output, refusal);
+        onReply.accept(output.toByteArray());
+      }
+    };
+  }
+}

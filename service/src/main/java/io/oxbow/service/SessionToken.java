@@ -1,0 +1,180 @@
+package io.oxbow.service;
+
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.Vectors;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client has written and read. A node serves a read only from a view that covers it.
+ *
+ * @param csn the committed prefix that the client has seen
+ * @param readVector uncommitted writes that the view must include
+ * @param commitVector writes that must have committed, because a site's view cannot include them
+ * @param marks the client's own writes, least recently used first. They are named by id, since a
+ *     retry at another node gives a write another stamp.
+ */
+public record SessionToken(
+    long csn, VersionVector readVector, VersionVector commitVector, List<Mark> marks) {
+  public static final SessionToken EMPTY = fromCsn(0);
+
+  /** Beyond this many marks, a node replaces those that it covers by its CSN and vector. */
+  public static final int MAX_MARKS = 8;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int MAX_TEXT_LENGTH = 16 << 10;
+
+  /**
+   * A session's progress.
+   *
+   * @param writtenSequence the last write that was acknowledged
+   * @param verdictSequence every write through this one has its verdict within the token's CSN
+   */
+  public record Mark(SessionKey session, long writtenSequence, long verdictSequence) {
+    public boolean isCommitted() {
+      return writtenSequence <= verdictSequence;
+    }
+  }
+
+  public static SessionToken fromCsn(long csn) {
+    return new SessionToken(csn, VersionVector.EMPTY, VersionVector.EMPTY, List.of());
+  }
+
+  public @Nullable Mark findMark(SessionKey session) {
+    for (Mark mark : marks) {
+      if (mark.session().equals(session)) {
+        return mark;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a token that also covers {@code added}, as its most recently used mark. */
+  public SessionToken withMark(Mark added) {
+    List<Mark> merged = new ArrayList<>(marks.size() + 1);
+    long writtenSequence = added.writtenSequence();
+    long verdictSequence = added.verdictSequence();
+    for (Mark mark : marks) {
+      if (mark.session().equals(added.session())) {
+        writtenSequence = Math.max(writtenSequence, mark.writtenSequence());
+        verdictSequence = Math.max(verdictSequence, mark.verdictSequence());
+      } else {
+        merged.add(mark);
+      }
+    }
+    merged.add(new Mark(added.session(), writtenSequence, verdictSequence));
+    // A committed mark adds nothing to the CSN but the right to continue at another site.
+    for (int index = 0; index < merged.size() - 1 && merged.size() > MAX_MARKS; index++) {
+      if (merged.get(index).isCommitted()) {
+        merged.remove(index);
+        break;
+      }
+    }
+    return new SessionToken(csn, readVector, commitVector, merged);
+  }
+
+  public SessionToken advanceCsn(long seenCsn) {
+    return seenCsn <= csn ? this : new SessionToken(seenCsn, readVector, commitVector, marks);
+  }
+
+  /**
+   * Returns the equivalent token, given that all that this one names is within {@code coveringCsn}.
+   */
+  public SessionToken resolveAt(long coveringCsn) {
+    List<Mark> committed = new ArrayList<>(marks.size());
+    for (Mark mark : marks) {
+      long sequence = Math.max(mark.writtenSequence(), mark.verdictSequence());
+      committed.add(new Mark(mark.session(), sequence, sequence));
+    }
+    return new SessionToken(
+        Math.max(csn, coveringCsn), VersionVector.EMPTY, VersionVector.EMPTY, committed);
+  }
+
+  /** Returns a token that covers both, for a client that made concurrent requests. */
+  public SessionToken merge(SessionToken other) {
+    SessionToken merged =
+        new SessionToken(
+            Math.max(csn, other.csn),
+            readVector.merge(other.readVector),
+            commitVector.merge(other.commitVector),
+            marks);
+    for (Mark mark : other.marks) {
+      merged = merged.withMark(mark);
+    }
+    return merged;
+  }
+
+  /** Returns a token that every view covers, and that still lets the sessions continue anywhere. */
+  public SessionToken dropReadGuarantees() {
+    List<Mark> kept = new ArrayList<>(marks.size());
+    for (Mark mark : marks) {
+      kept.add(new Mark(mark.session(), mark.verdictSequence(), mark.verdictSequence()));
+    }
+    return new SessionToken(0, VersionVector.EMPTY, VersionVector.EMPTY, kept);
+  }
+
+  /** Returns the opaque text of the HTTP header. */
+  public String encode() {
+    ByteWriter output = new ByteWriter(96);
+    output.writeByte(FORMAT_VERSION);
+    output.writeVarint(csn);
+    Vectors.writeVector(output, readVector);
+    Vectors.writeVector(output, commitVector);
+    output.writeVarint(marks.size());
+    for (Mark mark : marks) {
+      output.writeBytes(mark.session().getEncoded());
+      output.writeVarint(mark.writtenSequence());
+      output.writeVarint(mark.verdictSequence());
+    }
+    output.writeVarint(computeChecksum(output.getBuffer(), output.getLength()));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
+  }
+
+  /** Parses what {@link #encode} returned, or throws {@link MalformedDataException}. */
+  public static SessionToken decode(String text) {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      throw new MalformedDataException("session token exceeds " + MAX_TEXT_LENGTH + " characters");
+    }
+    ByteReader input;
+    try {
+      input = new ByteReader(Base64.getUrlDecoder().decode(text));
+    } catch (IllegalArgumentException e) {
+      throw new MalformedDataException("session token is not base64url", e);
+    }
+    input.expectVersion(FORMAT_VERSION, "session token");
+    long csn = readCounter(input);
+    VersionVector readVector = Vectors.readVector(input);
+    VersionVector commitVector = Vectors.readVector(input);
+    List<Mark> marks = new ArrayList<>();
+    for (int remaining = input.readLength(); remaining > 0; remaining--) {
+      SessionKey session = SessionKey.wrap(input.readBytes());
+      marks.add(new Mark(session, readCounter(input), readCounter(input)));
+    }
+    long expectedChecksum = computeChecksum(input.getBuffer(), input.getPosition());
+    if (input.readVarint() != expectedChecksum || input.hasRemaining()) {
+      throw new MalformedDataException("session token fails its checksum");
+    }
+    return new SessionToken(csn, readVector, commitVector, marks);
+  }
+
+  private static long readCounter(ByteReader input) {
+    long value = input.readVarint();
+    if (value < 0 || value == Long.MAX_VALUE) {
+      throw new MalformedDataException("session token has the out-of-range counter " + value);
+    }
+    return value;
+  }
+
+  private static long computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return checksum.getValue();
+  }
+}

@@ -1,0 +1,4 @@
+package io.oxbow.service;
+
+/** What became of one submitted write. */
+public sealed interface WriteResult permits WriteStatus, Refusal {}

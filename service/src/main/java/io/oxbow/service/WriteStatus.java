@@ -1,0 +1,41 @@
+package io.oxbow.service;
+
+import io.oxbow.engine.Outcome;
+import io.oxbow.replication.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write's prediction or verdict.
+ *
+ * @param csn the verdict's CSN, or 0 while the write is tentative
+ * @param detail an encoded value: the reason if the outcome is a conflict, else the result
+ * @param singleDisk whether only one disk is known to hold the tentative write
+ */
+public record WriteStatus(
+    String session,
+    long sequence,
+    long csn,
+    Outcome outcome,
+    byte @Nullable [] detail,
+    long contentHash,
+    boolean singleDisk)
+    implements WriteResult {
+  public static WriteStatus fromVerdict(String session, Verdict verdict) {
+    return new WriteStatus(
+        session,
+        verdict.sequence(),
+        verdict.csn(),
+        verdict.outcome(),
+        verdict.detail(),
+        verdict.contentHash(),
+        false);
+  }
+
+  public boolean isTentative() {
+    return csn == 0;
+  }
+
+  public boolean isRejected() {
+    return csn != 0 && outcome == Outcome.CONFLICT;
+  }
+}

@@ -30,23 +30,23 @@ public final class StoreBatch {
   }
 
   public void put(byte[] key, byte[] value) {
-    put(key, value, value.length);
+    startPut(key, 0, key.length, value.length).writeRaw(value);
   }
 
-  /** Puts the first {@code valueLength} bytes of {@code valueBuffer}. */
-  public void put(byte[] key, byte[] valueBuffer, int valueLength) {
-    startOperation(PUT, key);
+  /** Starts a put. The caller writes exactly {@code valueLength} bytes to the returned writer. */
+  public ByteWriter startPut(byte[] keyBuffer, int keyOffset, int keyLength, int valueLength) {
+    startOperation(PUT, keyBuffer, keyOffset, keyLength);
     output.writeVarint(valueLength);
-    output.writeRaw(valueBuffer, 0, valueLength);
+    return output;
   }
 
   public void delete(byte[] key) {
-    startOperation(DELETE, key);
+    startOperation(DELETE, key, 0, key.length);
   }
 
   /** Deletes the keys in {@code [startKey, endKey)}, which must not be empty. */
   public void deleteRange(byte[] startKey, byte[] endKey) {
-    startOperation(DELETE_RANGE, startKey);
+    startOperation(DELETE_RANGE, startKey, 0, startKey.length);
     output.writeBytes(endKey);
   }
 
@@ -89,9 +89,10 @@ public final class StoreBatch {
     }
   }
 
-  private void startOperation(int type, byte[] key) {
+  private void startOperation(int type, byte[] keyBuffer, int keyOffset, int keyLength) {
     output.writeByte(type);
-    output.writeBytes(key);
+    output.writeVarint(keyLength);
+    output.writeRaw(keyBuffer, keyOffset, keyLength);
     operationCount++;
   }
 

@@ -1,0 +1,218 @@
+package io.oxbow.replication.state;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Encodes one partition's effects, in their order, for frames and snapshots. A chunk is versioned,
+ * checksummed, and compressed if that pays; docs/storage.md has the format. Any thread may use it.
+ */
+public final class EffectChunks {
+  /** The most bytes that a chunk's effects may take before compression. */
+  public static final int MAX_RAW_BYTES = 256 << 20;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int UNCOMPRESSED = 0;
+  private static final int MIN_COMPRESSIBLE_BYTES = 256;
+  private static final int COMPRESSION_LEVEL = 1;
+
+  /** Bounds what a small chunk can make the decoder allocate. */
+  private static final int MAX_COMPRESSION_RATIO = 256;
+
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  private EffectChunks() {}
+
+  /** Encodes one or more effects, all of one partition. */
+  public static byte[] encode(List<Effect> effects) {
+    Builder builder = new Builder(effects.getFirst().key().getPartition());
+    effects.forEach(builder::add);
+    return builder.build();
+  }
+
+  public static List<Effect> decode(ByteString chunk) {
+    return decode(chunk.toByteArray());
+  }
+
+  /**
+   * Returns the effects of {@code chunk}.
+   *
+   * @throws MalformedDataException if it does not follow the format
+   */
+  public static List<Effect> decode(byte[] chunk) {
+    int checksumOffset = chunk.length - Integer.BYTES;
+    if (checksumOffset < 0
+        || ByteBuffer.wrap(chunk).getInt(checksumOffset)
+            != computeChecksum(chunk, checksumOffset)) {
+      throw new MalformedDataException(
+          "effect chunk of " + chunk.length + " bytes does not match its checksum");
+    }
+    ByteReader input = new ByteReader(chunk, 0, checksumOffset);
+    input.expectVersion(FORMAT_VERSION, "effect chunk");
+    byte[] partition = input.readBytes();
+    if (!isValidPartition(partition)) {
+      throw new MalformedDataException("effect chunk has an invalid partition name");
+    }
+    long rawBytes = input.readVarint();
+    if (rawBytes != UNCOMPRESSED) {
+      int offset = input.getPosition();
+      input = new ByteReader(decompressBody(chunk, offset, checksumOffset - offset, rawBytes));
+    }
+    return decodeBody(partition, input);
+  }
+
+  private static List<Effect> decodeBody(byte[] partition, ByteReader input) {
+    List<Effect> effects = new ArrayList<>();
+    long version = 0;
+    while (input.hasRemaining()) {
+      int keyLength = input.readLength();
+      byte[] key = Arrays.copyOf(partition, partition.length + 1 + keyLength);
+      System.arraycopy(
+          input.getBuffer(), input.skip(keyLength), key, partition.length + 1, keyLength);
+      version += input.readSignedVarint();
+      long valueLength = input.readVarint() - 1;
+      if (version < 0 || valueLength < EffectSink.DELETION || valueLength > MAX_RAW_BYTES) {
+        throw new MalformedDataException(
+            "effect has version " + version + " and value length " + valueLength);
+      }
+      byte[] value = valueLength == EffectSink.DELETION ? null : input.readRaw((int) valueLength);
+      effects.add(new Effect(RecordKey.wrap(key), version, value));
+    }
+    return effects;
+  }
+
+  private static byte[] decompressBody(byte[] chunk, int offset, int length, long rawBytes) {
+    if (rawBytes < 0 || rawBytes > Math.min(MAX_RAW_BYTES, (long) length * MAX_COMPRESSION_RATIO)) {
+      throw new MalformedDataException(
+          "effect chunk claims " + rawBytes + " bytes from " + length + " compressed ones");
+    }
+    byte[] body = new byte[(int) rawBytes];
+    int actualBytes;
+    try {
+      actualBytes =
+          DECOMPRESSOR.get().decompressByteArray(body, 0, body.length, chunk, offset, length);
+    } catch (ZstdException e) {
+      throw new MalformedDataException("effect chunk does not decompress: " + e.getMessage(), e);
+    }
+    if (actualBytes != rawBytes) {
+      throw new MalformedDataException(
+          "effect chunk decompresses to " + actualBytes + " bytes, expected " + rawBytes);
+    }
+    return body;
+  }
+
+  private static boolean isValidPartition(byte[] partition) {
+    for (byte next : partition) {
+      if (next == 0) {
+        return false;
+      }
+    }
+    return partition.length > 0 && partition.length <= 2 * RecordKey.MAX_PARTITION_BYTES;
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+
+  /** Builds the chunks of one partition, one after another. One thread at a time uses it. */
+  public static final class Builder implements EffectSink {
+    private final byte[] partition;
+    private final ByteWriter body = new ByteWriter(256);
+    private long previousVersion;
+
+    public Builder(String partition) {
+      this.partition = partition.getBytes(StandardCharsets.UTF_8);
+      if (!isValidPartition(this.partition)) {
+        throw new IllegalArgumentException("partition '" + partition + "' is not a valid name");
+      }
+    }
+
+    @Override
+    public void add(
+        byte[] keyBuffer,
+        int keyOffset,
+        int keyLength,
+        long version,
+        byte[] valueBuffer,
+        int valueOffset,
+        int valueLength) {
+      int separatorIndex = keyOffset + partition.length;
+      if (keyLength <= partition.length
+          || keyBuffer[separatorIndex] != 0
+          || !Arrays.equals(keyBuffer, keyOffset, separatorIndex, partition, 0, partition.length)) {
+        throw new IllegalArgumentException(
+            "key is not in partition " + new String(partition, StandardCharsets.UTF_8));
+      }
+      int suffixLength = keyLength - partition.length - 1;
+      body.writeVarint(suffixLength);
+      body.writeRaw(keyBuffer, separatorIndex + 1, suffixLength);
+      body.writeSignedVarint(version - previousVersion);
+      previousVersion = version;
+      body.writeVarint(valueLength + 1L);
+      if (valueLength > 0) {
+        body.writeRaw(valueBuffer, valueOffset, valueLength);
+      }
+    }
+
+    public boolean isEmpty() {
+      return body.getLength() == 0;
+    }
+
+    /** Returns the size of the added effects before compression. */
+    public int getRawBytes() {
+      return body.getLength();
+    }
+
+    /** Returns the chunk of the added effects, and empties the builder. */
+    public byte[] build() {
+      int rawBytes = body.getLength();
+      if (rawBytes > MAX_RAW_BYTES) {
+        throw new IllegalStateException(
+            "effects of " + rawBytes + " bytes exceed the chunk limit of " + MAX_RAW_BYTES);
+      }
+      byte[] payload = body.getBuffer();
+      int payloadBytes = rawBytes;
+      if (rawBytes >= MIN_COMPRESSIBLE_BYTES) {
+        byte[] compressed = new byte[(int) Zstd.compressBound(rawBytes)];
+        int compressedBytes =
+            COMPRESSOR
+                .get()
+                .compressByteArray(compressed, 0, compressed.length, payload, 0, rawBytes);
+        if (compressedBytes < rawBytes
+            && rawBytes <= (long) compressedBytes * MAX_COMPRESSION_RATIO) {
+          payload = compressed;
+          payloadBytes = compressedBytes;
+        }
+      }
+      ByteWriter output = new ByteWriter(partition.length + payloadBytes + 32);
+      output.writeByte(FORMAT_VERSION);
+      output.writeBytes(partition);
+      output.writeVarint(payloadBytes < rawBytes ? rawBytes : UNCOMPRESSED);
+      output.writeRaw(payload, 0, payloadBytes);
+      body.truncate(0);
+      previousVersion = 0;
+      return ByteBuffer.allocate(output.getLength() + Integer.BYTES)
+          .put(output.getBuffer(), 0, output.getLength())
+          .putInt(computeChecksum(output.getBuffer(), output.getLength()))
+          .array();
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.oxbow.replication.state;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.StateCursor.Direction;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.storage.ReferenceCount;
+import io.oxbow.storage.StoreIterator;
+import io.oxbow.storage.StoreSnapshot;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** One holder's view of a snapshot that all views of the same state share. */
+final class StoredView implements StateView {
+  private final StoreSnapshot snapshot;
+  private final StoreHeader header;
+  private final ReferenceCount references;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  StoredView(StoreSnapshot snapshot, StoreHeader header) {
+    this(snapshot, header, new ReferenceCount("state view", snapshot::close));
+  }
+
+  private StoredView(StoreSnapshot snapshot, StoreHeader header, ReferenceCount references) {
+    this.snapshot = snapshot;
+    this.header = header;
+    this.references = references;
+  }
+
+  /** Returns another view of the same state, which is closed separately. */
+  StoredView shareView() {
+    references.retain();
+    return new StoredView(snapshot, header, references);
+  }
+
+  @Override
+  public Position getPosition() {
+    return header.position();
+  }
+
+  @Override
+  public long getTombstoneHorizon() {
+    return header.tombstoneHorizon();
+  }
+
+  @Override
+  public @Nullable Effect get(RecordKey key) {
+    checkOpen();
+    return key.getPartitionLength() == 0
+        ? null
+        : StoredRecords.decodeLiveRecord(key, snapshot.get(key.getEncoded()));
+  }
+
+  @Override
+  public StateCursor openCursor(KeyRange range, Direction direction) {
+    checkOpen();
+    return new Cursor(range.intersect(CommittedStore.ALL_RECORDS), direction);
+  }
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      references.release();
+    }
+  }
+
+  private void checkOpen() {
+    if (closed.get()) {
+      throw new IllegalStateException("view at CSN " + getPosition().getCsn() + " is closed");
+    }
+  }
+
+  private final class Cursor implements StateCursor {
+    private final KeyRange range;
+    private final Direction direction;
+    private final @Nullable StoreIterator iterator;
+    private boolean started;
+    private boolean ended;
+
+    Cursor(KeyRange range, Direction direction) {
+      this.range = range;
+      this.direction = direction;
+      iterator = range.isEmpty() ? null : snapshot.openIterator(range.startKey(), range.endKey());
+    }
+
+    @Override
+    public @Nullable Effect readNext() {
+      if (iterator == null || ended) {
+        return null;
+      }
+      if (direction == Direction.ASCENDING) {
+        ended = !(started ? iterator.moveNext() : iterator.seek(range.startKey()));
+      } else {
+        ended = !(started ? iterator.movePrevious() : iterator.seekForPrev(range.endKey()));
+      }
+      started = true;
+      return ended
+          ? null
+          : StoredRecords.decodeRecord(RecordKey.wrap(iterator.getKey()), iterator.getValue());
+    }
+
+    @Override
+    public void close() {
+      if (iterator != null) {
+        iterator.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.oxbow.replication.state;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.storage.KeyValueReader;
+import io.oxbow.storage.StoreBatch;
+import io.oxbow.storage.StoreIterator;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+
+/**
+ * Lists deleted keys in version order, so that a sweep costs in proportion to the deletions and not
+ * to the store. One row holds many keys, under the highest of their versions. An instance collects
+ * the rows of one batch, on one thread at a time.
+ */
+final class TombstoneIndex {
+  private static final int MAX_ROW_BYTES = 8 << 10;
+  private static final byte[] PREFIX = {0, 'd'};
+  private static final byte[] END_KEY = {0, 'e'};
+
+  private final NavigableMap<byte[], byte[]> rows = createRowMap();
+  private final ByteWriter row = new ByteWriter(0);
+  private long rowVersion;
+
+  static NavigableMap<byte[], byte[]> createRowMap() {
+    return new TreeMap<>(Arrays::compareUnsigned);
+  }
+
+  void addKey(byte[] keyBuffer, int keyOffset, int keyLength, long version) {
+    row.writeVarint(keyLength);
+    row.writeRaw(keyBuffer, keyOffset, keyLength);
+    rowVersion = Math.max(rowVersion, version);
+    if (row.getLength() >= MAX_ROW_BYTES) {
+      finishRow();
+    }
+  }
+
+  NavigableMap<byte[], byte[]> finishRows() {
+    if (row.getLength() > 0) {
+      finishRow();
+    }
+    return rows;
+  }
+
+  static byte[] getFirstKey() {
+    return PREFIX;
+  }
+
+  static void deleteRows(StoreBatch batch) {
+    batch.deleteRange(PREFIX, END_KEY);
+  }
+
+  /**
+   * Adds to {@code batch} the deletion of the rows from {@code startKey} up to {@code horizon}, and
+   * of their tombstones. It stops at the first row boundary after {@code maxKeyCount} keys.
+   */
+  static Sweep sweepRows(
+      KeyValueReader store, byte[] startKey, long horizon, int maxKeyCount, StoreBatch batch) {
+    byte[] endKey = createRowKey(horizon + 1, 0);
+    if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
+      return new Sweep(startKey, 0, false);
+    }
+    long highestVersion = 0;
+    int keyCount = 0;
+    try (StoreIterator iterator = store.openIterator(startKey, endKey)) {
+      for (boolean found = iterator.seek(startKey); found; found = iterator.moveNext()) {
+        if (keyCount >= maxKeyCount) {
+          return new Sweep(iterator.getKey(), highestVersion, true);
+        }
+        for (ByteReader keys = new ByteReader(iterator.getValue()); keys.hasRemaining(); ) {
+          byte[] key = keys.readBytes();
+          byte[] stored = store.get(key);
+          Effect current =
+              stored == null ? null : StoredRecords.decodeRecord(RecordKey.wrap(key), stored);
+          // The key may have been written, and deleted again, since this row listed it.
+          if (current != null && current.isDeletion() && current.version() <= horizon) {
+            batch.delete(key);
+            highestVersion = Math.max(highestVersion, current.version());
+          }
+          keyCount++;
+        }
+        batch.delete(iterator.getKey());
+      }
+    }
+    return new Sweep(endKey, highestVersion, false);
+  }
+
+  /** The checksum only keeps rows of one version apart. */
+  private void finishRow() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(row.getBuffer(), 0, row.getLength());
+    rows.put(createRowKey(rowVersion, (int) checksum.getValue()), row.toByteArray());
+    row.truncate(0);
+    rowVersion = 0;
+  }
+
+  private static byte[] createRowKey(long version, int discriminator) {
+    return ByteBuffer.allocate(PREFIX.length + Long.BYTES + Integer.BYTES)
+        .put(PREFIX)
+        .putLong(version)
+        .putInt(discriminator)
+        .array();
+  }
+
+  /** Where the next sweep starts, the newest tombstone dropped, and whether due rows remain. */
+  record Sweep(byte[] nextKey, long highestVersion, boolean hasMore) {}
+}

@@ -1,5 +1,6 @@
 package io.oxbow.server.security;
 
+import io.oxbow.engine.Role;
 import java.time.Instant;
 import java.util.List;
 

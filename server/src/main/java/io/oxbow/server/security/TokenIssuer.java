@@ -12,6 +12,8 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.SessionKey;
 import io.oxbow.server.config.ConfigurationException;
 import io.oxbow.server.config.ConfigurationFiles;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Signs access tokens, which are ES256 JSON Web Tokens. Nodes hold only the public key, so a
@@ -84,6 +87,12 @@ public final class TokenIssuer {
   /** Issues a token that the nodes of {@code sites} accept; {@code "hq"} names the commit nodes. */
   public IssuedToken issueToken(
       String principal, Role role, List<String> sites, Duration lifetime) {
+    if (!SessionKey.isValidName(principal) || sites.isEmpty()) {
+      throw new ConfigurationException(
+          "a token needs a site, and a principal of 1 to "
+              + SessionKey.MAX_NAME_BYTES
+              + " bytes without control characters");
+    }
     Credential credential =
         new Credential(
             HexFormat.of().toHexDigits(RANDOM.nextLong()),
@@ -95,7 +104,7 @@ public final class TokenIssuer {
         new JWTClaimsSet.Builder()
             .jwtID(credential.id())
             .subject(principal)
-            .claim(Credential.ROLE_CLAIM, role.getLabel())
+            .claim(Credential.ROLE_CLAIM, role.name().toLowerCase(Locale.ROOT))
             .audience(credential.sites())
             .claim("exp", credential.expiresAt().getEpochSecond())
             .build();

@@ -53,6 +53,14 @@ public final class VersionVector {
     return index < 0 ? 0 : timestamps[index];
   }
 
+  public long getMaxTimestamp() {
+    long max = 0;
+    for (long timestamp : timestamps) {
+      max = Math.max(max, timestamp);
+    }
+    return max;
+  }
+
   public boolean covers(long originId, long timestamp) {
     return getTimestamp(originId) >= timestamp;
   }

@@ -5,6 +5,7 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Invariants;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The verdicts of consecutive writes of one session, stored as one record. The record's key holds
@@ -19,6 +20,12 @@ public record VerdictRun(
 
   public boolean isExpired() {
     return verdicts.isEmpty();
+  }
+
+  /** Returns the verdict of {@code sequence}, or null if it is outside the run or has expired. */
+  public @Nullable Verdict findVerdict(long sequence) {
+    long index = sequence - firstSequence;
+    return index >= 0 && index < verdicts.size() ? verdicts.get((int) index) : null;
   }
 
   public static VerdictRun decode(long lastSequence, byte[] value) {

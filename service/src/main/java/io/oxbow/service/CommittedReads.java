@@ -1,13 +1,157 @@
 package io.oxbow.service;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
+import io.oxbow.replication.state.StateView;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The reads of committed state that both roles serve. */
+/** The reads of committed state that both roles serve. Each does a bounded amount of work. */
 public final class CommittedReads {
+  /** A page ends once it holds this much. */
+  public static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /** A scan page ends once it has passed this many deleted records. */
+  private static final int MAX_SKIPPED_RECORDS = 10_000;
+
+  /** The most records that {@link #listChangesFromState} examines. */
+  private static final int MAX_EXAMINED_RECORDS = 50_000;
+
   private CommittedReads() {}
 
   /** Returns whether {@code site} may read {@code partition}. The server checks roles. */
   public static boolean canRead(Catalog catalog, String site, String partition) {
     return partition.equals(Catalog.SYSTEM_PARTITION) || catalog.canRead(site, partition);
+  }
+
+  public static Catalog loadCatalog(StateView state) {
+    Catalog.Builder builder = Catalog.EMPTY.toBuilder();
+    RecordKey prefix = RecordKey.of(Catalog.SYSTEM_PARTITION, "");
+    for (Effect record : state.scan(prefix, null, Integer.MAX_VALUE)) {
+      builder.applyRecord(record.key(), record.version(), record.value());
+    }
+    return builder.build();
+  }
+
+  public static RecordResult getRecord(StateView state, RecordKey key) {
+    Effect record = state.get(key);
+    long csn = state.getPosition().getCsn();
+    return record == null ? new RecordResult(key, null, 0, false, csn) : toResult(record, csn);
+  }
+
+  public static RecordPage scanRecords(StateView state, ScanRequest request) {
+    return scanRecords(state, request, unused -> Collections.emptyIterator());
+  }
+
+  /**
+   * Scans {@code state} under an overlay of tentative values.
+   *
+   * @param openOverlay returns the overlay's values and deletions from a key on, in key order
+   */
+  public static RecordPage scanRecords(
+      StateView state, ScanRequest request, Function<RecordKey, Iterator<Effect>> openOverlay) {
+    RecordKey prefix = RecordKey.of(request.partition(), request.prefix());
+    KeyRange range = KeyRange.ofPrefix(prefix);
+    if (request.after() != null) {
+      range = range.startAfter(RecordKey.of(request.partition(), request.after()));
+    }
+    long csn = state.getPosition().getCsn();
+    Iterator<Effect> overlay = openOverlay.apply(RecordKey.wrap(range.startKey()));
+    List<RecordResult> records = new ArrayList<>();
+    try (StateCursor cursor = state.openCursor(range, StateCursor.Direction.ASCENDING)) {
+      Effect committed = cursor.readNext();
+      Effect tentative = readOverlay(overlay, prefix);
+      RecordKey lastKey = prefix;
+      long bytes = 0;
+      int skippedCount = 0;
+      while (committed != null || tentative != null) {
+        RecordResult next;
+        if (committed != null
+            && (tentative == null || committed.key().compareTo(tentative.key()) < 0)) {
+          next = toResult(committed, csn);
+          committed = cursor.readNext();
+        } else {
+          Effect change = Objects.requireNonNull(tentative);
+          long version = 0;
+          if (committed != null && committed.key().equals(change.key())) {
+            version = committed.isDeletion() ? 0 : committed.version();
+            committed = cursor.readNext();
+          }
+          next = new RecordResult(change.key(), change.value(), version, true, csn);
+          tentative = readOverlay(overlay, prefix);
+        }
+        byte[] value = next.value();
+        boolean full =
+            value == null
+                ? ++skippedCount > MAX_SKIPPED_RECORDS
+                : records.size() >= request.limit() || bytes >= MAX_PAGE_BYTES;
+        if (full) {
+          return new RecordPage(records, lastKey.getKey(), csn);
+        }
+        if (value != null) {
+          records.add(next);
+          bytes += value.length + next.key().getEncoded().length;
+        }
+        lastKey = next.key();
+      }
+    }
+    return new RecordPage(records, null, csn);
+  }
+
+  /**
+   * Derives one frame from the records' versions, for a reader behind the retained log. Returns
+   * null if deletions would be missing, or the partition is too large for one frame.
+   */
+  public static @Nullable ChangePage listChangesFromState(
+      StateView state, String partition, long afterCsn) {
+    if (afterCsn > 0 && afterCsn < state.getTombstoneHorizon()) {
+      return null;
+    }
+    long csn = state.getPosition().getCsn();
+    List<RecordResult> changes = new ArrayList<>();
+    KeyRange range = KeyRange.ofPrefix(RecordKey.of(partition, ""));
+    try (StateCursor cursor = state.openCursor(range, StateCursor.Direction.ASCENDING)) {
+      long bytes = 0;
+      int examinedCount = 0;
+      for (Effect effect = cursor.readNext(); effect != null; effect = cursor.readNext()) {
+        bytes += effect.getSizeBytes();
+        if (++examinedCount > MAX_EXAMINED_RECORDS || bytes > 4L * MAX_PAGE_BYTES) {
+          return null;
+        }
+        if (effect.version() > afterCsn) {
+          changes.add(toResult(effect, csn));
+        }
+      }
+    }
+    changes.sort(Comparator.comparingLong(RecordResult::version));
+    return new ChangePage(afterCsn, csn, changes);
+  }
+
+  public static Refusal createChangesExpired(long afterCsn) {
+    return new Refusal(
+        ErrorCode.EXPIRED,
+        "the changes after CSN " + afterCsn + " are no longer retained; scan the partition",
+        "after",
+        0);
+  }
+
+  /** Returns a committed record or deletion as the view at {@code csn} shows it. */
+  public static RecordResult toResult(Effect effect, long csn) {
+    return new RecordResult(effect.key(), effect.value(), effect.version(), false, csn);
+  }
+
+  private static @Nullable Effect readOverlay(Iterator<Effect> overlay, RecordKey prefix) {
+    Effect next = overlay.hasNext() ? overlay.next() : null;
+    return next != null && next.key().startsWith(prefix) ? next : null;
   }
 }

@@ -31,6 +31,12 @@ public record WriteStatus(
         false);
   }
 
+  public WriteStatus withSingleDisk(boolean value) {
+    return value == singleDisk
+        ? this
+        : new WriteStatus(session, sequence, csn, outcome, detail, contentHash, value);
+  }
+
   public boolean isTentative() {
     return csn == 0;
   }

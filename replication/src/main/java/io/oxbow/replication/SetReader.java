@@ -1,0 +1,102 @@
+package io.oxbow.replication;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
+import io.oxbow.replication.state.StateView;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a replica set's verdicts, exceptions and committed vector from one view. */
+public record SetReader(StateView state, SetRecords records) {
+  /** A page of verdicts or exceptions ends once it holds this much. */
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  public VersionVector readCommittedVector() {
+    VersionVector vector = VersionVector.EMPTY;
+    for (Effect origin : state.scan(records.getOriginPrefix(), null, Integer.MAX_VALUE)) {
+      vector =
+          vector.advance(
+              SetRecords.getKeyNumber(origin.key()),
+              SetRecords.decodeTimestamp(origin.getLiveValue()));
+    }
+    return vector;
+  }
+
+  /** Returns the highest sequence of {@code session} that committed through this set, or 0. */
+  public long readLastSequence(SessionKey session) {
+    Effect run =
+        state.findFloor(
+            records.createSessionPrefix(session),
+            records.createVerdictRunKey(session, Long.MAX_VALUE));
+    return run == null ? 0 : SetRecords.getKeyNumber(run.key());
+  }
+
+  /** Returns the run that contains {@code sequence}, which may be an expired one. */
+  public @Nullable VerdictRun findRun(SessionKey session, long sequence) {
+    Effect record =
+        state.findCeiling(
+            records.createSessionPrefix(session), records.createVerdictRunKey(session, sequence));
+    VerdictRun run = record == null ? null : decodeRun(record);
+    return run != null && run.firstSequence() <= sequence ? run : null;
+  }
+
+  public @Nullable Verdict findVerdict(SessionKey session, long sequence) {
+    VerdictRun run = findRun(session, sequence);
+    return run == null ? null : run.findVerdict(sequence);
+  }
+
+  /** Returns the verdicts after {@code afterSequence}, up to the first that this set lacks. */
+  public List<Verdict> listConsecutiveVerdicts(SessionKey session, long afterSequence, int limit) {
+    List<Verdict> verdicts = new ArrayList<>();
+    KeyRange range =
+        KeyRange.ofPrefix(records.createSessionPrefix(session))
+            .startAfter(records.createVerdictRunKey(session, afterSequence));
+    try (StateCursor cursor = state.openCursor(range, StateCursor.Direction.ASCENDING)) {
+      long nextSequence = afterSequence + 1;
+      long bytes = 0;
+      while (verdicts.size() < limit && bytes < MAX_PAGE_BYTES) {
+        Effect record = cursor.readNextLive();
+        VerdictRun run = record == null ? null : decodeRun(record);
+        if (record == null || run == null || run.firstSequence() > nextSequence) {
+          break;
+        }
+        for (Verdict verdict : run.verdicts()) {
+          if (verdict.sequence() >= nextSequence && verdicts.size() < limit) {
+            verdicts.add(verdict);
+          }
+        }
+        nextSequence = run.lastSequence() + 1;
+        bytes += record.getSizeBytes();
+      }
+    }
+    return verdicts;
+  }
+
+  public List<ExceptionRecord> listExceptions(long afterCsn, int limit) {
+    RecordKey after = records.createExceptionKey(afterCsn);
+    List<ExceptionRecord> exceptions = new ArrayList<>();
+    try (StateCursor cursor =
+        state.openCursor(
+            KeyRange.ofPrefix(records.getExceptionPrefix()).startAfter(after),
+            StateCursor.Direction.ASCENDING)) {
+      for (long bytes = 0; exceptions.size() < limit && bytes < MAX_PAGE_BYTES; ) {
+        Effect record = cursor.readNextLive();
+        if (record == null) {
+          break;
+        }
+        exceptions.add(ExceptionRecord.decode(record.getLiveValue()));
+        bytes += record.getSizeBytes();
+      }
+    }
+    return exceptions;
+  }
+
+  private static VerdictRun decodeRun(Effect record) {
+    return VerdictRun.decode(SetRecords.getKeyNumber(record.key()), record.getLiveValue());
+  }
+}

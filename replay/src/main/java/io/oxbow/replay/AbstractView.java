@@ -1,0 +1,164 @@
+package io.oxbow.replay;
+
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.Write;
+import io.oxbow.runtime.Invariants;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The call protocol of a {@link TentativeView}, apart from any replay algorithm: which calls are
+ * legal when, step budgets, and counters. Owned by one thread.
+ *
+ * <p>A rebase is first <em>waiting</em> for the cleanup of the previous one, then runs as a
+ * <em>pass</em>, and is then published.
+ */
+abstract class AbstractView implements TentativeView {
+  /** An append adds one step to a running pass, so paying for two makes the pass end. */
+  private static final int STEPS_PER_APPEND = 2;
+
+  private final WriteRunner runner;
+  private RecordReader publishedBase;
+  private @Nullable Rebase rebase;
+  private boolean isPassRunning;
+  private @Nullable Execution predictedExecution;
+  private Stamp greatestStamp = new Stamp(0, 0, 0);
+  private long executionCount;
+  private long replayCount;
+  private long stepCount;
+  private long rebaseCount;
+
+  AbstractView(WriteRunner runner, RecordReader base) {
+    this.runner = runner;
+    publishedBase = base;
+  }
+
+  /** Returns the reader for one prediction. */
+  abstract RecordReader openPublishedReader();
+
+  /** Appends the write that has just run on {@link #openPublishedReader}. */
+  abstract void appendWrite(Stamp stamp, Write write, Execution execution);
+
+  abstract void startPass(Rebase rebase);
+
+  /** Does one step of the running pass, or returns false if the pass is ready to publish. */
+  abstract boolean stepPass();
+
+  abstract void publishPass();
+
+  /** Does one step that must precede the next pass, or returns false if there is none. */
+  abstract boolean stepAfterPublication();
+
+  /** Does one bounded piece of optional work, or returns false if there is none. */
+  abstract boolean reclaimSpace();
+
+  final RecordReader getPublishedBase() {
+    return publishedBase;
+  }
+
+  final Execution runWrite(Write write, RecordReader reader, boolean isReplay) {
+    executionCount++;
+    if (isReplay) {
+      replayCount++;
+    }
+    return runner.run(write, reader);
+  }
+
+  @Override
+  public final Execution predict(Write write) {
+    predictedExecution = runWrite(write, openPublishedReader(), false);
+    return predictedExecution;
+  }
+
+  @Override
+  public final void appendPredicted(Stamp stamp, Write write) {
+    Execution execution = predictedExecution;
+    if (execution == null) {
+      throw new IllegalStateException("append of " + stamp + " does not follow a prediction");
+    }
+    Invariants.check(
+        stamp.compareTo(greatestStamp) > 0, "appended %s after %s", stamp, greatestStamp);
+    predictedExecution = null;
+    greatestStamp = stamp;
+    appendWrite(stamp, write, execution);
+    if (isPassRunning) {
+      advancePass(STEPS_PER_APPEND);
+    }
+  }
+
+  @Override
+  public final void beginRebase(Rebase newRebase) {
+    Invariants.check(rebase == null, "a rebase began before the previous one was published");
+    predictedExecution = null;
+    rebase = newRebase;
+    if (!newRebase.insertions().isEmpty()) {
+      Stamp lastStamp = newRebase.insertions().getLast().stamp();
+      greatestStamp = lastStamp.compareTo(greatestStamp) > 0 ? lastStamp : greatestStamp;
+    }
+  }
+
+  @Override
+  public final boolean isRebasing() {
+    return rebase != null;
+  }
+
+  @Override
+  public final boolean stepRebase(int stepBudget) {
+    if (rebase == null) {
+      throw new IllegalStateException("stepRebase was called without a rebase");
+    }
+    predictedExecution = null;
+    int remainingBudget = stepBudget;
+    if (!isPassRunning) {
+      remainingBudget -= advanceCleanup(stepBudget);
+      if (remainingBudget == 0) {
+        return false;
+      }
+      // Space must shrink even if rebases follow one another with no call to stepCleanup.
+      reclaimSpace();
+      startPass(rebase);
+      isPassRunning = true;
+    }
+    if (!advancePass(remainingBudget)) {
+      return false;
+    }
+    publishPass();
+    publishedBase = rebase.base();
+    rebase = null;
+    isPassRunning = false;
+    rebaseCount++;
+    return true;
+  }
+
+  @Override
+  public final boolean stepCleanup(int stepBudget) {
+    predictedExecution = null;
+    return isPassRunning || (advanceCleanup(stepBudget) < stepBudget && !reclaimSpace());
+  }
+
+  /** Returns whether the pass is ready to publish. */
+  private boolean advancePass(int stepBudget) {
+    for (int step = 0; step < stepBudget; step++) {
+      if (!stepPass()) {
+        return true;
+      }
+      stepCount++;
+    }
+    return false;
+  }
+
+  /** Returns the number of steps done, which is below {@code stepBudget} if none is left. */
+  private int advanceCleanup(int stepBudget) {
+    int doneCount = 0;
+    while (doneCount < stepBudget && stepAfterPublication()) {
+      doneCount++;
+    }
+    return doneCount;
+  }
+
+  @Override
+  public final ReplayCounters getCounters() {
+    return new ReplayCounters(executionCount, replayCount, stepCount, rebaseCount);
+  }
+}

@@ -1,0 +1,105 @@
+package io.oxbow.replay;
+
+import static io.oxbow.replay.memory.PagedHeap.NULL;
+
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The reader of one execution, which collects its {@link KeyAccess} to each key in order. */
+abstract class AccessSet implements RecordReader {
+  /** Up to this size, a linear search is faster than building a hash table. */
+  private static final int MAX_UNINDEXED_COUNT = 16;
+
+  private final KeyTable keys;
+  private final RecordReader base;
+  private final List<KeyAccess> accesses = new ArrayList<>();
+  private @Nullable Map<RecordKey, KeyAccess> accessesByKey;
+
+  AccessSet(KeyTable keys, RecordReader base) {
+    this.keys = keys;
+    this.base = base;
+  }
+
+  /** Returns the value of the key just before the write. */
+  abstract byte @Nullable [] loadInput(KeyAccess access);
+
+  final byte @Nullable [] getInput(KeyAccess access) {
+    if (!access.hasInput) {
+      access.input = loadInput(access);
+      access.hasInput = true;
+    }
+    return access.input;
+  }
+
+  /** Returns the base value, from the key's node if {@code isCacheValid} and it has the value. */
+  final byte @Nullable [] loadBaseValue(KeyAccess access, boolean isCacheValid) {
+    if (isCacheValid && access.keyNode != NULL && keys.hasBaseValue(access.keyNode)) {
+      return keys.loadBaseValue(access.keyNode);
+    }
+    access.isInputFromBase = isCacheValid;
+    return base.read(access.key);
+  }
+
+  @Override
+  public final byte @Nullable [] read(RecordKey key) {
+    KeyAccess access = findOrAddAccess(key);
+    access.isRead = true;
+    return getInput(access);
+  }
+
+  @Override
+  public final boolean holdsPartition(RecordKey key) {
+    return base.holdsPartition(key);
+  }
+
+  final void addEffects(Execution execution) {
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      KeyAccess access = findOrAddAccess(execution.getEffectKey(index));
+      access.isWritten = true;
+      access.output = execution.getEffectValue(index);
+    }
+  }
+
+  final List<KeyAccess> getAccesses() {
+    return accesses;
+  }
+
+  final void addAccess(KeyAccess access) {
+    accesses.add(access);
+    if (accessesByKey != null) {
+      accessesByKey.put(access.key, access);
+    } else if (accesses.size() > MAX_UNINDEXED_COUNT) {
+      accessesByKey = new HashMap<>();
+      for (KeyAccess other : accesses) {
+        accessesByKey.put(other.key, other);
+      }
+    }
+  }
+
+  private KeyAccess findOrAddAccess(RecordKey key) {
+    KeyAccess access = findAccess(key);
+    if (access == null) {
+      access = new KeyAccess(key, keys.findNode(key), NULL);
+      addAccess(access);
+    }
+    return access;
+  }
+
+  private @Nullable KeyAccess findAccess(RecordKey key) {
+    if (accessesByKey != null) {
+      return accessesByKey.get(key);
+    }
+    for (KeyAccess access : accesses) {
+      if (access.key.equals(key)) {
+        return access;
+      }
+    }
+    return null;
+  }
+}

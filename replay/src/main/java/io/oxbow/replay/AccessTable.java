@@ -1,0 +1,172 @@
+package io.oxbow.replay;
+
+import static io.oxbow.replay.ValueTable.NONE;
+import static io.oxbow.replay.memory.PagedHeap.NULL;
+
+import io.oxbow.engine.Stamp;
+import io.oxbow.replay.memory.PagedHeap;
+import io.oxbow.replay.memory.Treap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The read sets and effects of the tail in paged memory: one node per write and key that it reads
+ * or writes. Owned by one thread.
+ *
+ * <p>Each key has two chains in tentative order. <em>Writers</em> have an output, and may also
+ * read; <em>readers</em> only read. The input of an access is the output of the preceding writer,
+ * or the base value. Separate chains find that writer without passing any reader.
+ */
+final class AccessTable {
+  /** The size of the chain headers, which are at the start of a key's node. */
+  static final int CHAIN_HEADER_BYTES = 2 * Treap.HEADER_BYTES;
+
+  // Offsets in a node.
+  private static final int CHAIN_LINKS = 0;
+  private static final int KEY_NODE = CHAIN_LINKS + Treap.LINK_BYTES;
+  private static final int WRITE_NODE = KEY_NODE + 4;
+  private static final int NEXT_OF_WRITE = WRITE_NODE + 4;
+  private static final int OUTPUT = NEXT_OF_WRITE + 4;
+  private static final int OBSERVED_INPUT = OUTPUT + 4;
+  private static final int IS_READ = OBSERVED_INPUT + 4;
+  private static final int NODE_BYTES = 48;
+
+  private final PagedHeap heap;
+  private final ValueTable values;
+  private final WriteTable writes;
+  private final Treap writers;
+  private final Treap readers;
+
+  AccessTable(PagedHeap heap, ValueTable values, WriteTable writes) {
+    this.heap = heap;
+    this.values = values;
+    this.writes = writes;
+    writers = new Treap(heap, 0, CHAIN_LINKS);
+    readers = new Treap(heap, Treap.HEADER_BYTES, CHAIN_LINKS);
+  }
+
+  /** Records {@code access} of a write that is later than all others. */
+  int appendNode(int writeNode, KeyAccess access) {
+    Treap chain = access.isWritten ? writers : readers;
+    return addNode(writeNode, access, chain, chain.getLast(access.keyNode));
+  }
+
+  /** Records {@code access} of the write with {@code stamp}, anywhere in the tail. */
+  int insertNode(int writeNode, Stamp stamp, KeyAccess access) {
+    Treap chain = access.isWritten ? writers : readers;
+    return addNode(writeNode, access, chain, findPrevious(chain, access.keyNode, stamp));
+  }
+
+  private int addNode(int writeNode, KeyAccess access, Treap chain, int previous) {
+    int node = heap.allocateZeroed(NODE_BYTES);
+    heap.putInt(node, KEY_NODE, access.keyNode);
+    heap.putInt(node, WRITE_NODE, writeNode);
+    updateNode(node, access);
+    chain.insertAfter(access.keyNode, previous, node);
+    return node;
+  }
+
+  /** Records {@code access} in a node that is already in the right chain. */
+  void updateNode(int node, KeyAccess access) {
+    heap.putInt(node, IS_READ, access.isRead ? 1 : 0);
+    if (access.isWritten) {
+      heap.putInt(node, OUTPUT, values.replace(heap.getInt(node, OUTPUT), access.output));
+    }
+  }
+
+  /** Frees a node that has no observed input. */
+  void freeNode(int node) {
+    (isWriter(node) ? writers : readers).remove(getKeyNode(node), node);
+    values.free(heap.getInt(node, OUTPUT));
+    heap.free(node);
+  }
+
+  int getKeyNode(int node) {
+    return heap.getInt(node, KEY_NODE);
+  }
+
+  int getWriteNode(int node) {
+    return heap.getInt(node, WRITE_NODE);
+  }
+
+  int getNextOfWrite(int node) {
+    return heap.getInt(node, NEXT_OF_WRITE);
+  }
+
+  /** Makes {@code node} follow {@code previous}, or come first, among the accesses of a write. */
+  void linkInWrite(int writeNode, int previous, int node) {
+    if (previous == NULL) {
+      writes.setFirstAccess(writeNode, node);
+    } else {
+      heap.putInt(previous, NEXT_OF_WRITE, node);
+    }
+  }
+
+  boolean isWriter(int node) {
+    return heap.getInt(node, OUTPUT) != NONE;
+  }
+
+  boolean isRead(int node) {
+    return heap.getInt(node, IS_READ) != 0;
+  }
+
+  byte @Nullable [] loadOutput(int writer) {
+    return values.load(heap.getInt(writer, OUTPUT));
+  }
+
+  /** Returns whether the input that the write read is recorded, because it may have changed. */
+  boolean hasObservedInput(int node) {
+    return heap.getInt(node, OBSERVED_INPUT) != NONE;
+  }
+
+  void setObservedInput(int node, byte @Nullable [] input) {
+    heap.putInt(node, OBSERVED_INPUT, values.replace(NONE, input));
+  }
+
+  byte @Nullable [] takeObservedInput(int node) {
+    int handle = heap.getInt(node, OBSERVED_INPUT);
+    byte[] input = values.load(handle);
+    values.free(handle);
+    heap.putInt(node, OBSERVED_INPUT, NONE);
+    return input;
+  }
+
+  int getLastWriter(int keyNode) {
+    return writers.getLast(keyNode);
+  }
+
+  boolean hasAccesses(int keyNode) {
+    return writers.getLast(keyNode) != NULL || readers.getLast(keyNode) != NULL;
+  }
+
+  int getFirstOfKey(int keyNode) {
+    return chooseEarlier(writers.getFirst(keyNode), readers.getFirst(keyNode));
+  }
+
+  /** Returns the last writer before {@code stamp}, whose own access is {@code node} or NULL. */
+  int findPreviousWriter(int keyNode, Stamp stamp, int node) {
+    return node != NULL && isWriter(node)
+        ? writers.getPrevious(node)
+        : findPrevious(writers, keyNode, stamp);
+  }
+
+  /** Returns the first access after {@code stamp}, whose own access is {@code node} or NULL. */
+  int findNextOfKey(int keyNode, Stamp stamp, int node) {
+    boolean isWriter = node != NULL && isWriter(node);
+    boolean isReader = node != NULL && !isWriter;
+    return chooseEarlier(
+        writers.getNextOrFirst(keyNode, isWriter ? node : findPrevious(writers, keyNode, stamp)),
+        readers.getNextOrFirst(keyNode, isReader ? node : findPrevious(readers, keyNode, stamp)));
+  }
+
+  private int findPrevious(Treap chain, int keyNode, Stamp stamp) {
+    return chain.findLast(keyNode, node -> writes.compareStamp(getWriteNode(node), stamp) < 0);
+  }
+
+  private int chooseEarlier(int first, int second) {
+    if (first == NULL || second == NULL) {
+      return first == NULL ? second : first;
+    }
+    Stamp secondStamp = writes.getStamp(getWriteNode(second));
+    return writes.compareStamp(getWriteNode(first), secondStamp) < 0 ? first : second;
+  }
+}

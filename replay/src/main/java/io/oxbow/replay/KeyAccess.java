@@ -1,0 +1,40 @@
+package io.oxbow.replay;
+
+import io.oxbow.engine.RecordKey;
+import org.jspecify.annotations.Nullable;
+
+/** What one execution does to one key, before an {@link AccessTable} records it. */
+final class KeyAccess {
+  final RecordKey key;
+
+  /** The key's node in the {@link KeyTable}, or NULL if it has none yet. */
+  int keyNode;
+
+  /** The node of the write's previous execution in the {@link AccessTable}, or NULL. */
+  final int oldNode;
+
+  boolean isRead;
+  boolean isWritten;
+
+  /** The value that the write leaves if {@link #isWritten}; null is a deletion. */
+  byte @Nullable [] output;
+
+  /** The value just before the write if {@link #hasInput}; null is an absent record. */
+  byte @Nullable [] input;
+
+  boolean hasInput;
+
+  /** Whether {@link #input} was read from the base, which the key's node has yet to cache. */
+  boolean isInputFromBase;
+
+  /** The input of the previous execution if {@link #hasOldInput}; otherwise it is unchanged. */
+  byte @Nullable [] oldInput;
+
+  boolean hasOldInput;
+
+  KeyAccess(RecordKey key, int keyNode, int oldNode) {
+    this.key = key;
+    this.keyNode = keyNode;
+    this.oldNode = oldNode;
+  }
+}

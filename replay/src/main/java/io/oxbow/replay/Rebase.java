@@ -1,0 +1,35 @@
+package io.oxbow.replay;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.Write;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One atomic change to the base and the tail of a {@link TentativeView}. The lists have random
+ * access, and must not change until the rebase is published.
+ *
+ * @param base the new committed prefix, which may be the current one
+ * @param changes every key whose committed value may differ from the current base, where a key's
+ *     last change wins; or null if anything may have changed, which replays the whole tail
+ * @param committedVector the writes that it covers leave the tail
+ * @param removals further writes that leave the tail, in any order, possibly among {@code
+ *     insertions}; unknown stamps are ignored
+ * @param insertions new writes in ascending order, none covered by {@code committedVector}
+ */
+public record Rebase(
+    RecordReader base,
+    @Nullable List<Change> changes,
+    VersionVector committedVector,
+    List<Stamp> removals,
+    List<Insertion> insertions) {
+
+  /** A record's new committed value, which is null if it was deleted. */
+  public record Change(RecordKey key, byte @Nullable [] value) {}
+
+  /** A write that enters the tail at any position. */
+  public record Insertion(Stamp stamp, Write write) {}
+}

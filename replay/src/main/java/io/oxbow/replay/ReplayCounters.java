@@ -1,0 +1,12 @@
+package io.oxbow.replay;
+
+/**
+ * Totals since a {@link TentativeView} was created.
+ *
+ * @param executionCount all runs: predictions, first runs of inserted writes, and replays
+ * @param replayCount runs of writes that had run before
+ * @param stepCount rebase steps, not counting cleanup
+ * @param rebaseCount published rebases
+ */
+public record ReplayCounters(
+    long executionCount, long replayCount, long stepCount, long rebaseCount) {}

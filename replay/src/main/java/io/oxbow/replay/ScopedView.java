@@ -1,0 +1,221 @@
+package io.oxbow.replay;
+
+import static io.oxbow.replay.WriteTable.INSERTED;
+import static io.oxbow.replay.WriteTable.REMOVED;
+import static io.oxbow.replay.memory.PagedHeap.NULL;
+
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.Write;
+import io.oxbow.replay.memory.BPlusTree;
+import io.oxbow.replay.memory.Blobs;
+import io.oxbow.replay.memory.PageCache;
+import io.oxbow.replay.memory.PageCacheLimits;
+import io.oxbow.replay.memory.PagedHeap;
+import io.oxbow.storage.Disk;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tentative view with dependency-scoped replay: a write runs again exactly when a value that it
+ * read differs, and a rebase does not visit the rest of the tail. {@link ScopedPass} has the
+ * algorithm. Owned by one thread.
+ *
+ * <p>The tail and its index live outside the Java heap and spill to scratch files. A key may have
+ * at most {@value BPlusTree#MAX_KEY_BYTES} bytes.
+ */
+public final class ScopedView extends AbstractView {
+  private final PredictionListener listener;
+  private final PageCache pages;
+  private final PagedHeap heap;
+  private final WriteTable writes;
+  private final AccessTable accesses;
+  private final KeyTable keys;
+  private @Nullable ScopedPass pass;
+  private @Nullable AccessSet predictedAccesses;
+  private long writeCount;
+
+  public ScopedView(
+      WriteRunner runner,
+      RecordReader base,
+      PredictionListener listener,
+      Disk disk,
+      ReplaySettings settings) {
+    super(runner, base);
+    this.listener = listener;
+    pages =
+        new PageCache(
+            disk, new PageCacheLimits(settings.minCacheBytes(), settings.maxCacheBytes()));
+    heap = new PagedHeap(pages);
+    Blobs blobs = new Blobs(heap);
+    ValueTable values = new ValueTable(blobs);
+    writes = new WriteTable(heap, blobs);
+    accesses = new AccessTable(heap, values, writes);
+    keys = new KeyTable(heap, new BPlusTree(pages), values, accesses);
+  }
+
+  public SpaceUsage getSpaceUsage() {
+    return new SpaceUsage(
+        pages.getAllocatedBytes(),
+        pages.getMemoryBytes(),
+        pages.getScratchBytes(),
+        pages.getLoadCount(),
+        heap.getObjectCount());
+  }
+
+  @Override
+  public @Nullable TentativeValue get(RecordKey key) {
+    int keyNode = keys.findNode(key);
+    return hasPublishedValue(keyNode)
+        ? new TentativeValue(key, keys.loadPublishedValue(keyNode, pass != null))
+        : null;
+  }
+
+  private boolean hasPublishedValue(int keyNode) {
+    return keyNode != NULL && keys.hasPublishedValue(keyNode, pass != null);
+  }
+
+  @Override
+  public Iterator<TentativeValue> scan(RecordKey from) {
+    return new Iterator<>() {
+      private int nextNode = keys.findPublishedCeiling(from.getEncoded(), pass != null);
+
+      @Override
+      public boolean hasNext() {
+        return nextNode != NULL;
+      }
+
+      @Override
+      public TentativeValue next() {
+        if (nextNode == NULL) {
+          throw new NoSuchElementException();
+        }
+        RecordKey key = keys.loadKey(nextNode);
+        byte[] value = keys.loadPublishedValue(nextNode, pass != null);
+        byte[] successor = Arrays.copyOf(key.getEncoded(), key.getEncoded().length + 1);
+        nextNode = keys.findPublishedCeiling(successor, pass != null);
+        return new TentativeValue(key, value);
+      }
+    };
+  }
+
+  @Override
+  public @Nullable Prediction getPrediction(Stamp stamp) {
+    int writeNode = writes.findNode(stamp);
+    if (writeNode == NULL || writes.hasFlag(writeNode, pass != null ? INSERTED : REMOVED)) {
+      return null;
+    }
+    return pass != null
+        ? writes.loadPredictionBeforePass(writeNode)
+        : writes.loadPrediction(writeNode);
+  }
+
+  @Override
+  public long getWriteCount() {
+    return writeCount;
+  }
+
+  @Override
+  RecordReader openPublishedReader() {
+    predictedAccesses =
+        new AccessSet(keys, getPublishedBase()) {
+          @Override
+          byte @Nullable [] loadInput(KeyAccess access) {
+            // While a pass runs, the cached base values are those of its new base.
+            return hasPublishedValue(access.keyNode)
+                ? keys.loadPublishedValue(access.keyNode, pass != null)
+                : loadBaseValue(access, pass == null);
+          }
+        };
+    return predictedAccesses;
+  }
+
+  @Override
+  void appendWrite(Stamp stamp, Write write, Execution execution) {
+    AccessSet accessSet = Objects.requireNonNull(predictedAccesses);
+    accessSet.addEffects(execution);
+    int writeNode = writes.addNode(stamp, write, 0);
+    writes.updatePrediction(writeNode, Prediction.of(execution));
+    int previous = NULL;
+    for (KeyAccess access : accessSet.getAccesses()) {
+      int node = appendAccess(writeNode, access);
+      accesses.linkInWrite(writeNode, previous, node);
+      previous = node;
+    }
+    if (pass != null) {
+      writes.enqueueVisit(writeNode);
+    }
+    writeCount++;
+  }
+
+  private int appendAccess(int writeNode, KeyAccess access) {
+    if (access.keyNode == NULL) {
+      access.keyNode = keys.addNode(access.key, access.isWritten, true);
+    }
+    if (access.isInputFromBase) {
+      keys.setBaseValue(access.keyNode, access.input);
+    }
+    int node = accesses.appendNode(writeNode, access);
+    if (access.isWritten) {
+      keys.publishAppendedValue(access.keyNode, access.output);
+    }
+    if (access.isRead && pass != null) {
+      // The write read the published view, so the pass must compare its inputs with the next one.
+      accesses.setObservedInput(node, access.input);
+    }
+    return node;
+  }
+
+  @Override
+  void startPass(Rebase rebase) {
+    pass = new ScopedPass(this, writes, accesses, keys, rebase);
+  }
+
+  @Override
+  boolean stepPass() {
+    return pass != null && pass.runStep();
+  }
+
+  @Override
+  void publishPass() {
+    writeCount += Objects.requireNonNull(pass).getWriteCountChange();
+    pass = null;
+  }
+
+  @Override
+  boolean stepAfterPublication() {
+    int writeNode = writes.pollModified();
+    if (writeNode == NULL) {
+      return keys.unfreezeNextNode();
+    }
+    if (writes.hasFlag(writeNode, REMOVED)) {
+      writes.freeNode(writeNode);
+      return true;
+    }
+    writes.clearFlag(writeNode, INSERTED);
+    Prediction superseded = writes.takeSupersededPrediction(writeNode);
+    if (superseded != null) {
+      Prediction prediction = writes.loadPrediction(writeNode);
+      if (!prediction.hasSameOutcomeAndResult(superseded)) {
+        listener.onPredictionChanged(
+            writes.getStamp(writeNode), writes.loadWrite(writeNode), prediction);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  boolean reclaimSpace() {
+    return pages.reclaimSpace();
+  }
+
+  @Override
+  public void close() {
+    pages.close();
+  }
+}

@@ -1,0 +1,76 @@
+package io.oxbow.replay;
+
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.Write;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effects and predictions of running the tail of tentative writes, in stamp order, over a base
+ * of committed state. Owned by one thread.
+ *
+ * <p>Reads and predictions use the <em>published</em> view. A {@link Rebase} computes the next view
+ * in bounded steps and replaces the published one atomically. A step handles one change, removal or
+ * write, and typically takes a few microseconds plus its reads of the base. After an exception from
+ * the runner, the base or the disk, the view can only be closed.
+ */
+public interface TentativeView extends AutoCloseable {
+  /** Runs {@code write} after the whole published tail, and changes nothing. */
+  Execution predict(Write write);
+
+  /**
+   * Appends the write of the last {@link #predict} call without running it again. It is visible at
+   * once. A running rebase includes it, and advances by two steps so that it always ends.
+   *
+   * @param stamp greater than every stamp appended or inserted so far
+   * @param write that write as it is logged, so with the result of {@link Write#withPrediction}:
+   *     replays must see a prediction that the client made binding
+   * @throws IllegalStateException if the view was modified or stepped since that call
+   */
+  void appendPredicted(Stamp stamp, Write write);
+
+  /** Returns null if no tentative write wrote {@code key}, so that the base has its value. */
+  @Nullable TentativeValue get(RecordKey key);
+
+  /**
+   * Returns the tentative values and deletions from {@code from} on, in key order and across
+   * partitions. The iterator is lazy, and valid until the view is modified or stepped.
+   */
+  Iterator<TentativeValue> scan(RecordKey from);
+
+  /** Returns null if the published tail has no write with {@code stamp}. */
+  @Nullable Prediction getPrediction(Stamp stamp);
+
+  /** Returns the length of the published tail. */
+  long getWriteCount();
+
+  ReplayCounters getCounters();
+
+  /** Starts {@code rebase} in constant time. The previous one must have been published. */
+  void beginRebase(Rebase rebase);
+
+  /** Returns whether a rebase has begun and is not yet published. */
+  boolean isRebasing();
+
+  /**
+   * Does at most {@code stepBudget} steps, starting with any cleanup left from the last rebase.
+   *
+   * @return true if this call published the rebase; the old base is then never read again
+   */
+  boolean stepRebase(int stepBudget);
+
+  /**
+   * Does at most {@code stepBudget} steps of the work that follows a publication: calling the
+   * {@link PredictionListener}, and returning memory and disk space. Call it until it returns true
+   * or the next rebase begins.
+   *
+   * @return true if nothing is left to do
+   */
+  boolean stepCleanup(int stepBudget);
+
+  /** Releases memory and scratch files. The bases belong to the caller. */
+  @Override
+  void close();
+}

@@ -1,0 +1,185 @@
+package io.oxbow.replay;
+
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.Write;
+import io.oxbow.runtime.Invariants;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bayou's original replay: every rebase undoes and redoes the whole tail, which is on the Java
+ * heap. It is the oracle of the property tests and the baseline of the benchmark. Owned by one
+ * thread.
+ */
+public final class TextbookView extends AbstractView {
+  private final PredictionListener listener;
+  private final Queue<ExecutedWrite> changedWrites = new ArrayDeque<>();
+  private State published;
+  private @Nullable Pass pass;
+
+  private record ExecutedWrite(Stamp stamp, Write write, Prediction prediction) {}
+
+  /** A tail and its effects over one base. */
+  private static final class State implements RecordReader {
+    final NavigableMap<Stamp, ExecutedWrite> tail = new TreeMap<>();
+    final NavigableMap<RecordKey, TentativeValue> overlay = new TreeMap<>();
+    private final RecordReader base;
+
+    State(RecordReader base) {
+      this.base = base;
+    }
+
+    ExecutedWrite addWrite(Stamp stamp, Write write, Execution execution) {
+      for (int index = 0; index < execution.getEffectCount(); index++) {
+        RecordKey key = execution.getEffectKey(index);
+        overlay.put(key, new TentativeValue(key, execution.getEffectValue(index)));
+      }
+      ExecutedWrite executed = new ExecutedWrite(stamp, write, Prediction.of(execution));
+      tail.put(stamp, executed);
+      return executed;
+    }
+
+    @Override
+    public byte @Nullable [] read(RecordKey key) {
+      TentativeValue tentative = overlay.get(key);
+      return tentative == null ? base.read(key) : tentative.value();
+    }
+
+    @Override
+    public boolean holdsPartition(RecordKey key) {
+      return base.holdsPartition(key);
+    }
+  }
+
+  /** Builds the next state by merging the published tail with the insertions. */
+  private final class Pass {
+    final State next;
+    private final Rebase rebase;
+    private final Set<Stamp> removals = new HashSet<>();
+    private int removalIndex;
+    private int insertionIndex;
+    private Stamp lastStamp = new Stamp(0, 0, 0);
+
+    Pass(Rebase rebase) {
+      this.rebase = rebase;
+      next = new State(rebase.base());
+    }
+
+    boolean runStep() {
+      if (removalIndex < rebase.removals().size()) {
+        removals.add(rebase.removals().get(removalIndex++));
+        return true;
+      }
+      Map.Entry<Stamp, ExecutedWrite> old = published.tail.higherEntry(lastStamp);
+      if (insertionIndex < rebase.insertions().size()) {
+        Rebase.Insertion insertion = rebase.insertions().get(insertionIndex);
+        if (old == null || insertion.stamp().compareTo(old.getKey()) < 0) {
+          insertionIndex++;
+          redoWrite(insertion.stamp(), insertion.write(), null);
+          return true;
+        }
+      }
+      if (old != null) {
+        redoWrite(old.getKey(), old.getValue().write(), old.getValue().prediction());
+      }
+      return old != null;
+    }
+
+    private void redoWrite(Stamp stamp, Write write, @Nullable Prediction oldPrediction) {
+      Invariants.check(stamp.compareTo(lastStamp) > 0, "inserted %s after %s", stamp, lastStamp);
+      lastStamp = stamp;
+      if (rebase.committedVector().covers(stamp) || removals.contains(stamp)) {
+        return;
+      }
+      ExecutedWrite executed =
+          next.addWrite(stamp, write, runWrite(write, next, oldPrediction != null));
+      if (oldPrediction != null && !oldPrediction.hasSameOutcomeAndResult(executed.prediction())) {
+        changedWrites.add(executed);
+      }
+    }
+  }
+
+  public TextbookView(WriteRunner runner, RecordReader base, PredictionListener listener) {
+    super(runner, base);
+    this.listener = listener;
+    published = new State(base);
+  }
+
+  @Override
+  public @Nullable TentativeValue get(RecordKey key) {
+    return published.overlay.get(key);
+  }
+
+  @Override
+  public Iterator<TentativeValue> scan(RecordKey from) {
+    return published.overlay.tailMap(from, true).values().iterator();
+  }
+
+  @Override
+  public @Nullable Prediction getPrediction(Stamp stamp) {
+    ExecutedWrite executed = published.tail.get(stamp);
+    return executed == null ? null : executed.prediction();
+  }
+
+  @Override
+  public long getWriteCount() {
+    return published.tail.size();
+  }
+
+  @Override
+  RecordReader openPublishedReader() {
+    return published;
+  }
+
+  @Override
+  void appendWrite(Stamp stamp, Write write, Execution execution) {
+    published.addWrite(stamp, write, execution);
+  }
+
+  @Override
+  void startPass(Rebase rebase) {
+    pass = new Pass(rebase);
+  }
+
+  @Override
+  boolean stepPass() {
+    return pass != null && pass.runStep();
+  }
+
+  @Override
+  void publishPass() {
+    published = Objects.requireNonNull(pass).next;
+    pass = null;
+  }
+
+  @Override
+  boolean stepAfterPublication() {
+    ExecutedWrite changed = changedWrites.poll();
+    if (changed != null) {
+      listener.onPredictionChanged(changed.stamp(), changed.write(), changed.prediction());
+    }
+    return changed != null;
+  }
+
+  @Override
+  boolean reclaimSpace() {
+    return false;
+  }
+
+  @Override
+  public void close() {
+    published = new State(getPublishedBase());
+    pass = null;
+  }
+}

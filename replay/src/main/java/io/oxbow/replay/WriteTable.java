@@ -1,0 +1,249 @@
+package io.oxbow.replay;
+
+import static io.oxbow.replay.memory.PagedHeap.NULL;
+
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.Write;
+import io.oxbow.replay.memory.Blobs;
+import io.oxbow.replay.memory.PagedHeap;
+import io.oxbow.replay.memory.Treap;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tail in paged memory: one node per write. Owned by one thread.
+ *
+ * <p>Nodes are ordered per origin, where a version vector covers a prefix. No structure holds the
+ * whole tentative order: a pass sorts only the writes that it must visit, in the visit queue.
+ */
+final class WriteTable {
+  /** The running pass inserted the write, so the published view lacks it. */
+  static final int INSERTED = 1;
+
+  /** The write leaves the tail when the running pass is published, or has left it. */
+  static final int REMOVED = 2;
+
+  private static final int QUEUED = 4;
+  private static final int FLAG_BITS = 8;
+
+  // Offsets in a node.
+  private static final int TIMESTAMP = 0;
+  private static final int ORIGIN_ID = 8;
+  private static final int INDEX_AND_FLAGS = 16;
+  private static final int WRITE = 20;
+  private static final int PREDICTION = 24;
+  private static final int SUPERSEDED_PREDICTION = 28;
+  private static final int FIRST_ACCESS = 32;
+  private static final int NEXT_MODIFIED = 36;
+  private static final int ORIGIN_LINKS = 40;
+  private static final int QUEUE_LINKS = ORIGIN_LINKS + Treap.LINK_BYTES;
+  private static final int NODE_BYTES = QUEUE_LINKS + Treap.LINK_BYTES;
+
+  private static final int OWNER_BYTES = 16;
+
+  private final PagedHeap heap;
+  private final Blobs blobs;
+  private final Treap originOrder;
+  private final Treap queueOrder;
+  private final Map<Long, Integer> ownersByOriginId = new TreeMap<>();
+  private final int queue;
+  private int firstModified;
+  private int lastModified;
+
+  WriteTable(PagedHeap heap, Blobs blobs) {
+    this.heap = heap;
+    this.blobs = blobs;
+    originOrder = new Treap(heap, 0, ORIGIN_LINKS);
+    queueOrder = new Treap(heap, 0, QUEUE_LINKS);
+    queue = heap.allocateZeroed(OWNER_BYTES);
+  }
+
+  /** Adds a node with no prediction and no accesses. */
+  int addNode(Stamp stamp, Write write, int flags) {
+    int owner =
+        ownersByOriginId.computeIfAbsent(stamp.originId(), _ -> heap.allocateZeroed(OWNER_BYTES));
+    int previous = originOrder.findLast(owner, node -> compareStamp(node, stamp) <= 0);
+    if (previous != NULL && compareStamp(previous, stamp) == 0) {
+      throw new IllegalStateException("the tail already holds " + stamp);
+    }
+    int node = heap.allocateZeroed(NODE_BYTES);
+    heap.putLong(node, TIMESTAMP, stamp.timestamp());
+    heap.putLong(node, ORIGIN_ID, stamp.originId());
+    heap.putInt(node, INDEX_AND_FLAGS, (stamp.index() << FLAG_BITS) | flags);
+    heap.putInt(node, WRITE, blobs.store(write.getBuffer(), write.getOffset(), write.getLength()));
+    originOrder.insertAfter(owner, previous, node);
+    return node;
+  }
+
+  /** Frees a node that has no accesses and no superseded prediction. */
+  void freeNode(int node) {
+    long originId = heap.getLong(node, ORIGIN_ID);
+    int owner = Objects.requireNonNull(ownersByOriginId.get(originId));
+    originOrder.remove(owner, node);
+    if (originOrder.getFirst(owner) == NULL) {
+      ownersByOriginId.remove(originId);
+      heap.free(owner);
+    }
+    blobs.free(heap.getInt(node, WRITE));
+    if (heap.getInt(node, PREDICTION) != NULL) {
+      blobs.free(heap.getInt(node, PREDICTION));
+    }
+    heap.free(node);
+  }
+
+  /** Returns the node with {@code stamp}, or NULL. */
+  int findNode(Stamp stamp) {
+    Integer owner = ownersByOriginId.get(stamp.originId());
+    if (owner == null) {
+      return NULL;
+    }
+    int found = originOrder.findLast(owner, node -> compareStamp(node, stamp) <= 0);
+    return found != NULL && compareStamp(found, stamp) == 0 ? found : NULL;
+  }
+
+  void forEachFirstOfOrigin(IntConsumer action) {
+    ownersByOriginId.values().forEach(owner -> action.accept(originOrder.getFirst(owner)));
+  }
+
+  int getNextOfOrigin(int node) {
+    return originOrder.getNext(node);
+  }
+
+  Stamp getStamp(int node) {
+    return new Stamp(
+        heap.getLong(node, TIMESTAMP),
+        heap.getLong(node, ORIGIN_ID),
+        heap.getInt(node, INDEX_AND_FLAGS) >>> FLAG_BITS);
+  }
+
+  int compareStamp(int node, Stamp stamp) {
+    int order = Long.compare(heap.getLong(node, TIMESTAMP), stamp.timestamp());
+    return order != 0 ? order : getStamp(node).compareTo(stamp);
+  }
+
+  Write loadWrite(int node) {
+    return Write.wrap(blobs.load(heap.getInt(node, WRITE)));
+  }
+
+  int getFirstAccess(int node) {
+    return heap.getInt(node, FIRST_ACCESS);
+  }
+
+  void setFirstAccess(int node, int access) {
+    heap.putInt(node, FIRST_ACCESS, access);
+  }
+
+  boolean hasFlag(int node, int flag) {
+    return (heap.getInt(node, INDEX_AND_FLAGS) & flag) != 0;
+  }
+
+  void setFlag(int node, int flag) {
+    heap.putInt(node, INDEX_AND_FLAGS, heap.getInt(node, INDEX_AND_FLAGS) | flag);
+  }
+
+  void clearFlag(int node, int flag) {
+    heap.putInt(node, INDEX_AND_FLAGS, heap.getInt(node, INDEX_AND_FLAGS) & ~flag);
+  }
+
+  /**
+   * Stores {@code prediction}, and keeps an earlier one that differs as the superseded prediction.
+   *
+   * @return whether the stored prediction changed
+   */
+  boolean updatePrediction(int node, Prediction prediction) {
+    byte[] encoded = encodePrediction(prediction);
+    int oldBlob = heap.getInt(node, PREDICTION);
+    if (oldBlob != NULL && Arrays.equals(blobs.load(oldBlob), encoded)) {
+      return false;
+    }
+    heap.putInt(node, SUPERSEDED_PREDICTION, oldBlob);
+    heap.putInt(node, PREDICTION, blobs.store(encoded));
+    return true;
+  }
+
+  Prediction loadPrediction(int node) {
+    return decodePrediction(heap.getInt(node, PREDICTION));
+  }
+
+  /** Returns the prediction as it was before the running pass. */
+  Prediction loadPredictionBeforePass(int node) {
+    int blob = heap.getInt(node, SUPERSEDED_PREDICTION);
+    return blob == NULL ? loadPrediction(node) : decodePrediction(blob);
+  }
+
+  @Nullable Prediction takeSupersededPrediction(int node) {
+    int blob = heap.getInt(node, SUPERSEDED_PREDICTION);
+    if (blob == NULL) {
+      return null;
+    }
+    Prediction prediction = decodePrediction(blob);
+    blobs.free(blob);
+    heap.putInt(node, SUPERSEDED_PREDICTION, NULL);
+    return prediction;
+  }
+
+  /** Encodes the outcome, then the result or reason. A canonical value is never empty. */
+  private static byte[] encodePrediction(Prediction prediction) {
+    byte[] payload = prediction.result() != null ? prediction.result() : prediction.reason();
+    byte[] encoded = new byte[1 + (payload == null ? 0 : payload.length)];
+    encoded[0] = (byte) prediction.outcome().getCode();
+    if (payload != null) {
+      System.arraycopy(payload, 0, encoded, 1, payload.length);
+    }
+    return encoded;
+  }
+
+  private Prediction decodePrediction(int blob) {
+    byte[] encoded = blobs.load(blob);
+    Outcome outcome = Outcome.fromCode(encoded[0]);
+    byte[] payload = encoded.length == 1 ? null : Arrays.copyOfRange(encoded, 1, encoded.length);
+    return outcome == Outcome.CONFLICT
+        ? new Prediction(outcome, null, payload)
+        : new Prediction(outcome, payload, null);
+  }
+
+  /** Adds {@code node} to the visit queue, unless it is there. */
+  void enqueueVisit(int node) {
+    if (!hasFlag(node, QUEUED)) {
+      setFlag(node, QUEUED);
+      Stamp stamp = getStamp(node);
+      int previous = queueOrder.findLast(queue, other -> compareStamp(other, stamp) < 0);
+      queueOrder.insertAfter(queue, previous, node);
+    }
+  }
+
+  /** Removes and returns the earliest node of the visit queue, or NULL. */
+  int pollVisit() {
+    int node = queueOrder.getFirst(queue);
+    if (node != NULL) {
+      queueOrder.remove(queue, node);
+      clearFlag(node, QUEUED);
+    }
+    return node;
+  }
+
+  /** Lists a node that needs cleanup after publication. A pass does so once per node at most. */
+  void addModified(int node) {
+    heap.putInt(node, NEXT_MODIFIED, NULL);
+    if (firstModified == NULL) {
+      firstModified = node;
+    } else {
+      heap.putInt(lastModified, NEXT_MODIFIED, node);
+    }
+    lastModified = node;
+  }
+
+  /** Removes and returns the first node listed by {@link #addModified}, or NULL. */
+  int pollModified() {
+    int node = firstModified;
+    if (node != NULL) {
+      firstModified = heap.getInt(node, NEXT_MODIFIED);
+    }
+    return node;
+  }
+}

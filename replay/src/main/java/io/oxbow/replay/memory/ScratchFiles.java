@@ -1,0 +1,52 @@
+package io.oxbow.replay.memory;
+
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The numbered files of a {@link PageCache}, each created by its first write. One thread owns it.
+ */
+final class ScratchFiles implements AutoCloseable {
+  private final Disk disk;
+  private final Map<Integer, DiskFile> filesByIndex = new TreeMap<>();
+  private final byte[] pageBytes = new byte[PageCache.PAGE_BYTES];
+
+  ScratchFiles(Disk disk) {
+    this.disk = disk;
+  }
+
+  int getFileCount() {
+    return filesByIndex.size();
+  }
+
+  boolean hasFile(int fileIndex) {
+    return filesByIndex.containsKey(fileIndex);
+  }
+
+  void read(int fileIndex, long position, ByteBuffer page) {
+    DiskFile file = Objects.requireNonNull(filesByIndex.get(fileIndex));
+    file.read(position, pageBytes, 0, pageBytes.length);
+    page.put(0, pageBytes);
+  }
+
+  void write(int fileIndex, long position, ByteBuffer page) {
+    page.get(0, pageBytes);
+    filesByIndex
+        .computeIfAbsent(fileIndex, _ -> disk.createScratchFile())
+        .write(position, pageBytes);
+  }
+
+  void deleteFile(int fileIndex) {
+    Objects.requireNonNull(filesByIndex.remove(fileIndex)).close();
+  }
+
+  @Override
+  public void close() {
+    filesByIndex.values().forEach(DiskFile::close);
+    filesByIndex.clear();
+  }
+}

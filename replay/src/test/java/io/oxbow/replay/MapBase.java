@@ -1,0 +1,49 @@
+package io.oxbow.replay;
+
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A committed prefix that lists its changes, and fails if it is read after being released. */
+final class MapBase implements RecordReader {
+  private final Map<RecordKey, byte[]> records = new HashMap<>();
+  private final List<Rebase.Change> changes = new ArrayList<>();
+  private boolean isReleased;
+
+  MapBase createSuccessor() {
+    MapBase successor = new MapBase();
+    successor.records.putAll(records);
+    return successor;
+  }
+
+  void putRecord(RecordKey key, byte[] value) {
+    records.put(key, value);
+    changes.add(new Rebase.Change(key, value));
+  }
+
+  void applyEffects(Execution execution) {
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      putRecord(execution.getEffectKey(index), execution.getEffectValue(index));
+    }
+  }
+
+  List<Rebase.Change> getChanges() {
+    return changes;
+  }
+
+  void releaseRecords() {
+    isReleased = true;
+  }
+
+  @Override
+  public byte[] read(RecordKey key) {
+    if (isReleased) {
+      throw new AssertionError("read " + key + " from a released base");
+    }
+    return records.get(key);
+  }
+}

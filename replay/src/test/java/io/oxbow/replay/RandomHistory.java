@@ -1,0 +1,258 @@
+package io.oxbow.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.Write;
+import io.oxbow.storage.Disk;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** Applies one seeded history to a {@link ScopedView} and to the oracle, and compares them. */
+final class RandomHistory implements AutoCloseable {
+  private static final long LOCAL_ORIGIN = 0;
+  private static final long[] PEER_ORIGINS = {-7, 3, Long.MAX_VALUE};
+
+  private final SplittableRandom random;
+  private final RandomProgram program;
+  private final ScopedView view;
+  private final TextbookView oracle;
+  private final long initialObjectCount;
+  private final int maxBatchSize;
+
+  private final NavigableMap<Stamp, Write> tail = new TreeMap<>();
+  private final List<Stamp> allStamps = new ArrayList<>();
+  private final Map<Long, Long> lastTimestampByOrigin = new HashMap<>();
+  private final Map<Long, List<TentativeValue>> readsBySequence = new HashMap<>();
+  private final List<Long> expectedRuns = new ArrayList<>();
+  private final List<Long> actualRuns = new ArrayList<>();
+  private final List<List<Object>> expectedNotifications = new ArrayList<>();
+  private final List<List<Object>> actualNotifications = new ArrayList<>();
+  private MapBase base = new MapBase();
+  private VersionVector committedVector = VersionVector.EMPTY;
+  private boolean isPredicting;
+  private long clock;
+  private long lastSequence;
+
+  RandomHistory(long seed, Disk disk) {
+    random = new SplittableRandom(seed);
+    program = new RandomProgram(seed, 2 << random.nextInt(10), 1 + random.nextInt(6));
+    maxBatchSize = 2 << random.nextInt(seed % 32 == 0 ? 3 : 6);
+    long cacheBytes = seed % 8 == 0 ? 4096L << (seed % 32 == 0 ? 2 : 6) : 1 << 24;
+    view =
+        new ScopedView(
+            this::runInView,
+            base,
+            (stamp, write, prediction) ->
+                actualNotifications.add(List.of(stamp, write.getSequence(), prediction)),
+            disk,
+            new ReplaySettings(cacheBytes, cacheBytes));
+    oracle =
+        new TextbookView(
+            this::runInOracle,
+            base,
+            (stamp, write, prediction) ->
+                expectedNotifications.add(List.of(stamp, write.getSequence(), prediction)));
+    initialObjectCount = view.getSpaceUsage().objectCount();
+  }
+
+  ScopedView getView() {
+    return view;
+  }
+
+  private Execution runInView(Write write, RecordReader reader) {
+    if (!isPredicting) {
+      actualRuns.add(write.getSequence());
+    }
+    return program.run(write, reader);
+  }
+
+  /** Expects the view to run exactly those writes that read something else than the last time. */
+  private Execution runInOracle(Write write, RecordReader reader) {
+    List<TentativeValue> reads = new ArrayList<>();
+    Execution execution =
+        program.run(
+            write,
+            key -> {
+              reads.add(new TentativeValue(key, reader.read(key)));
+              return reads.getLast().value();
+            });
+    if (!reads.equals(readsBySequence.put(write.getSequence(), reads)) && !isPredicting) {
+      expectedRuns.add(write.getSequence());
+    }
+    return execution;
+  }
+
+  void runRounds(int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      for (int count = random.nextInt(maxBatchSize); count > 0; count--) {
+        appendWrite();
+        if (random.nextInt(4) == 0) {
+          view.stepCleanup(1 + random.nextInt(5));
+          compareSamples();
+        }
+      }
+      runRebase(random.nextInt(maxBatchSize), false);
+      if (random.nextInt(4) == 0) {
+        compareEverything();
+      }
+    }
+  }
+
+  /** Commits the whole tail, and checks that nothing stays allocated. */
+  void drainTail() {
+    runRebase(tail.size(), true);
+    compareEverything();
+    while (!view.stepCleanup(100)) {
+      compareSamples();
+    }
+    assertThat(actualNotifications).isEqualTo(expectedNotifications);
+    assertThat(view.getWriteCount()).isZero();
+    assertThat(view.getSpaceUsage().objectCount()).isEqualTo(initialObjectCount);
+  }
+
+  private void appendWrite() {
+    Write write = RandomProgram.createWrite(++lastSequence);
+    isPredicting = true;
+    Prediction actual = Prediction.of(view.predict(write));
+    assertThat(actual).isEqualTo(Prediction.of(oracle.predict(write)));
+    isPredicting = false;
+    if (random.nextInt(10) > 0) {
+      Stamp stamp = new Stamp(++clock, LOCAL_ORIGIN, 0);
+      clock += random.nextInt(3);
+      addToTail(stamp, write);
+      view.appendPredicted(stamp, write);
+      oracle.appendPredicted(stamp, write);
+    }
+  }
+
+  private void addToTail(Stamp stamp, Write write) {
+    tail.put(stamp, write);
+    allStamps.add(stamp);
+  }
+
+  private void runRebase(int commitCount, boolean isDraining) {
+    MapBase newBase = base.createSuccessor();
+    commitWrites(newBase, commitCount);
+    List<Rebase.Insertion> insertions = isDraining ? List.of() : createInsertions();
+    List<Stamp> removals = new ArrayList<>();
+    while (!allStamps.isEmpty() && random.nextInt(3) == 0) {
+      removals.add(
+          allStamps.get(allStamps.size() - 1 - random.nextInt(Math.min(60, allStamps.size()))));
+      tail.remove(removals.getLast());
+    }
+    boolean isFullReplay = random.nextInt(15) == 0;
+    Rebase rebase =
+        new Rebase(
+            newBase,
+            isFullReplay ? null : newBase.getChanges(),
+            committedVector,
+            removals,
+            insertions);
+    view.beginRebase(rebase);
+    oracle.beginRebase(rebase);
+    int maxStepBudget = 1 << random.nextInt(7);
+    do {
+      while (!isDraining && random.nextInt(3) == 0) {
+        appendWrite();
+      }
+      compareSamples();
+    } while (!view.stepRebase(1 + random.nextInt(maxStepBudget)));
+    assertThat(actualNotifications).isEqualTo(expectedNotifications);
+    actualNotifications.clear();
+    expectedNotifications.clear();
+    assertThat(oracle.stepRebase(Integer.MAX_VALUE)).isTrue();
+    assertThat(oracle.stepCleanup(Integer.MAX_VALUE)).isTrue();
+    base.releaseRecords();
+    base = newBase;
+    if (!isFullReplay) {
+      assertThat(actualRuns).isEqualTo(expectedRuns);
+    }
+    actualRuns.clear();
+    expectedRuns.clear();
+  }
+
+  /** Commits foreign changes, and writes of the tail in its own order or one origin's. */
+  private void commitWrites(MapBase newBase, int commitCount) {
+    while (random.nextInt(5) < 3) {
+      newBase.putRecord(program.chooseKey(random), program.chooseValue(random));
+    }
+    boolean isOneOrigin = commitCount < tail.size() && random.nextInt(3) == 0;
+    long originId = random.nextBoolean() ? LOCAL_ORIGIN : choosePeerOrigin();
+    int remainingCount = commitCount;
+    for (Stamp stamp : new ArrayList<>(tail.keySet())) {
+      if (committedVector.covers(stamp)
+          || (remainingCount > 0 && (!isOneOrigin || stamp.originId() == originId))) {
+        newBase.applyEffects(program.run(tail.remove(stamp), newBase));
+        committedVector = committedVector.advance(stamp.originId(), stamp.timestamp());
+        remainingCount--;
+      }
+    }
+  }
+
+  private List<Rebase.Insertion> createInsertions() {
+    NavigableMap<Stamp, Write> inserted = new TreeMap<>();
+    int entryCount = random.nextBoolean() ? 0 : random.nextInt(1 + maxBatchSize / 2);
+    for (int entry = 0; entry < entryCount; entry++) {
+      long originId = choosePeerOrigin();
+      long timestamp = lastTimestampByOrigin.merge(originId, random.nextLong(1, 30), Long::sum);
+      clock = Math.max(clock, timestamp);
+      for (int index = random.nextInt(3); index >= 0; index--) {
+        inserted.put(
+            new Stamp(timestamp, originId, index), RandomProgram.createWrite(++lastSequence));
+      }
+    }
+    inserted.forEach(this::addToTail);
+    return inserted.entrySet().stream()
+        .map(entry -> new Rebase.Insertion(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  private long choosePeerOrigin() {
+    return PEER_ORIGINS[random.nextInt(PEER_ORIGINS.length)];
+  }
+
+  private void compareSamples() {
+    assertThat(view.getWriteCount()).isEqualTo(oracle.getWriteCount());
+    RecordKey key = program.chooseKey(random);
+    assertThat(view.get(key)).isEqualTo(oracle.get(key));
+    assertThat(takePage(view.scan(key), 3)).isEqualTo(takePage(oracle.scan(key), 3));
+    if (!allStamps.isEmpty()) {
+      Stamp stamp = allStamps.get(random.nextInt(allStamps.size()));
+      assertThat(view.getPrediction(stamp)).isEqualTo(oracle.getPrediction(stamp));
+    }
+  }
+
+  private void compareEverything() {
+    RecordKey first = RecordKey.of("", "");
+    assertThat(takePage(view.scan(first), Integer.MAX_VALUE))
+        .isEqualTo(takePage(oracle.scan(first), Integer.MAX_VALUE));
+    assertThat(allStamps.stream().map(view::getPrediction).toList())
+        .isEqualTo(allStamps.stream().map(oracle::getPrediction).toList());
+    assertThat(view.getWriteCount()).isEqualTo(tail.size());
+  }
+
+  private static List<TentativeValue> takePage(Iterator<TentativeValue> cursor, int limit) {
+    List<TentativeValue> page = new ArrayList<>();
+    while (page.size() < limit && cursor.hasNext()) {
+      page.add(cursor.next());
+    }
+    return page;
+  }
+
+  @Override
+  public void close() {
+    view.close();
+    oracle.close();
+  }
+}

@@ -12,7 +12,7 @@ package io.oxbow.consensus;
  * @param maxBatchBytes commands in one message or delivery; a larger command travels alone
  * @param maxUnacknowledgedBytes delivered commands that the state machine has not acknowledged
  * @param maxPendingEntries entries that are appended and not committed; the same on all members
- * @param markerIntervalEntries entries between Raft's marker snapshots; the same on all members
+ * @param markerIntervalEntries entries between Raft's marker snapshots
  * @param checkpointChunkBytes the unit of checkpoint transfer
  * @param checkpointBytesPerSecond the rate at which a member downloads a checkpoint
  */

@@ -1,0 +1,73 @@
+package io.oxbow.consensus;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Hands committed entries to the state machine, within a window of unacknowledged bytes. A slow
+ * state machine costs no heap, because the entries that it lacks are read from disk later. Owned by
+ * the Raft loop.
+ */
+final class Delivery {
+  private record DeliveredBatch(long lastIndex, long weightBytes) {}
+
+  private final MemberContext context;
+  private final EntryLog log;
+  private final Deque<DeliveredBatch> window = new ArrayDeque<>();
+  private long windowBytes;
+  private long deliveredIndex;
+  private boolean installing;
+
+  Delivery(MemberContext context, EntryLog log, long appliedIndex) {
+    this.context = context;
+    this.log = log;
+    this.deliveredIndex = appliedIndex;
+  }
+
+  long getDeliveredIndex() {
+    return deliveredIndex;
+  }
+
+  boolean isInstalling() {
+    return installing;
+  }
+
+  void deliverThrough(long commitIndex) {
+    while (!installing
+        && deliveredIndex < commitIndex
+        && windowBytes < context.settings().maxUnacknowledgedBytes()) {
+      List<LogRecord> batch = log.readBatch(deliveredIndex + 1, commitIndex);
+      long weightBytes = batch.stream().mapToLong(LogRecord::getWeightBytes).sum();
+      deliveredIndex = batch.getLast().index();
+      window.addLast(new DeliveredBatch(deliveredIndex, weightBytes));
+      windowBytes += weightBytes;
+      context.listenerLoop().execute(() -> passToListener(batch));
+    }
+  }
+
+  void acknowledge(long index) {
+    while (!window.isEmpty() && window.getFirst().lastIndex() <= index) {
+      windowBytes -= window.removeFirst().weightBytes();
+    }
+  }
+
+  /** Pauses until the state machine has installed the downloaded state at the log's base. */
+  void installCheckpoint(Runnable onInstalled) {
+    installing = true;
+    long index = log.getBaseIndex();
+    context.awaitStateMachine(
+        store -> store.installCheckpoint(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY, index),
+        context.raftLoop(),
+        _ -> {
+          installing = false;
+          deliveredIndex = index;
+          acknowledge(index);
+          onInstalled.run();
+        });
+  }
+
+  private void passToListener(List<LogRecord> batch) {
+    context.listener().onCommitted(batch.stream().map(LogRecord::toCommittedEntry).toList());
+  }
+}

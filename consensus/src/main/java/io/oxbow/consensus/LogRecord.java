@@ -1,0 +1,87 @@
+package io.oxbow.consensus;
+
+import io.oxbow.consensus.wire.Membership;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One log entry. The leader encodes it once, and the same bytes go to every link and disk: a
+ * version byte, a kind byte, the four header fields as 8 bytes each, and the payload.
+ *
+ * @param commitIndex the leader's commit index when it appended the entry, from which a restarted
+ *     member knows a committed prefix of its log
+ * @param wallClockMillis when the leader appended the entry, for retention by age
+ * @param membership null unless the entry changes the membership
+ */
+record LogRecord(
+    long index,
+    int term,
+    long commitIndex,
+    long wallClockMillis,
+    @Nullable Membership membership,
+    byte[] bytes) {
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int COMMAND_KIND = 0;
+  private static final int MEMBERSHIP_KIND = 1;
+  private static final int HEADER_BYTES = 2 + 4 * Long.BYTES;
+
+  /** An estimate of the heap that the objects around {@link #bytes} occupy. */
+  private static final int HEAP_OVERHEAD_BYTES = 128;
+
+  /** Encodes {@code membership} if it is not null, and otherwise {@code command}. */
+  static LogRecord encode(
+      LogPosition position,
+      long commitIndex,
+      long wallClockMillis,
+      @Nullable Membership membership,
+      byte[] command) {
+    byte[] payload = membership == null ? command : membership.toByteArray();
+    ByteWriter writer = new ByteWriter(HEADER_BYTES + payload.length);
+    writer.writeByte(FORMAT_VERSION);
+    writer.writeByte(membership == null ? COMMAND_KIND : MEMBERSHIP_KIND);
+    writer.writeLong(position.index());
+    writer.writeLong(position.term());
+    writer.writeLong(commitIndex);
+    writer.writeLong(wallClockMillis);
+    writer.writeRaw(payload);
+    return decode(writer.getBuffer());
+  }
+
+  static LogRecord decode(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.expectVersion(FORMAT_VERSION, "Raft log record");
+    int kind = reader.readByte();
+    long index = reader.readLong();
+    long term = reader.readLong();
+    long commitIndex = reader.readLong();
+    long wallClockMillis = reader.readLong();
+    WireFormat.checkRange("record kind", kind, MEMBERSHIP_KIND);
+    WireFormat.checkIndex(index);
+    WireFormat.checkTerm(term);
+    WireFormat.checkRange("commit index", commitIndex, index - 1);
+    Membership membership = null;
+    if (kind == MEMBERSHIP_KIND) {
+      membership = WireFormat.parse(Membership.parser(), bytes, HEADER_BYTES);
+      WireFormat.checkMembership(membership);
+      if (membership.getIndex() != index) {
+        throw new MalformedDataException(
+            "entry " + index + " holds membership " + membership.getIndex());
+      }
+    }
+    return new LogRecord(index, (int) term, commitIndex, wallClockMillis, membership, bytes);
+  }
+
+  /** Returns what the record counts for against limits in bytes. */
+  int getWeightBytes() {
+    return bytes.length + HEAP_OVERHEAD_BYTES;
+  }
+
+  CommittedEntry toCommittedEntry() {
+    int commandEnd = membership == null ? bytes.length : HEADER_BYTES;
+    return new CommittedEntry(index, term, Arrays.copyOfRange(bytes, HEADER_BYTES, commandEnd));
+  }
+}

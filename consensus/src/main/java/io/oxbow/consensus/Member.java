@@ -1,0 +1,416 @@
+package io.oxbow.consensus;
+
+import io.oxbow.consensus.LogStatus.Phase;
+import io.oxbow.consensus.wire.AppendRequest;
+import io.oxbow.consensus.wire.AppendResponse;
+import io.oxbow.consensus.wire.Envelope;
+import io.oxbow.consensus.wire.Group;
+import io.oxbow.consensus.wire.LogBase;
+import io.oxbow.consensus.wire.Membership;
+import io.oxbow.consensus.wire.ReadIndexRequest;
+import io.oxbow.consensus.wire.ReadIndexResponse;
+import io.oxbow.consensus.wire.Report;
+import io.oxbow.consensus.wire.VoteRequest;
+import io.oxbow.consensus.wire.VoteResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A member of a known group. Events change its state and schedule one {@link #advance}, which
+ * appends, sends and delivers for all of them, so batches grow with the load. Owned by the Raft
+ * loop.
+ */
+final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+
+  private final MemberContext context;
+  private final MetadataFile metadata;
+  private final Group group;
+  private final Consumer<LogStatus> statusSink;
+  private final EntryLog log;
+  private final RestartRule restartRule;
+  private final Messenger messenger;
+  private final LogReceiver receiver;
+  private final Delivery delivery;
+  private final ReadIndexRequests readIndexRequests;
+  private final CheckpointTransfers checkpoints;
+
+  private RaftCore core;
+  private @Nullable Leadership leadership;
+  private int announcedTerm;
+  private @Nullable String announcedLeader;
+  private long stateDurableIndex;
+
+  /** A read index from after this start. The member has caught up once it is delivered. */
+  private @Nullable CompletableFuture<Long> catchUpIndex;
+
+  private boolean replaced;
+  private boolean advanceScheduled;
+  private boolean closed;
+
+  Member(
+      MemberContext context,
+      MetadataFile metadata,
+      PeerLinks links,
+      long appliedIndex,
+      Consumer<LogStatus> statusSink) {
+    this.context = context;
+    this.metadata = metadata;
+    this.group = metadata.getContent().getGroup();
+    this.statusSink = statusSink;
+    this.stateDurableIndex = appliedIndex;
+    this.log = EntryLog.open(context, metadata, this::handleSync);
+    this.restartRule =
+        new RestartRule(
+            context.name(),
+            metadata,
+            context.environment().getRandom(),
+            Math.max(appliedIndex, group.getBaseIndex()));
+    this.messenger = new Messenger(links, restartRule, group.getHistoryId());
+    this.receiver = new LogReceiver(log, messenger);
+    this.delivery = new Delivery(context, log, appliedIndex);
+    this.readIndexRequests = new ReadIndexRequests(context, this::sendReadIndexQuery);
+    this.checkpoints = new CheckpointTransfers(context, group.getHistoryId(), this);
+    this.core = new RaftCore(context, metadata, log, this);
+  }
+
+  void start() {
+    settleIncomingCheckpoint();
+    restartRule.admitIfSoleVoter(log.getLatestMembership());
+    checkpoints.start();
+    core.start();
+  }
+
+  void close(Runnable onClosed) {
+    closed = true;
+    core.close();
+    endLeadership();
+    readIndexRequests.close();
+    log.close();
+    checkpoints.close(onClosed);
+  }
+
+  void propose(long term, byte[] command) {
+    if (leadership != null) {
+      leadership.propose(term, command);
+    }
+  }
+
+  void acknowledgeDelivery(long index) {
+    delivery.acknowledge(index);
+  }
+
+  void markStateDurable(long index) {
+    stateDurableIndex = Math.max(stateDurableIndex, index);
+  }
+
+  void requestReadIndex(CompletableFuture<Long> result) {
+    readIndexRequests.add(result);
+  }
+
+  void replaceMember(String oldMember, String newMember, CompletableFuture<Void> result) {
+    if (leadership == null) {
+      String leader = Objects.requireNonNullElse(core.getLeader(), "unknown");
+      result.completeExceptionally(
+          new ConsensusException("only the leader replaces members; the leader is " + leader));
+    } else {
+      leadership.replaceMember(oldMember, newMember, result);
+    }
+  }
+
+  void overrideRestartRule() {
+    LOG.warn("the operator overrides the restart rule of {}", context.name());
+    restartRule.override();
+    core.raiseTerm(restartRule.getLastForbiddenTerm());
+  }
+
+  /** Runs once per heartbeat interval. */
+  void runTick() {
+    List<String> targets = new ArrayList<>(context.peerNames());
+    targets.addAll(RaftModels.listMembers(log.getLatestMembership()));
+    messenger.links().setTargets(targets);
+    sendReports();
+    if (leadership != null) {
+      leadership.getSender().scheduleHeartbeats();
+    }
+    readIndexRequests.runTick();
+    if (catchUpIndex == null || catchUpIndex.isCompletedExceptionally()) {
+      catchUpIndex = new CompletableFuture<>();
+      readIndexRequests.add(catchUpIndex);
+    }
+    long appliedLimit = Math.min(stateDurableIndex, core.getCommitIndex());
+    log.applyRetention(Math.min(appliedLimit, checkpoints.getTruncationLimit()));
+  }
+
+  void handleMessage(String sender, Envelope message) {
+    // What a restarted member said before is discarded before anything else is handled.
+    List<String> restartedMembers = restartRule.recordIncarnations(message.getIncarnationsList());
+    for (String member : restartedMembers) {
+      core.forgetMember(member);
+      if (leadership != null) {
+        leadership.getSender().forgetMember(member);
+      }
+    }
+    if (!restartedMembers.isEmpty()) {
+      sendReports();
+    }
+    if (!restartRule.isCurrent(sender, message.getIncarnationsList()) || core.isRemoved()) {
+      return;
+    }
+    if (message.hasReport()) {
+      handleReport(sender, message.getReport());
+    } else if (restartRule.isAdmitted()) {
+      handleRaftMessage(sender, message);
+    }
+  }
+
+  void scheduleAdvance() {
+    if (!advanceScheduled) {
+      advanceScheduled = true;
+      context.raftLoop().execute(this::advance);
+    }
+  }
+
+  @Override
+  public void sendVoteRequest(String peer, VoteRequest request) {
+    if (permitsVote(request)) {
+      messenger.send(peer, Envelope.newBuilder().setVoteRequest(request));
+    }
+  }
+
+  @Override
+  public void sendVoteResponse(String peer, VoteResponse response) {
+    messenger.send(peer, Envelope.newBuilder().setVoteResponse(response));
+  }
+
+  @Override
+  public void onRaftStateChanged() {
+    int term = core.getTerm();
+    String leader = core.getLeader();
+    if (term != announcedTerm || !Objects.equals(leader, announcedLeader)) {
+      announcedTerm = term;
+      announcedLeader = leader;
+      endLeadership();
+      if (core.isLeader()) {
+        leadership = new Leadership(context, core, log, messenger);
+        context.incrementCounter("consensus_elections_won", "Terms that this member has led");
+      }
+      LOG.info("{} is in term {} with leader {}", context.name(), term, leader);
+      context.listenerLoop().execute(() -> context.listener().onLeaderChanged(term, leader));
+    }
+    scheduleAdvance();
+  }
+
+  @Override
+  public @Nullable LogBase describeCommittedPrefix(long index) {
+    boolean known = index >= log.getBaseIndex() && index <= core.getCommitIndex();
+    return known && !closed ? log.describePrefix(index) : null;
+  }
+
+  @Override
+  public void onCheckpointFetched(LogBase base) {
+    long index = base.getIndex();
+    // A log that reaches the checkpoint must stay: its later entries may have been acknowledged.
+    if (index > log.getBaseIndex()
+        && (index > log.getLastIndex() || log.getTerm(index) != base.getTerm())) {
+      LOG.info("{} replaces its log by a checkpoint at index {}", context.name(), index);
+      context.incrementCounter("consensus_checkpoints_fetched", "Checkpoints fetched from peers");
+      core.raiseTerm(base.getTerm());
+      core.close();
+      log.resetToCheckpoint(base, delivery.getDeliveredIndex() < index);
+      core = new RaftCore(context, metadata, log, this);
+      core.start();
+    }
+    settleIncomingCheckpoint();
+  }
+
+  private void handleReport(String sender, Report report) {
+    restartRule.recordReport(sender, report);
+    core.raiseTerm(restartRule.getLastForbiddenTerm());
+    Membership own = log.getLatestMembership();
+    // MicroRaft learns no term from a refused pre-vote, so the best log could stay unelectable.
+    if (core.getLeader() == null && own.getVotersList().contains(sender)) {
+      core.raiseTerm(report.getTerm());
+    }
+    Membership committed = report.getCommittedMembership();
+    if (committed.getIndex() > own.getIndex()) {
+      replaced = includesSelf(own) && !includesSelf(committed);
+    }
+  }
+
+  private void handleRaftMessage(String sender, Envelope message) {
+    switch (message.getBodyCase()) {
+      case APPEND_REQUEST -> handleAppendRequest(sender, message.getAppendRequest());
+      case APPEND_RESPONSE -> handleAppendResponse(sender, message.getAppendResponse());
+      case VOTE_REQUEST -> {
+        if (permitsVote(message.getVoteRequest())) {
+          core.handleVoteRequest(sender, message.getVoteRequest());
+        }
+      }
+      case VOTE_RESPONSE -> core.handleVoteResponse(sender, message.getVoteResponse());
+      case READ_INDEX_REQUEST -> answerReadIndexQuery(sender, message.getReadIndexRequest());
+      case READ_INDEX_RESPONSE -> {
+        ReadIndexResponse response = message.getReadIndexResponse();
+        readIndexRequests.handleAnswer(response.getRequestId(), response.getIndex());
+      }
+      case REPORT, BODY_NOT_SET -> {}
+    }
+  }
+
+  private void handleAppendRequest(String sender, AppendRequest request) {
+    AppendResponse.Builder response =
+        core.handleAppendRequest(sender, request, WireFormat.decodeRecords(request));
+    receiver.respond(sender, request, response);
+    if (response.getAccepted()) {
+      checkpoints.cancelFetch();
+    } else if (request.getIsAtBase()
+        && request.getTerm() == core.getTerm()
+        && !delivery.isInstalling()) {
+      checkpoints.startFetch(sender);
+    }
+  }
+
+  private void handleAppendResponse(String sender, AppendResponse response) {
+    if (leadership != null) {
+      WireFormat.checkRange(
+          "match_index",
+          response.getMatchIndex(),
+          response.getAccepted() && response.getTerm() == core.getTerm()
+              ? log.getLastIndex()
+              : Long.MAX_VALUE);
+      leadership.getSender().handleResponse(sender, response);
+      core.handleAppendResponse(sender, response);
+    }
+  }
+
+  private void handleSync() {
+    if (!closed) {
+      core.reportSynced();
+    }
+  }
+
+  private void advance() {
+    advanceScheduled = false;
+    if (closed) {
+      return;
+    }
+    readIndexRequests.sendNextQuery();
+    if (leadership != null) {
+      leadership.advance();
+    }
+    receiver.acknowledgeSyncedEntries(core.getTerm());
+    delivery.deliverThrough(core.getCommitIndex());
+    if (leadership != null) {
+      leadership.announceIfReady(delivery.getDeliveredIndex());
+    }
+    statusSink.accept(createStatus());
+  }
+
+  /** Installs the incoming checkpoint if the log starts there, and otherwise deletes it. */
+  private void settleIncomingCheckpoint() {
+    if (delivery.getDeliveredIndex() < log.getBaseIndex()) {
+      delivery.installCheckpoint(
+          () -> {
+            if (!closed) {
+              settleIncomingCheckpoint();
+              scheduleAdvance();
+            }
+          });
+      return;
+    }
+    if (metadata.getContent().getInstallPending()) {
+      metadata.update(content -> content.setInstallPending(false));
+    }
+    context
+        .checkpointLoop()
+        .execute(() -> context.disk().delete(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY));
+  }
+
+  private void sendReadIndexQuery(long queryId) {
+    String leader = core.getLeader();
+    if (core.isLeader()) {
+      core.confirmLeadership(index -> readIndexRequests.handleAnswer(queryId, index));
+    } else if (leader != null) {
+      ReadIndexRequest.Builder request = ReadIndexRequest.newBuilder().setRequestId(queryId);
+      messenger.send(leader, Envelope.newBuilder().setReadIndexRequest(request));
+    }
+  }
+
+  private void answerReadIndexQuery(String sender, ReadIndexRequest request) {
+    ReadIndexResponse.Builder response =
+        ReadIndexResponse.newBuilder().setRequestId(request.getRequestId());
+    core.confirmLeadership(
+        index ->
+            messenger.send(
+                sender, Envelope.newBuilder().setReadIndexResponse(response.setIndex(index))));
+  }
+
+  private void sendReports() {
+    LogPosition last = log.getLastPosition();
+    Report report =
+        Report.newBuilder()
+            .setGroup(group)
+            .setTerm(core.getTerm())
+            .setLastTerm(last.term())
+            .setLastIndex(last.index())
+            .setLatestMembership(log.getLatestMembership())
+            .setCommittedMembership(log.getMembership(core.getCommitIndex()))
+            .build();
+    for (String peer : messenger.links().getConnectedPeers()) {
+      messenger.send(peer, Envelope.newBuilder().setReport(report));
+    }
+  }
+
+  private boolean permitsVote(VoteRequest request) {
+    LogPosition position = new LogPosition(request.getLastTerm(), request.getLastIndex());
+    return restartRule.permitsVote(request.getTerm(), position);
+  }
+
+  private boolean includesSelf(Membership membership) {
+    return RaftModels.listMembers(membership).contains(context.name());
+  }
+
+  private void endLeadership() {
+    if (leadership != null) {
+      leadership.end();
+      leadership = null;
+    }
+  }
+
+  LogStatus createStatus() {
+    Membership membership = log.getLatestMembership();
+    return new LogStatus(
+        getPhase(),
+        group.getHistoryId(),
+        core.getTerm(),
+        core.getLeader(),
+        membership.getVotersList(),
+        membership.getLearnersList(),
+        log.getBaseIndex() + 1,
+        log.getLastIndex(),
+        core.getCommitIndex(),
+        delivery.getDeliveredIndex(),
+        log.getSizeBytes());
+  }
+
+  private Phase getPhase() {
+    if (replaced || core.isRemoved()) {
+      return Phase.REMOVED;
+    } else if (!restartRule.isAdmitted()) {
+      return Phase.AWAITING_REPORTS;
+    } else if (checkpoints.isFetching() || delivery.isInstalling()) {
+      return Phase.FETCHING_CHECKPOINT;
+    }
+    boolean caughtUp =
+        catchUpIndex != null
+            && catchUpIndex.state() == CompletableFuture.State.SUCCESS
+            && delivery.getDeliveredIndex() >= catchUpIndex.resultNow();
+    return caughtUp ? Phase.ACTIVE : Phase.CATCHING_UP;
+  }
+}

@@ -1,0 +1,229 @@
+package io.oxbow.consensus;
+
+import io.oxbow.consensus.LogStatus.Phase;
+import io.oxbow.consensus.wire.Envelope;
+import io.oxbow.consensus.wire.Metadata;
+import io.oxbow.runtime.Channel;
+import io.oxbow.storage.UnusableDirectoryException;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves calls from any thread to the Raft loop, which owns this object's state, and hosts the
+ * {@link Member}. On an empty disk there is no member until a peer's report names the group.
+ */
+final class MemberHost implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberHost.class);
+
+  private final MemberContext context;
+  private final PeerLinks links;
+  private final Set<String> foreignPeers = new HashSet<>();
+  private @Nullable Member member;
+  private boolean closed;
+  private volatile boolean caughtUp;
+  private volatile LogStatus status =
+      new LogStatus(Phase.AWAITING_GROUP, 0, 0, null, List.of(), List.of(), 1, 0, 0, 0, 0);
+
+  private MemberHost(MemberContext context) {
+    this.context = context;
+    this.links = new PeerLinks(context, Channel.CONSENSUS, context.raftLoop(), this::handleMessage);
+  }
+
+  static MemberHost open(MemberContext context, long appliedIndex) {
+    MemberHost host = new MemberHost(context);
+    MetadataFile metadata = MetadataFile.load(context.disk());
+    if (metadata != null) {
+      checkStateReachesLog(metadata.getContent(), appliedIndex);
+      host.member = host.createMember(metadata, appliedIndex);
+    } else if (appliedIndex > 0 || !context.disk().listFiles(DiskLayout.LOG_DIRECTORY).isEmpty()) {
+      throw createMismatchError("the file " + DiskLayout.METADATA_FILE + " is missing");
+    }
+    context.raftLoop().execute(host::start);
+    return host;
+  }
+
+  @Override
+  public void propose(long term, byte[] command) {
+    if (command.length == 0 || command.length > MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException(
+          "command has " + command.length + " bytes, expected 1 to " + MAX_COMMAND_BYTES);
+    }
+    submitEvent(current -> current.propose(term, command));
+  }
+
+  @Override
+  public void acknowledgeDelivery(long index) {
+    submitEvent(current -> current.acknowledgeDelivery(index));
+  }
+
+  @Override
+  public void markStateDurable(long index) {
+    submitEvent(current -> current.markStateDurable(index));
+  }
+
+  @Override
+  public CompletableFuture<Long> requestReadIndex() {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    return submitRequest(result, current -> current.requestReadIndex(result));
+  }
+
+  @Override
+  public boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  @Override
+  public LogStatus getStatus() {
+    return status;
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceMember(String oldMember, String newMember) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    return submitRequest(result, current -> current.replaceMember(oldMember, newMember, result));
+  }
+
+  @Override
+  public CompletableFuture<Void> overrideRestartRule() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    return submitRequest(
+        result,
+        current -> {
+          current.overrideRestartRule();
+          result.complete(null);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    CompletableFuture<Void> relayed = relayToListenerLoop(result);
+    context.raftLoop().execute(() -> closeMember(() -> result.complete(null)));
+    return relayed;
+  }
+
+  private static void checkStateReachesLog(Metadata metadata, long appliedIndex) {
+    long baseIndex = metadata.getBase().getIndex();
+    if (appliedIndex < baseIndex && !metadata.getInstallPending()) {
+      throw createMismatchError(
+          "the state ends at entry %d, but the log starts after entry %d"
+              .formatted(appliedIndex, baseIndex));
+    }
+  }
+
+  private static UnusableDirectoryException createMismatchError(String cause) {
+    return new UnusableDirectoryException(
+        cause + "; empty this commit node's data directory, and it is rebuilt from the others");
+  }
+
+  private Member createMember(MetadataFile metadata, long appliedIndex) {
+    Member created = new Member(context, metadata, links, appliedIndex, this::publishStatus);
+    status = created.createStatus();
+    return created;
+  }
+
+  private void start() {
+    links.setTargets(context.peerNames());
+    links.start();
+    if (member != null) {
+      member.start();
+    }
+    runTick();
+  }
+
+  private void runTick() {
+    if (!closed) {
+      runOnMember(Member::runTick);
+      context.raftLoop().schedule(context.getHeartbeatMillis(), this::runTick);
+    }
+  }
+
+  private void closeMember(Runnable onClosed) {
+    closed = true;
+    links.close();
+    if (member == null) {
+      onClosed.run();
+    } else {
+      member.close(onClosed);
+      member = null;
+    }
+  }
+
+  private void handleMessage(String sender, byte[] bytes) {
+    Envelope message = WireFormat.decodeEnvelope(bytes);
+    if (member == null && message.hasReport()) {
+      LOG.info("{} has an empty disk, and joins the group of {}", context.name(), sender);
+      member =
+          createMember(
+              MetadataFile.createWithoutState(context.disk(), message.getReport().getGroup()), 0);
+      member.start();
+    }
+    if (message.getHistoryId() == status.historyId()) {
+      runOnMember(current -> current.handleMessage(sender, message));
+    } else if (member != null && foreignPeers.add(sender)) {
+      LOG.error(
+          "ignoring {}, whose history {} differs from this member's {}",
+          sender,
+          HexFormat.of().toHexDigits(message.getHistoryId()),
+          HexFormat.of().toHexDigits(status.historyId()));
+    }
+  }
+
+  private void publishStatus(LogStatus latest) {
+    status = latest;
+    if (!caughtUp && latest.phase() == Phase.ACTIVE) {
+      // This follows the deliveries that made it true.
+      context.listenerLoop().execute(() -> caughtUp = true);
+    }
+  }
+
+  private void runOnMember(Consumer<Member> action) {
+    if (member != null) {
+      action.accept(member);
+      member.scheduleAdvance();
+    }
+  }
+
+  private void submitEvent(Consumer<Member> action) {
+    context.raftLoop().execute(() -> runOnMember(action));
+  }
+
+  private <T> CompletableFuture<T> submitRequest(
+      CompletableFuture<T> result, Consumer<Member> action) {
+    CompletableFuture<T> relayed = relayToListenerLoop(result);
+    context
+        .raftLoop()
+        .execute(
+            () -> {
+              if (member == null) {
+                String reason = closed ? " is closed" : " belongs to no group yet";
+                result.completeExceptionally(new ConsensusException(context.name() + reason));
+              }
+              runOnMember(action);
+            });
+    return relayed;
+  }
+
+  /** Unlike {@code whenCompleteAsync} alone, this does not wrap the exception. */
+  private <T> CompletableFuture<T> relayToListenerLoop(CompletableFuture<T> result) {
+    CompletableFuture<T> relayed = new CompletableFuture<>();
+    var _ =
+        result.whenCompleteAsync(
+            (value, failure) -> {
+              if (failure == null) {
+                relayed.complete(value);
+              } else {
+                relayed.completeExceptionally(failure);
+              }
+            },
+            context.listenerLoop());
+    return relayed;
+  }
+}

@@ -1,0 +1,335 @@
+package io.oxbow.consensus;
+
+import static java.util.Objects.requireNonNull;
+
+import io.microraft.MembershipChangeMode;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import io.oxbow.consensus.RaftModels.Endpoint;
+import io.oxbow.consensus.wire.AppendRequest;
+import io.oxbow.consensus.wire.AppendResponse;
+import io.oxbow.consensus.wire.VoteRequest;
+import io.oxbow.consensus.wire.VoteResponse;
+import io.oxbow.runtime.Invariants;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * MicroRaft behind a synchronous interface. The library decides elections, log matching,
+ * commitment, membership changes and leadership confirmation. It sees entries without their bytes,
+ * and neither syncs nor sends them. Only this class and {@link RaftScheduler} use its {@code impl}
+ * packages. Owned by the Raft loop.
+ */
+final class RaftCore {
+  private static final byte[] NO_COMMAND = new byte[0];
+  private static final int ELECTION_TIMEOUT_HEARTBEATS = 3;
+
+  /** Room in MicroRaft's log for the entries of new terms, which no limit holds back. */
+  private static final int SPARE_ENTRY_COUNT = 1_024;
+
+  /** Called from inside the library, so it must not call back into this class's actions. */
+  interface Listener {
+    void sendVoteRequest(String peer, VoteRequest request);
+
+    void sendVoteResponse(String peer, VoteResponse response);
+
+    /** The term, the leader, the log or the commit index may have changed. */
+    void onRaftStateChanged();
+  }
+
+  private final MemberContext context;
+  private final EntryLog log;
+  private final Listener listener;
+  private final RaftScheduler scheduler;
+  private final RaftPersistence persistence;
+  private final RaftNodeImpl node;
+
+  // The bytes behind the placeholders of the call in progress, and that call's reply.
+  private byte[] proposedCommand = NO_COMMAND;
+  private List<LogRecord> receivedRecords = List.of();
+  private @Nullable RaftMessage appendReply;
+
+  private long commitIndex;
+
+  RaftCore(MemberContext context, MetadataFile metadata, EntryLog log, Listener listener) {
+    this.context = context;
+    this.log = log;
+    this.listener = listener;
+    this.commitIndex = log.getRecoveredCommitIndex();
+    this.scheduler = new RaftScheduler(context, this::finishCall);
+    this.persistence = new RaftPersistence(metadata, log, this::findRecord);
+    this.node =
+        (RaftNodeImpl)
+            RaftNode.newBuilder()
+                .setGroupId(RaftModels.GROUP_ID)
+                .setRestoredState(
+                    RaftModels.createRestoredState(context.name(), metadata.getContent(), log))
+                .setConfig(createConfig(context.settings()))
+                .setExecutor(scheduler)
+                .setClock(scheduler)
+                .setRandom(Random.from(context.environment().getRandom()))
+                .setStore(persistence)
+                .setStateMachine(persistence)
+                .setTransport(new Outbox())
+                .build();
+  }
+
+  void start() {
+    throwIfFailed(node.start());
+    finishCall();
+  }
+
+  void close() {
+    scheduler.close();
+  }
+
+  int getTerm() {
+    return node.state().term();
+  }
+
+  @Nullable String getLeader() {
+    RaftEndpoint leader = node.state().leader();
+    return leader == null || isRemoved() ? null : RaftModels.getName(leader);
+  }
+
+  boolean isLeader() {
+    return node.state().leaderState() != null && !isRemoved();
+  }
+
+  /** Returns whether this member has committed its own removal, which ends the library's work. */
+  boolean isRemoved() {
+    return node.getStatus() == RaftNodeStatus.TERMINATED;
+  }
+
+  /** Returns the index through which entries are committed and synced on a majority. */
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  /**
+   * Advances the commit index to the library's, but not beyond {@code majorityIndex}. With an even
+   * number of voters, as during a replacement, the library commits on only half of them.
+   */
+  void advanceCommitIndex(long majorityIndex) {
+    commitIndex = Math.max(commitIndex, Math.min(node.state().commitIndex(), majorityIndex));
+  }
+
+  /** Returns the leader's current round of leadership confirmation. */
+  long getReadRound() {
+    return requireNonNull(node.state().leaderState()).querySequenceNumber(true);
+  }
+
+  /** Appends {@code command} on the leader, unless too many entries are uncommitted. */
+  boolean tryAppend(byte[] command) {
+    if (log.getLastIndex() - commitIndex >= context.settings().maxPendingEntries()
+        || !node.canReplicateNewOperation(RaftModels.COMMAND_PLACEHOLDER)) {
+      return false;
+    }
+    proposedCommand = command;
+    CompletableFuture<?> result = node.replicate(RaftModels.COMMAND_PLACEHOLDER);
+    proposedCommand = NO_COMMAND;
+    finishCall();
+    throwIfFailed(result);
+    return true;
+  }
+
+  /** Starts a membership change on the leader, if the previous one has been committed. */
+  void tryChangeMembership(String member, MembershipChangeMode mode) {
+    long membershipIndex = log.getLatestMembership().getIndex();
+    if (commitIndex >= membershipIndex && log.getTerm(commitIndex) == getTerm()) {
+      // The caller watches the log for the outcome, and retries a refusal.
+      var _ = node.changeMembership(new Endpoint(member), mode, membershipIndex);
+      finishCall();
+    }
+  }
+
+  /** Calls {@code onConfirmed} with a read index, unless this member fails to prove it leads. */
+  void confirmLeadership(LongConsumer onConfirmed) {
+    var _ =
+        node.query(
+                RaftModels.COMMAND_PLACEHOLDER,
+                QueryPolicy.LINEARIZABLE,
+                Optional.empty(),
+                Optional.empty())
+            .thenAccept(result -> onConfirmed.accept(result.getCommitIndex()));
+    finishCall();
+  }
+
+  /** Lets a leader count its own newly synced entries. */
+  void reportSynced() {
+    LeaderState leaderState = node.state().leaderState();
+    if (leaderState != null
+        && !isRemoved()
+        && log.getDurableIndex() > leaderState.flushedLogIndex()) {
+      leaderState.flushedLogIndex(log.getDurableIndex());
+      node.tryAdvanceCommitIndex();
+    }
+    finishCall();
+  }
+
+  /** Returns the verdict on {@code request}, without the fields that depend on syncs. */
+  AppendResponse.Builder handleAppendRequest(
+      String sender, AppendRequest request, List<LogRecord> records) {
+    receivedRecords = records;
+    appendReply = null;
+    node.handle(RaftModels.convertAppendRequest(sender, request, records));
+    receivedRecords = List.of();
+    finishCall();
+    Invariants.check(appendReply != null, "MicroRaft failed on a request from %s", sender);
+    AppendResponse.Builder response = AppendResponse.newBuilder().setTerm(getTerm());
+    if (appendReply instanceof AppendEntriesSuccessResponse success) {
+      advanceCommitIndex(request.getCommitIndex());
+      return response.setAccepted(true).setMatchIndex(success.getLastLogIndex());
+    }
+    // Behind a conflict, only the committed prefix is certain to match.
+    boolean conflicts = request.getPreviousIndex() <= log.getLastIndex();
+    return response.setMatchIndex(conflicts ? node.state().commitIndex() : log.getLastIndex());
+  }
+
+  void handleAppendResponse(String sender, AppendResponse response) {
+    node.handle(RaftModels.convertAppendResponse(sender, response));
+    if (isLeader()) {
+      node.tryRunQueries();
+    }
+    finishCall();
+  }
+
+  void handleVoteRequest(String sender, VoteRequest request) {
+    node.handle(RaftModels.convertVoteRequest(sender, request));
+    finishCall();
+  }
+
+  void handleVoteResponse(String sender, VoteResponse response) {
+    node.handle(RaftModels.convertVoteResponse(sender, response));
+    finishCall();
+  }
+
+  void raiseTerm(int term) {
+    if (term > getTerm() && !isRemoved()) {
+      node.toFollower(term);
+      finishCall();
+    }
+  }
+
+  /** Discards the votes and acknowledgements of {@code member}, which has restarted. */
+  void forgetMember(String member) {
+    if (isRemoved()) {
+      return;
+    }
+    LeaderState leaderState = node.state().leaderState();
+    if (node.state().role() == RaftRole.CANDIDATE || member.equals(context.name())) {
+      node.toFollower(getTerm());
+    } else if (leaderState != null) {
+      Endpoint endpoint = new Endpoint(member);
+      leaderState.queryState().removeAck(endpoint);
+      FollowerState follower = leaderState.getFollowerStateOrNull(endpoint);
+      if (follower != null) {
+        follower.matchIndex(0);
+      }
+    }
+    finishCall();
+  }
+
+  private static RaftConfig createConfig(ConsensusSettings settings) {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT)
+        .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_HEARTBEATS * 1_000L)
+        .setCommitCountToTakeSnapshot(settings.markerIntervalEntries())
+        .setMaxPendingLogEntryCount(2 * settings.maxPendingEntries() + SPARE_ENTRY_COUNT)
+        .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+        .build();
+  }
+
+  private LogRecord findRecord(LogEntry entry) {
+    if (!receivedRecords.isEmpty()) {
+      return receivedRecords.get((int) (entry.getIndex() - receivedRecords.getFirst().index()));
+    }
+    return LogRecord.encode(
+        new LogPosition(entry.getTerm(), entry.getIndex()),
+        commitIndex,
+        context.environment().getClock().getWallClockMillis(),
+        RaftModels.extractMembership(entry),
+        proposedCommand);
+  }
+
+  private void finishCall() {
+    persistence.throwIfFailed();
+    listener.onRaftStateChanged();
+  }
+
+  private void throwIfFailed(CompletableFuture<?> result) {
+    persistence.throwIfFailed();
+    if (result.isCompletedExceptionally()) {
+      throw new IllegalStateException("MicroRaft refused a valid call", result.exceptionNow());
+    }
+  }
+
+  /** Takes the library's messages. Its own append and snapshot requests are dropped. */
+  private final class Outbox implements Transport {
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+      String peer = RaftModels.getName(target);
+      switch (message) {
+        case PreVoteRequest request -> sendVoteRequest(peer, request.getTerm(), true);
+        case io.microraft.model.message.VoteRequest request ->
+            sendVoteRequest(peer, request.getTerm(), false);
+        case PreVoteResponse response ->
+            sendVoteResponse(peer, response.getTerm(), response.isGranted(), true);
+        case io.microraft.model.message.VoteResponse response ->
+            sendVoteResponse(peer, response.getTerm(), response.isGranted(), false);
+        case AppendEntriesSuccessResponse response -> appendReply = response;
+        case AppendEntriesFailureResponse response -> appendReply = response;
+        default -> {}
+      }
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint endpoint) {
+      return true;
+    }
+
+    private void sendVoteRequest(String peer, int term, boolean isPreVote) {
+      // The library counts a candidate's own vote even if its log has removed it from the voters.
+      if (log.getLatestMembership().getVotersList().contains(context.name())) {
+        LogPosition last = log.getLastPosition();
+        listener.sendVoteRequest(
+            peer,
+            VoteRequest.newBuilder()
+                .setTerm(term)
+                .setLastTerm(last.term())
+                .setLastIndex(last.index())
+                .setIsPreVote(isPreVote)
+                .build());
+      }
+    }
+
+    private void sendVoteResponse(String peer, int term, boolean granted, boolean isPreVote) {
+      listener.sendVoteResponse(
+          peer,
+          VoteResponse.newBuilder()
+              .setTerm(term)
+              .setGranted(granted)
+              .setIsPreVote(isPreVote)
+              .build());
+    }
+  }
+}

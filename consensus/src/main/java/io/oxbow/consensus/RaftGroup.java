@@ -1,0 +1,77 @@
+package io.oxbow.consensus;
+
+import io.oxbow.consensus.wire.Group;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.UnusableDirectoryException;
+import java.util.HashSet;
+import java.util.List;
+
+/** Creates a group, and opens a member's {@link ReplicatedLog}. Both block on the disk. */
+public final class RaftGroup {
+  private RaftGroup() {}
+
+  /**
+   * Records a new group on a founder's disk, before that member starts. Founders must be given the
+   * same arguments. A member whose disk is empty learns the group from one that knows it.
+   *
+   * @param historyId a non-zero id that no other group, and no earlier restore, has used
+   * @param baseIndex 0, or the applied index of the restored state that this disk holds
+   * @throws UnusableDirectoryException if the disk already belongs to a group
+   */
+  public static void create(Disk disk, List<String> founders, long historyId, long baseIndex) {
+    if (founders.isEmpty() || new HashSet<>(founders).size() != founders.size()) {
+      throw new IllegalArgumentException("founders " + founders + " must be distinct, not none");
+    }
+    if (historyId == 0 || baseIndex < 0) {
+      throw new IllegalArgumentException(
+          "historyId %d must not be 0, and baseIndex %d not negative"
+              .formatted(historyId, baseIndex));
+    }
+    if (disk.exists(DiskLayout.METADATA_FILE)) {
+      throw new UnusableDirectoryException("the data directory already belongs to a commit group");
+    }
+    Group group =
+        Group.newBuilder()
+            .setHistoryId(historyId)
+            .addAllFounders(founders)
+            .setBaseIndex(baseIndex)
+            .build();
+    MetadataFile.createWithState(disk, group);
+  }
+
+  /**
+   * Starts a member. The listener may be called as soon as {@code listenerLoop} is free.
+   *
+   * @param peerNames the commit nodes to contact besides the members that the log names
+   * @param appliedIndex the last entry that the state machine's durable state includes
+   * @throws UnusableDirectoryException if the state and the log do not belong together
+   * @throws io.oxbow.storage.DamagedDataException if the metadata file is damaged
+   */
+  public static ReplicatedLog open(
+      Environment environment,
+      Disk disk,
+      ConsensusSettings settings,
+      String name,
+      List<String> peerNames,
+      long appliedIndex,
+      EventLoop listenerLoop,
+      LogListener listener,
+      CheckpointStore checkpointStore) {
+    MemberContext context =
+        new MemberContext(
+            environment,
+            disk,
+            settings,
+            name,
+            List.copyOf(peerNames),
+            environment.createLoop("raft"),
+            environment.createLoop("raft-sync"),
+            environment.createLoop("checkpoint"),
+            listenerLoop,
+            listener,
+            checkpointStore);
+    return MemberHost.open(context, appliedIndex);
+  }
+}

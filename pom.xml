@@ -14,6 +14,7 @@
     <module>client</module>
     <module>runtime</module>
     <module>storage</module>
+    <module>testkit</module>
     <module>engine</module>
     <module>freight</module>
     <module>replay</module>

@@ -1,0 +1,122 @@
+package io.oxbow.testkit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** A simulated file: what reads see, what is durable, and the changes between the two. */
+final class FileContent {
+  private final List<Change> unsyncedChanges = new ArrayList<>();
+  private Image cached = new Image();
+  private Image durable = new Image();
+
+  int getSize() {
+    return cached.size;
+  }
+
+  void read(int position, byte[] target, int offset, int length) {
+    System.arraycopy(cached.bytes, position, target, offset, length);
+  }
+
+  void write(int position, byte[] bytes) {
+    addChange(new Write(position, bytes));
+  }
+
+  void truncate(int size) {
+    addChange(new Truncation(size));
+  }
+
+  void sync() {
+    unsyncedChanges.forEach(change -> change.accept(durable));
+    unsyncedChanges.clear();
+  }
+
+  /** Linux marks pages clean after a failed sync: reads see them, but no later sync saves them. */
+  void failSync() {
+    unsyncedChanges.clear();
+  }
+
+  /** Keeps each unsynced change with {@code keepProbability}, and may tear the writes. */
+  void crash(RandomGenerator random, double keepProbability) {
+    for (Change change : unsyncedChanges) {
+      if (random.nextDouble() < keepProbability) {
+        (change instanceof Write write && random.nextInt(3) == 0 ? write.tear(random) : change)
+            .accept(durable);
+      }
+    }
+    unsyncedChanges.clear();
+    cached = durable.copy();
+  }
+
+  void flipBit(long bitIndex) {
+    cached.flipBit(bitIndex);
+    durable.flipBit(bitIndex);
+  }
+
+  FileContent copy() {
+    FileContent copy = new FileContent();
+    copy.cached = cached.copy();
+    copy.durable = cached.copy();
+    return copy;
+  }
+
+  private void addChange(Change change) {
+    change.accept(cached);
+    unsyncedChanges.add(change);
+  }
+
+  private sealed interface Change extends Consumer<Image> {}
+
+  private record Write(int position, byte[] bytes) implements Change {
+    @Override
+    public void accept(Image image) {
+      image.resize(Math.max(image.size, position + bytes.length));
+      System.arraycopy(bytes, 0, image.bytes, position, bytes.length);
+    }
+
+    /** Keeps a prefix or a suffix, cut at any byte, which is harsher than a real sector. */
+    Write tear(RandomGenerator random) {
+      int index = random.nextInt(bytes.length + 1);
+      return random.nextBoolean()
+          ? new Write(position, Arrays.copyOf(bytes, index))
+          : new Write(position + index, Arrays.copyOfRange(bytes, index, bytes.length));
+    }
+  }
+
+  private record Truncation(int size) implements Change {
+    @Override
+    public void accept(Image image) {
+      image.resize(Math.min(image.size, size));
+    }
+  }
+
+  private static final class Image {
+    private byte[] bytes = new byte[0];
+    private int size;
+
+    void resize(int newSize) {
+      if (newSize > bytes.length) {
+        bytes = Arrays.copyOf(bytes, Math.max(newSize, 2 * bytes.length));
+      } else if (newSize < size) {
+        Arrays.fill(bytes, newSize, size, (byte) 0);
+      }
+      size = newSize;
+    }
+
+    void flipBit(long bitIndex) {
+      int index = (int) (bitIndex / Byte.SIZE);
+      if (index < size) {
+        bytes[index] = (byte) (bytes[index] ^ (1 << (bitIndex % Byte.SIZE)));
+      }
+    }
+
+    Image copy() {
+      Image copy = new Image();
+      copy.bytes = Arrays.copyOf(bytes, size);
+      copy.size = size;
+      return copy;
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package io.oxbow.testkit;
+
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Link;
+import io.oxbow.runtime.LinkListener;
+import io.oxbow.testkit.SimulatedNetwork.Route;
+import io.oxbow.testkit.SimulatedSockets.Binding;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a connection, with the packets that it has sent and the other has not received. */
+final class SimulatedLink implements Link {
+  /** What the two kernels hold before the sender sees a queue. */
+  private static final int SOCKET_BUFFER_BYTES = 256 << 10;
+
+  private final Simulation simulation;
+  private final String nodeName;
+  private final String peerName;
+  private final Route route;
+  private final Queue<Packet> packets = new ArrayDeque<>();
+  private @Nullable SimulatedLink peer;
+  private @Nullable Binding binding;
+  private long busyUntilNanos;
+  private long unconsumedBytes;
+  private boolean deliveryScheduled;
+
+  /** The connection has ended at this end's kernel. */
+  private boolean disconnected;
+
+  /** The listener gets no further message. */
+  private boolean closed;
+
+  SimulatedLink(Simulation simulation, String nodeName, String peerName) {
+    this.simulation = simulation;
+    this.nodeName = nodeName;
+    this.peerName = peerName;
+    route = simulation.getNetwork().getRoute(nodeName, peerName);
+  }
+
+  @Override
+  public String getPeerName() {
+    return peerName;
+  }
+
+  @Override
+  public String getPeerSite() {
+    return simulation.getNode(peerName).getSite();
+  }
+
+  @Override
+  public void send(byte[] message) {
+    if (message.length > MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "message of " + message.length + " bytes exceeds the limit of " + MAX_MESSAGE_BYTES);
+    }
+    if (!disconnected) {
+      unconsumedBytes += message.length;
+      simulation.addToTrace(Arrays.hashCode(message));
+      sendPacket(message.length, other -> other.receiveMessage(this, message));
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return disconnected ? 0 : Math.max(0, unconsumedBytes - SOCKET_BUFFER_BYTES);
+  }
+
+  @Override
+  public long getPartialMessageBytes() {
+    Packet packet = peer == null || peer.route.isCut() ? null : peer.packets.peek();
+    if (packet == null || packet.transmissionNanos() == 0) {
+      return 0;
+    }
+    double missingShare =
+        (double) (packet.arrivalNanos() - simulation.getNowNanos()) / packet.transmissionNanos();
+    return (long) (packet.byteCount() * (1 - Math.clamp(missingShare, 0, 1)));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    if (!disconnected) {
+      sendClose();
+      disconnect();
+    }
+  }
+
+  void bindTo(Binding binding) {
+    this.binding = binding;
+    binding.sockets().addLink(this);
+  }
+
+  void startHandshake(Channel channel) {
+    peer = new SimulatedLink(simulation, /* nodeName= */ peerName, /* peerName= */ nodeName);
+    peer.peer = this;
+    sendPacket(0, other -> other.acceptConnection(channel));
+  }
+
+  /** Ends the connection here, losing what is in flight, and without telling the other end. */
+  void abort() {
+    packets.clear();
+    disconnect();
+  }
+
+  void sendClose() {
+    sendPacket(0, SimulatedLink::abort);
+  }
+
+  private void acceptConnection(Channel channel) {
+    SimulatedProcess process = simulation.getNode(nodeName).getProcess();
+    Binding listener = process == null ? null : process.getSockets().getListener(channel);
+    if (listener == null) {
+      disconnected = true;
+      sendResetIfPowered();
+      return;
+    }
+    bindTo(listener);
+    sendPacket(0, SimulatedLink::reportOpen);
+    reportOpen();
+  }
+
+  private void reportOpen() {
+    notifyListener(listener -> listener.onOpen(this));
+  }
+
+  private void receiveMessage(SimulatedLink sender, byte[] message) {
+    if (disconnected) {
+      sendResetIfPowered();
+      return;
+    }
+    notifyListener(
+        listener -> {
+          sender.unconsumedBytes -= message.length;
+          listener.onMessage(this, message.clone());
+        });
+  }
+
+  private void sendResetIfPowered() {
+    if (packets.isEmpty() && simulation.getNode(nodeName).isPowered()) {
+      sendClose();
+    }
+  }
+
+  private void notifyListener(Consumer<LinkListener> event) {
+    Binding target = binding;
+    if (target != null && !disconnected) {
+      target
+          .loop()
+          .execute(
+              () -> {
+                if (!closed) {
+                  event.accept(target.listener());
+                }
+              });
+    }
+  }
+
+  private void disconnect() {
+    Binding target = binding;
+    if (target != null && !disconnected) {
+      target.sockets().removeLink(this);
+      target.loop().execute(() -> target.listener().onClose(this));
+    }
+    disconnected = true;
+  }
+
+  private void sendPacket(int byteCount, Consumer<SimulatedLink> onArrival) {
+    long transmissionNanos = route.recordMessage(byteCount);
+    busyUntilNanos = Math.max(busyUntilNanos, simulation.getNowNanos()) + transmissionNanos;
+    packets.add(
+        new Packet(
+            busyUntilNanos + route.drawDelayNanos(), transmissionNanos, byteCount, onArrival));
+    scheduleDelivery();
+  }
+
+  private void scheduleDelivery() {
+    Packet first = packets.peek();
+    if (first != null && !deliveryScheduled) {
+      deliveryScheduled = true;
+      simulation.scheduleNanos(
+          first.arrivalNanos() - simulation.getNowNanos(), this::deliverFirstPacket);
+    }
+  }
+
+  private void deliverFirstPacket() {
+    if (route.isCut()) {
+      route.runAfterHeal(this::deliverFirstPacket);
+      return;
+    }
+    deliveryScheduled = false;
+    Packet first = packets.peek();
+    if (first != null && peer != null && first.arrivalNanos() <= simulation.getNowNanos()) {
+      packets.remove().onArrival().accept(peer);
+    }
+    scheduleDelivery();
+  }
+
+  private record Packet(
+      long arrivalNanos,
+      long transmissionNanos,
+      int byteCount,
+      Consumer<SimulatedLink> onArrival) {}
+}

@@ -1,0 +1,126 @@
+package io.oxbow.testkit;
+
+import static io.oxbow.testkit.Simulation.NANOS_PER_MILLI;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * The conditions between nodes. Links behave as TCP does: a cut stalls them silently, and they go
+ * on in order when it heals, unless an end has closed them meanwhile.
+ */
+public final class SimulatedNetwork {
+  private static final long DEFAULT_DELAY_NANOS = 100_000;
+  private static final long MAX_RETRANSMISSION_NANOS = 200 * NANOS_PER_MILLI;
+
+  private final Simulation simulation;
+  private final SplittableRandom random;
+  private final Map<List<String>, Route> routes = new LinkedHashMap<>();
+
+  SimulatedNetwork(Simulation simulation, SplittableRandom random) {
+    this.simulation = simulation;
+    this.random = random;
+  }
+
+  /** Silently drops the traffic between two nodes. */
+  public void cut(String first, String second) {
+    cutOneWay(first, second);
+    cutOneWay(second, first);
+  }
+
+  public void cutOneWay(String source, String target) {
+    getRoute(source, target).cut = true;
+  }
+
+  /** Cuts {@code nodeNames} off from all other nodes, but not from one another. */
+  public void isolate(List<String> nodeNames) {
+    for (SimulatedNode other : simulation.getNodes()) {
+      if (!nodeNames.contains(other.getName())) {
+        nodeNames.forEach(name -> cut(name, other.getName()));
+      }
+    }
+  }
+
+  public void heal(String first, String second) {
+    getRoute(first, second).heal();
+    getRoute(second, first).heal();
+  }
+
+  /** Ends all cuts. Delays and bandwidth limits stay. */
+  public void healAll() {
+    routes.values().forEach(Route::heal);
+  }
+
+  /** Sets the one-way delay between two nodes, in both directions. Up to a tenth is added. */
+  public void setDelayMillis(String first, String second, long delayMillis) {
+    long delayNanos = Math.max(DEFAULT_DELAY_NANOS, delayMillis * NANOS_PER_MILLI);
+    getRoute(first, second).delayNanos = delayNanos;
+    getRoute(second, first).delayNanos = delayNanos;
+  }
+
+  /** Limits each direction of each link between two nodes; 0 removes the limit. */
+  public void setBandwidth(String first, String second, long bytesPerSecond) {
+    getRoute(first, second).bytesPerSecond = bytesPerSecond;
+    getRoute(second, first).bytesPerSecond = bytesPerSecond;
+  }
+
+  /** Closes the links between two nodes at both ends, losing the messages in flight. */
+  public void resetLinks(String first, String second) {
+    resetLinkEnds(first, second);
+    resetLinkEnds(second, first);
+  }
+
+  /** Returns the bytes of all messages that {@code source} has sent to {@code target}. */
+  public long getSentBytes(String source, String target) {
+    return getRoute(source, target).sentBytes;
+  }
+
+  Route getRoute(String source, String target) {
+    return routes.computeIfAbsent(List.of(source, target), _ -> new Route());
+  }
+
+  private void resetLinkEnds(String nodeName, String peerName) {
+    SimulatedProcess process = simulation.getNode(nodeName).getProcess();
+    if (process != null) {
+      process.getSockets().resetLinks(peerName);
+    }
+  }
+
+  /** One direction between two nodes. */
+  final class Route {
+    private final List<Runnable> retransmissions = new ArrayList<>();
+    private boolean cut;
+    private long delayNanos = DEFAULT_DELAY_NANOS;
+    private long bytesPerSecond;
+    private long sentBytes;
+
+    boolean isCut() {
+      return cut;
+    }
+
+    long drawDelayNanos() {
+      return delayNanos + random.nextLong(delayNanos / 10);
+    }
+
+    /** Counts a message, and returns the time that it occupies the link. */
+    long recordMessage(int byteCount) {
+      sentBytes += byteCount;
+      return bytesPerSecond == 0 ? 0 : byteCount * 1_000_000_000L / bytesPerSecond;
+    }
+
+    void runAfterHeal(Runnable retransmission) {
+      retransmissions.add(retransmission);
+    }
+
+    private void heal() {
+      cut = false;
+      for (Runnable retransmission : retransmissions) {
+        simulation.scheduleNanos(random.nextLong(MAX_RETRANSMISSION_NANOS), retransmission);
+      }
+      retransmissions.clear();
+    }
+  }
+}

@@ -32,6 +32,9 @@ public final class LinkProxy implements AutoCloseable {
   public LinkProxy(List<ProxyRoute> routes) {
     network = new NetworkModel(routes);
     for (ProxyRoute route : routes) {
+      if (route.proxyPort() == 0) {
+        continue;
+      }
       ChannelFuture bind = bindProxyPort(route).awaitUninterruptibly();
       if (!bind.isSuccess()) {
         close();

@@ -1,5 +1,6 @@
 package io.oxbow.cluster.proxy;
 
+import io.netty.util.NetUtil;
 import io.oxbow.cluster.UplinkTraffic;
 import java.util.HashMap;
 import java.util.List;
@@ -13,18 +14,18 @@ final class NetworkModel {
   private record Boundary(Hop egress, Hop ingress) {}
 
   private final Map<String, Boundary> boundariesByName = new HashMap<>();
-  private final Map<Integer, ProxyRoute> routesByLinkPort = new HashMap<>();
+  private final Map<String, ProxyRoute> routesByAuthority = new HashMap<>();
 
   NetworkModel(List<ProxyRoute> routes) {
     for (ProxyRoute route : routes) {
-      routesByLinkPort.put(route.linkPort(), route);
+      routesByAuthority.put(NetUtil.toSocketAddressString(route.host(), route.linkPort()), route);
       boundariesByName.put(route.name(), new Boundary(new Hop(), new Hop()));
       boundariesByName.putIfAbsent(route.site(), new Boundary(new Hop(), new Hop()));
     }
   }
 
-  @Nullable ProxyRoute findRoute(int linkPort) {
-    return routesByLinkPort.get(linkPort);
+  @Nullable ProxyRoute findRoute(String authority) {
+    return routesByAuthority.get(authority);
   }
 
   NetworkPath createPath(ProxyRoute source, ProxyRoute destination) {
@@ -53,7 +54,7 @@ final class NetworkModel {
 
   Map<String, UplinkTraffic> getUplinkTraffic() {
     Map<String, UplinkTraffic> traffic = new TreeMap<>();
-    for (ProxyRoute route : routesByLinkPort.values()) {
+    for (ProxyRoute route : routesByAuthority.values()) {
       Boundary uplink = getBoundary(route.site());
       traffic.put(
           route.site(),

@@ -17,12 +17,9 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class Tunnel extends SimpleChannelInboundHandler<FullHttpRequest> {
   /** Loopback's automatic size would hide megabytes, which are seconds on a throttled link. */
   static final int RECEIVE_BUFFER_BYTES = 256 << 10;
-
-  private static final Pattern AUTHORITY =
-      Pattern.compile("(?:127\\.0\\.0\\.1|localhost):(\\d{1,5})");
 
   private final NetworkModel network;
   private final ProxyRoute source;
@@ -68,9 +62,9 @@ final class Tunnel extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    Matcher authority = AUTHORITY.matcher(request.uri());
-    if (request.method().equals(HttpMethod.CONNECT) && authority.matches()) {
-      undialedDestination = network.findRoute(Integer.parseInt(authority.group(1)));
+
+    if (request.method().equals(HttpMethod.CONNECT)) {
+      undialedDestination = network.findRoute(request.uri());
     }
     if (undialedDestination == null) {
       refuseRequest("403 Forbidden");
@@ -110,7 +104,7 @@ final class Tunnel extends SimpleChannelInboundHandler<FullHttpRequest> {
             .channel(NioSocketChannel.class)
             .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
             .handler(new ChannelInboundHandlerAdapter())
-            .connect(InetAddress.getLoopbackAddress(), destination.linkPort());
+            .connect(destination.host(), destination.linkPort());
     var _ =
         dial.addListener(
             _ -> {

@@ -44,7 +44,7 @@ class LinkProxyTest {
       ServerSocket listener = new ServerSocket(0, 16, LOOPBACK);
       listeners.add(listener);
       String site = name.substring(0, name.indexOf('-'));
-      routes.add(new ProxyRoute(name, site, listener.getLocalPort(), port++));
+      routes.add(new ProxyRoute(name, site, "127.0.0.1", listener.getLocalPort(), port++));
     }
     proxy = new LinkProxy(routes);
   }

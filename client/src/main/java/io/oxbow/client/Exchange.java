@@ -1,0 +1,204 @@
+package io.oxbow.client;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Problem;
+import io.oxbow.api.Protocol;
+import java.net.ConnectException;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request's attempts at a site's nodes, owned by the calling thread.
+ *
+ * <p>A node that fails is followed by the next at once. A silent one may be paused or merely slow,
+ * so its attempt stays open while the next node is asked too, and the first answer counts.
+ */
+final class Exchange {
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Completion(
+      int nodeIndex, @Nullable HttpResponse<byte[]> response, @Nullable Throwable failure) {}
+
+  private final NodePool pool;
+  private final Request request;
+  private final long failoverNanos;
+  private final long deadlineNanos;
+  private final int firstIndex;
+  private final Map<Integer, CompletableFuture<?>> openAttempts = new HashMap<>();
+  private final BlockingQueue<Completion> completions = new LinkedBlockingQueue<>();
+
+  /** Nodes whose failure a quick retry will not cure. */
+  private final Set<Integer> exhaustedNodes = new HashSet<>();
+
+  private int attemptCount;
+  private long nextAttemptNanos = System.nanoTime();
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private boolean unansweredAttempt;
+  private @Nullable Problem lastProblem;
+  private String lastFailure = "timeout";
+
+  Exchange(NodePool pool, Request request, Duration failoverTimeout, Duration requestTimeout) {
+    this.pool = pool;
+    this.request = request;
+    this.failoverNanos = failoverTimeout.plus(request.serviceTime()).toNanos();
+    this.deadlineNanos = System.nanoTime() + requestTimeout.plus(request.serviceTime()).toNanos();
+    this.firstIndex = pool.getCurrentIndex();
+  }
+
+  <T> T fetchReply(Class<T> replyType) {
+    try {
+      pool.getRequestPermits().acquire();
+      try {
+        return Json.decodeReply(runAttempts(pool.getSessionTokens().takeSnapshot()), replyType);
+      } finally {
+        pool.getRequestPermits().release();
+        openAttempts.values().forEach(attempt -> attempt.cancel(true));
+      }
+    } catch (InterruptedException e) {
+      throw UnavailableException.fromInterrupt();
+    }
+  }
+
+  /** Returns whether a node other than the answering one may have accepted the request. */
+  boolean hasUnansweredAttempt() {
+    return unansweredAttempt || !openAttempts.isEmpty();
+  }
+
+  private byte[] runAttempts(SessionTokens.Snapshot sent) throws InterruptedException {
+    while (exhaustedNodes.size() < pool.getNodeCount()) {
+      long nowNanos = System.nanoTime();
+      if (deadlineNanos - nowNanos <= 0 || (unansweredAttempt && !request.idempotent())) {
+        break;
+      }
+      if (nextAttemptNanos - nowNanos <= 0) {
+        nextAttemptNanos = nowNanos + failoverNanos;
+        if (request.idempotent() || openAttempts.isEmpty()) {
+          startAttempt(sent);
+        }
+      }
+      long waitNanos = Math.min(nextAttemptNanos - nowNanos, deadlineNanos - nowNanos);
+      Completion completion = completions.poll(waitNanos, TimeUnit.NANOSECONDS);
+      if (completion != null) {
+        openAttempts.remove(completion.nodeIndex());
+        HttpResponse<byte[]> response = completion.response();
+        if (response == null) {
+          recordFailure(completion.nodeIndex(), Objects.requireNonNull(completion.failure()));
+        } else if (response.statusCode() >= 500 || response.statusCode() == 429) {
+          recordNodeRefusal(completion.nodeIndex(), response);
+        } else {
+          return acceptResponse(completion.nodeIndex(), response, sent);
+        }
+      }
+    }
+    if (lastProblem != null && (!hasUnansweredAttempt() || request.method().equals("GET"))) {
+      throw new RefusedException(lastProblem);
+    }
+    throw new UnavailableException("no node answered; last failure: " + lastFailure);
+  }
+
+  private void startAttempt(SessionTokens.Snapshot sent) {
+    for (int skipped = 0; skipped < pool.getNodeCount(); skipped++) {
+      int nodeIndex = (firstIndex + attemptCount++) % pool.getNodeCount();
+      if (!openAttempts.containsKey(nodeIndex) && !exhaustedNodes.contains(nodeIndex)) {
+        CompletableFuture<HttpResponse<byte[]>> attempt =
+            pool.getHttpClient()
+                .sendAsync(
+                    pool.buildRequest(nodeIndex, request, sent).build(),
+                    BodyHandlers.ofByteArray());
+        openAttempts.put(nodeIndex, attempt);
+        var unused =
+            attempt.whenComplete(
+                (response, failure) ->
+                    completions.add(new Completion(nodeIndex, response, failure)));
+        return;
+      }
+    }
+  }
+
+  private byte[] acceptResponse(
+      int nodeIndex, HttpResponse<byte[]> response, SessionTokens.Snapshot sent) {
+    pool.switchNode(firstIndex, nodeIndex);
+    // An absent record is a read too.
+    if (response.statusCode() < 300 || response.statusCode() == 404) {
+      response
+          .headers()
+          .firstValue(Protocol.SESSION_TOKEN_HEADER)
+          .ifPresent(token -> pool.getSessionTokens().replaceTokens(sent, token));
+    }
+    if (response.statusCode() >= 300) {
+      Problem problem = parseProblem(response);
+      throw problem == null
+          ? new UnavailableException(response.uri() + " answered HTTP " + response.statusCode())
+          : new RefusedException(problem);
+    }
+    return response.body();
+  }
+
+  private void recordFailure(int nodeIndex, Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException
+            ? Objects.requireNonNullElse(failure.getCause(), failure)
+            : failure;
+    if (cause instanceof SSLHandshakeException) {
+      exhaustedNodes.add(nodeIndex);
+    } else if (!(cause instanceof ConnectException)) {
+      unansweredAttempt = true;
+    }
+    String description = cause instanceof ConnectException ? "cannot connect" : cause.toString();
+    lastFailure = pool.getNodeUrl(nodeIndex) + ": " + description;
+    scheduleRetry(0);
+  }
+
+  private void recordNodeRefusal(int nodeIndex, HttpResponse<byte[]> response) {
+    Problem problem = parseProblem(response);
+    if (problem == null || problem.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
+      unansweredAttempt = true;
+    } else {
+      lastProblem = problem;
+      if (problem.hasCode(ErrorCode.COMMIT_UNREACHABLE)
+          || problem.hasCode(ErrorCode.DISK_FULL)
+          || problem.hasCode(ErrorCode.INTERNAL)) {
+        exhaustedNodes.add(nodeIndex);
+      }
+    }
+    lastFailure =
+        pool.getNodeUrl(nodeIndex)
+            + ": "
+            + (problem == null
+                ? "HTTP " + response.statusCode()
+                : RefusedException.describeProblem(problem));
+    String retryAfter = response.headers().firstValue("Retry-After").orElse("");
+    scheduleRetry(
+        retryAfter.matches("\\d{1,4}") ? TimeUnit.SECONDS.toNanos(Long.parseLong(retryAfter)) : 0);
+  }
+
+  /** Waits only after every node has had its turn. */
+  private void scheduleRetry(long retryAfterNanos) {
+    nextAttemptNanos = System.nanoTime();
+    if (attemptCount >= pool.getNodeCount()) {
+      nextAttemptNanos += Math.max(backoffNanos, retryAfterNanos);
+      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+    }
+  }
+
+  private static @Nullable Problem parseProblem(HttpResponse<byte[]> response) {
+    String contentType = response.headers().firstValue("Content-Type").orElse("");
+    return contentType.startsWith("application/problem+json")
+        ? Json.decodeReply(response.body(), Problem.class)
+        : null;
+  }
+}

@@ -1,0 +1,118 @@
+package io.oxbow.client;
+
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Typed calls of the freight procedures on one partition. */
+public final class Freight {
+  private final String partition;
+
+  /** A line of an order. A null {@code partition} means the order's own. */
+  public record OrderLine(@Nullable String partition, String sku, long quantity) {}
+
+  /** A dock from {@code start} up to, but not including, {@code end}. */
+  public record DockSlot(String dock, Instant start, Instant end) {
+    private Map<String, String> toArguments() {
+      return Map.of("dock", dock, "start", start.toString(), "end", end.toString());
+    }
+  }
+
+  public Freight(String partition) {
+    this.partition = partition;
+  }
+
+  public ProcedureCall receiveStock(String sku, long quantity) {
+    return createCall("receive_stock", Map.of("sku", sku, "quantity", quantity));
+  }
+
+  public ProcedureCall reserveStock(String sku, String reservationId, long quantity) {
+    return createCall(
+        "reserve_stock", Map.of("sku", sku, "reservation_id", reservationId, "quantity", quantity));
+  }
+
+  /** Falls back to all available stock, if that is at least {@code minQuantity}. */
+  public ProcedureCall reserveStock(
+      String sku, String reservationId, long quantity, long minQuantity) {
+    return reserveStock(sku, reservationId, quantity).withArgument("min_quantity", minQuantity);
+  }
+
+  /** Reserves all {@code lines}, or none. */
+  public ProcedureCall reserveOrder(String reservationId, List<OrderLine> lines) {
+    return createCall("reserve_order", Map.of("reservation_id", reservationId, "lines", lines));
+  }
+
+  public ProcedureCall releaseStock(String reservationId) {
+    return createCall("release_stock", Map.of("reservation_id", reservationId));
+  }
+
+  public ProcedureCall pickStock(String reservationId) {
+    return createCall("pick_stock", Map.of("reservation_id", reservationId));
+  }
+
+  public ProcedureCall transferStock(String sku, long quantity, String toPartition) {
+    return createCall(
+        "transfer_stock", Map.of("sku", sku, "quantity", quantity, "to_partition", toPartition));
+  }
+
+  public ProcedureCall createPallet(String palletId, String location) {
+    return createCall("create_pallet", Map.of("pallet_id", palletId, "location", location));
+  }
+
+  public ProcedureCall movePallet(String palletId, String from, String to) {
+    return createCall("move_pallet", Map.of("pallet_id", palletId, "from", from, "to", to));
+  }
+
+  /** Moves a pallet that {@code holder} has claimed. */
+  public ProcedureCall movePallet(String palletId, String from, String to, String holder) {
+    return movePallet(palletId, from, to).withArgument("holder", holder);
+  }
+
+  /** Falls back to the first free pallet of {@code alternatives}. */
+  public ProcedureCall claimPallet(String palletId, String holder, String... alternatives) {
+    return createPalletCall("claim_pallet", palletId, holder, List.of(alternatives));
+  }
+
+  /** With a claim's arguments, releases whichever pallet that claim was granted. */
+  public ProcedureCall releasePallet(String palletId, String holder, String... alternatives) {
+    return createPalletCall("release_pallet", palletId, holder, List.of(alternatives));
+  }
+
+  /** Falls back to the first free slot of {@code alternatives}. */
+  public ProcedureCall bookDock(String bookingId, DockSlot slot, DockSlot... alternatives) {
+    return createDockCall("book_dock", bookingId, slot, List.of(alternatives));
+  }
+
+  public ProcedureCall rescheduleBooking(
+      String bookingId, DockSlot slot, DockSlot... alternatives) {
+    return createDockCall("reschedule_booking", bookingId, slot, List.of(alternatives));
+  }
+
+  public ProcedureCall cancelBooking(String bookingId) {
+    return createCall("cancel_booking", Map.of("booking_id", bookingId));
+  }
+
+  private ProcedureCall createPalletCall(
+      String procedure, String palletId, String holder, List<String> alternatives) {
+    ProcedureCall call = createCall(procedure, Map.of("pallet_id", palletId, "holder", holder));
+    return alternatives.isEmpty() ? call : call.withArgument("alternatives", alternatives);
+  }
+
+  private ProcedureCall createDockCall(
+      String procedure, String bookingId, DockSlot slot, List<DockSlot> alternatives) {
+    ProcedureCall call =
+        createCall(procedure, slot.toArguments()).withArgument("booking_id", bookingId);
+    return alternatives.isEmpty()
+        ? call
+        : call.withArgument(
+            "alternatives", alternatives.stream().map(DockSlot::toArguments).toList());
+  }
+
+  private ProcedureCall createCall(String procedure, Map<String, ?> arguments) {
+    Map<String, Object> allArguments = new LinkedHashMap<>(arguments);
+    allArguments.put("partition", partition);
+    return ProcedureCall.of(procedure, allArguments);
+  }
+}

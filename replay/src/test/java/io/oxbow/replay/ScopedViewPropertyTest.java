@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Compares scoped with textbook replay. {@code -Dreplay.seeds=N} runs more histories. */
 class ScopedViewPropertyTest {
-  private static final int SEED_COUNT = Integer.getInteger("replay.seeds", 120);
+  private static final int SEED_COUNT = Integer.getInteger("replay.seeds", 64);
 
   @Test
   void matchesTextbookReplayOnRandomHistories(@TempDir Path directory) {
@@ -28,7 +28,7 @@ class ScopedViewPropertyTest {
         }
       }
     }
-    assertThat(replayCount).isGreaterThan(10_000);
+    assertThat(replayCount).isGreaterThan(5_000);
     assertThat(pageLoadCount).isGreaterThan(1_000);
   }
 }

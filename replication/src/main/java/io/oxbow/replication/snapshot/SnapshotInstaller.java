@@ -1,0 +1,97 @@
+package io.oxbow.replication.snapshot;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.SnapshotChunk;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.Disk;
+
+/**
+ * Applies staged chunks to the store, with the staging log as the redo log. The order is: sync the
+ * log; mark the store; apply; flush the new position; delete the log. The store keeps a prefix of
+ * its batches, so after a crash it is either untouched or marked.
+ */
+final class SnapshotInstaller {
+  private static final int FORMAT_VERSION = 1;
+
+  private final CommittedStore.Installation installation;
+  private final Position target;
+  private long replacedCsn;
+
+  private SnapshotInstaller(CommittedStore.Installation installation, Position target) {
+    this.installation = installation;
+    this.target = target;
+  }
+
+  /** Installs {@code log} as {@code target}, and closes and deletes it. It blocks throughout. */
+  static void installSnapshot(Disk disk, CommittedStore store, StagingLog log, Position target) {
+    log.sync();
+    ByteWriter recoveryData = new ByteWriter(256);
+    recoveryData.writeByte(FORMAT_VERSION);
+    recoveryData.writeVarint(log.getSizeBytes());
+    recoveryData.writeBytes(target.toByteArray());
+    Position old = store.getPosition();
+    try {
+      new SnapshotInstaller(store.startInstallation(recoveryData.toByteArray()), target)
+          .replaceState(old, log);
+    } finally {
+      log.close();
+    }
+    StagingLog.deleteLog(disk);
+  }
+
+  static void recoverInstallation(Disk disk, CommittedStore store) {
+    byte[] recoveryData = store.getUnfinishedInstallation();
+    if (recoveryData == null) {
+      return;
+    }
+    ByteReader input = new ByteReader(recoveryData);
+    input.expectVersion(FORMAT_VERSION, "snapshot installation");
+    long expectedBytes = input.readVarint();
+    Position target;
+    try {
+      target = Position.parseFrom(input.readBytes());
+    } catch (InvalidProtocolBufferException e) {
+      throw new DamagedDataException("the unfinished installation has an invalid position", e);
+    }
+    StagingLog log = new StagingLog(disk, target.getHistoryId());
+    if (log.getSizeBytes() != expectedBytes) {
+      log.close();
+      throw new DamagedDataException(
+          "the unfinished installation needs %d staged bytes, but there are %d"
+              .formatted(expectedBytes, log.getSizeBytes()));
+    }
+    installSnapshot(disk, store, log, target);
+  }
+
+  private void replaceState(Position old, StagingLog log) {
+    if (old.getHistoryId() != target.getHistoryId()) {
+      installation.deleteAll();
+    }
+    for (String partition : old.getPartitionsList()) {
+      if (!target.getPartitionsList().contains(partition)) {
+        installation.deleteRange(KeyRange.ofPartition(partition));
+      }
+    }
+    log.visitChunks((chunk, _) -> applyChunk(chunk));
+    installation.finish(target, replacedCsn);
+  }
+
+  private void applyChunk(SnapshotChunk chunk) {
+    // An earlier target may have had other partitions.
+    if (!target.getPartitionsList().contains(chunk.getRange().getPartition())) {
+      return;
+    }
+    if (chunk.getRange().getSinceCsn() == 0) {
+      installation.deleteRange(WireRanges.parseKeys(chunk.getRange()));
+      replacedCsn = Math.max(replacedCsn, chunk.getCsn());
+    }
+    if (!chunk.getEffects().isEmpty()) {
+      installation.putEffects(StagedSnapshot.decodeEffects(chunk));
+    }
+  }
+}

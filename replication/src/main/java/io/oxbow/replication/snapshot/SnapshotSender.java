@@ -1,0 +1,194 @@
+package io.oxbow.replication.snapshot;
+
+import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.SnapshotChunk;
+import io.oxbow.replication.wire.SnapshotChunk.Refusal;
+import io.oxbow.replication.wire.SnapshotRequest;
+import io.oxbow.replication.wire.SnapshotRequest.Range;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the snapshot requests of one link, a round at a time. Owned by its source's loop. */
+public final class SnapshotSender implements AutoCloseable {
+  private final SnapshotSource source;
+  private final Predicate<String> isPartitionAllowed;
+  private final Consumer<SnapshotChunk> send;
+  private @Nullable Round round;
+  private boolean closed;
+
+  SnapshotSender(
+      SnapshotSource source, Predicate<String> isPartitionAllowed, Consumer<SnapshotChunk> send) {
+    this.source = source;
+    this.isPartitionAllowed = isPartitionAllowed;
+    this.send = send;
+  }
+
+  /**
+   * Starts a round, or updates the current one.
+   *
+   * @throws MalformedDataException if a range is invalid
+   */
+  public void onRequest(SnapshotRequest request) {
+    if (closed) {
+      return;
+    }
+    if (request.getRangesCount() > 0) {
+      checkRanges(request);
+      Round previous = round;
+      if (previous != null) {
+        previous.endRound(/* resumable= */ true);
+      }
+      round = new Round(request);
+      round.startRound();
+    } else if (round != null && round.request.getRequestId() == request.getRequestId()) {
+      if (request.getFinished()) {
+        round.endRound(/* resumable= */ false);
+      } else {
+        round.addCredit(request.getLimitBytes());
+      }
+    }
+  }
+
+  /** Stops sending. An unfinished round's view stays pinned for the idle timeout. */
+  @Override
+  public void close() {
+    closed = true;
+    if (round != null) {
+      round.endRound(/* resumable= */ true);
+    }
+  }
+
+  private static void checkRanges(SnapshotRequest request) {
+    for (Range range : request.getRangesList()) {
+      var _ = WireRanges.parseKeys(range);
+      if (range.getSinceCsn() > request.getMinimumCsn()) {
+        throw new MalformedDataException(
+            "since_csn " + range.getSinceCsn() + " exceeds minimum_csn " + request.getMinimumCsn());
+      }
+    }
+  }
+
+  private final class Round {
+    private final SnapshotRequest request;
+    private final Deque<Range> remainingRanges;
+    private PinnedViews.@Nullable Pin pin;
+    private EventLoop.@Nullable Timer timeout;
+    private long limitBytes;
+    private long sentBytes;
+    private boolean scanning;
+    private boolean ended;
+
+    Round(SnapshotRequest request) {
+      this.request = request;
+      remainingRanges = new ArrayDeque<>(request.getRangesList());
+      limitBytes = request.getLimitBytes();
+    }
+
+    void startRound() {
+      startTimeout(
+          source.getSettings().viewTimeoutMillis(),
+          Refusal.BEHIND,
+          "the sender has not reached CSN " + request.getMinimumCsn());
+      source.pinView(request.getHistoryId(), request.getMinimumCsn(), this::handlePinned);
+    }
+
+    void addCredit(long newLimitBytes) {
+      limitBytes = Math.max(limitBytes, newLimitBytes);
+      sendNextChunk();
+    }
+
+    void endRound(boolean resumable) {
+      ended = true;
+      round = null;
+      cancelTimeout();
+      if (pin != null && resumable) {
+        pin.releaseLater();
+      } else if (pin != null) {
+        pin.release();
+      }
+      pin = null;
+    }
+
+    private void handlePinned(PinnedViews.Pin pinned) {
+      if (ended) {
+        pinned.release();
+        return;
+      }
+      pin = pinned;
+      Position position = pinned.getView().getPosition();
+      if (position.getHistoryId() != request.getHistoryId()) {
+        refuseRound(Refusal.UNAVAILABLE, "the sender follows another history");
+        return;
+      }
+      for (Range range : remainingRanges) {
+        boolean held =
+            position.getPartitionsCount() == 0
+                || position.getPartitionsList().contains(range.getPartition());
+        if (!held || !isPartitionAllowed.test(range.getPartition())) {
+          refuseRound(Refusal.UNAVAILABLE, "partition " + range.getPartition() + " is not served");
+          return;
+        }
+      }
+      remainingRanges.removeIf(
+          range -> range.getSinceCsn() != 0 && range.getSinceCsn() == position.getCsn());
+      sendNextChunk();
+    }
+
+    private void sendNextChunk() {
+      if (pin == null || scanning) {
+        return;
+      }
+      if (remainingRanges.isEmpty() || sentBytes >= limitBytes) {
+        startTimeout(
+            source.getSettings().idleTimeoutMillis(), Refusal.EXPIRED, "the round got no credit");
+        return;
+      }
+      cancelTimeout();
+      scanning = true;
+      source.scanChunk(pin, remainingRanges.getFirst(), this::handleChunk);
+    }
+
+    private void handleChunk(SnapshotChunk.Builder scanned) {
+      scanning = false;
+      if (ended) {
+        return;
+      }
+      SnapshotChunk chunk = scanned.setRequestId(request.getRequestId()).build();
+      Range range = remainingRanges.removeFirst();
+      if (!chunk.getRange().getEndKey().equals(range.getEndKey())) {
+        remainingRanges.addFirst(
+            range.toBuilder().setStartKey(chunk.getRange().getEndKey()).build());
+      }
+      sentBytes += chunk.getSerializedSize();
+      send.accept(chunk);
+      sendNextChunk();
+    }
+
+    private void refuseRound(Refusal refusal, String detail) {
+      endRound(/* resumable= */ false);
+      send.accept(
+          SnapshotChunk.newBuilder()
+              .setRequestId(request.getRequestId())
+              .setRefusal(refusal)
+              .setRefusalDetail(detail)
+              .build());
+    }
+
+    private void startTimeout(long delayMillis, Refusal refusal, String detail) {
+      cancelTimeout();
+      timeout = source.getLoop().schedule(delayMillis, () -> refuseRound(refusal, detail));
+    }
+
+    private void cancelTimeout() {
+      if (timeout != null) {
+        timeout.cancel();
+        timeout = null;
+      }
+    }
+  }
+}

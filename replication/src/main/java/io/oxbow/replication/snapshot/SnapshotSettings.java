@@ -1,0 +1,62 @@
+package io.oxbow.replication.snapshot;
+
+/**
+ * The limits of snapshot transfer.
+ *
+ * @param chunkBytes the uncompressed size at which a chunk ends
+ * @param chunkScanBytes the scanned size at which a chunk ends, even an empty one
+ * @param scanBytesPerSecond how fast a node scans, for all its receivers together
+ * @param concurrentScans how many chunks a node builds at a time
+ * @param viewTimeoutMillis how long a sender waits to reach the CSN that a receiver needs
+ * @param idleTimeoutMillis how long a view stays pinned without credit, or without a link
+ * @param maxWindowBytes the most bytes that a receiver lets be in flight
+ * @param stagingSyncBytes the most received bytes that a crash makes a receiver fetch again
+ */
+public record SnapshotSettings(
+    int chunkBytes,
+    int chunkScanBytes,
+    long scanBytesPerSecond,
+    int concurrentScans,
+    long viewTimeoutMillis,
+    long idleTimeoutMillis,
+    int maxWindowBytes,
+    int stagingSyncBytes) {
+  private static final int MAX_CHUNK_BYTES = 16 << 20;
+
+  public static final SnapshotSettings DEFAULTS =
+      new SnapshotSettings(128 << 10, 1 << 20, 200 << 20, 2, 5000, 30_000, 4 << 20, 256 << 10);
+
+  public SnapshotSettings {
+    checkPositive("chunkBytes", chunkBytes);
+    checkPositive("chunkScanBytes", chunkScanBytes);
+    checkPositive("scanBytesPerSecond", scanBytesPerSecond);
+    checkPositive("concurrentScans", concurrentScans);
+    checkPositive("viewTimeoutMillis", viewTimeoutMillis);
+    checkPositive("idleTimeoutMillis", idleTimeoutMillis);
+    checkPositive("maxWindowBytes", maxWindowBytes);
+    checkPositive("stagingSyncBytes", stagingSyncBytes);
+    if (chunkBytes > MAX_CHUNK_BYTES) {
+      throw new IllegalArgumentException(
+          "chunkBytes " + chunkBytes + " exceeds the limit of " + MAX_CHUNK_BYTES);
+    }
+  }
+
+  /** Returns these settings with every size scaled to {@code chunkBytes}. */
+  public SnapshotSettings withChunkBytes(int chunkBytes) {
+    return new SnapshotSettings(
+        chunkBytes,
+        8 * chunkBytes,
+        scanBytesPerSecond,
+        concurrentScans,
+        viewTimeoutMillis,
+        idleTimeoutMillis,
+        32 * chunkBytes,
+        2 * chunkBytes);
+  }
+
+  private static void checkPositive(String name, long value) {
+    if (value <= 0) {
+      throw new IllegalArgumentException(name + " must be positive, but is " + value);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.oxbow.replication.snapshot;
+
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.SnapshotChunk;
+import io.oxbow.replication.wire.SnapshotRequest.Range;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Metrics;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+
+/**
+ * Serves a node's snapshots. Its senders take turns, a chunk each, within one budget of threads and
+ * bytes a second, so that many returning sites cannot starve other work. Owned by one loop.
+ */
+public final class SnapshotSource {
+  /** How far scans may run ahead of the rate, so that timers need not be precise. */
+  private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final Executor workers;
+  private final SnapshotSettings settings;
+  private final LongFunction<CompletableFuture<StateView>> openViewAtLeast;
+  private final PinnedViews pinnedViews;
+  private final Metrics.Counter sentBytes;
+  private final Queue<Runnable> waitingScans = new ArrayDeque<>();
+  private int runningScanCount;
+  private long paidUntilNanos;
+  private boolean throttled;
+
+  /**
+   * Creates the source.
+   *
+   * @param workers runs the scans, which block on the disk
+   * @param openViewAtLeast is called on {@code loop} with a CSN, and yields a view at or after it.
+   *     The source closes the view. The future may complete on any thread, late or never.
+   */
+  public SnapshotSource(
+      Environment environment,
+      EventLoop loop,
+      Executor workers,
+      SnapshotSettings settings,
+      LongFunction<CompletableFuture<StateView>> openViewAtLeast) {
+    this.environment = environment;
+    this.loop = loop;
+    this.workers = workers;
+    this.settings = settings;
+    this.openViewAtLeast = openViewAtLeast;
+    pinnedViews = new PinnedViews(loop, settings.idleTimeoutMillis());
+    paidUntilNanos = environment.getClock().getMonotonicNanos();
+    sentBytes =
+        environment.getMetrics().getCounter("snapshot_sent_bytes", "Snapshot chunk bytes sent");
+  }
+
+  /** Returns the sender for one link. Both arguments are called on the loop. */
+  public SnapshotSender openSender(
+      Predicate<String> isPartitionAllowed, Consumer<SnapshotChunk> send) {
+    return new SnapshotSender(
+        this,
+        isPartitionAllowed,
+        chunk -> {
+          sentBytes.add(chunk.getSerializedSize());
+          send.accept(chunk);
+        });
+  }
+
+  /**
+   * Drops the views kept for resumption. Close the senders and call it before closing the store.
+   */
+  public void releaseViews() {
+    pinnedViews.forgetViews();
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  SnapshotSettings getSettings() {
+    return settings;
+  }
+
+  /** Passes a pin at or after {@code minimumCsn} to {@code onPinned}, at once or later. */
+  void pinView(long historyId, long minimumCsn, Consumer<PinnedViews.Pin> onPinned) {
+    PinnedViews.Pin retained = pinnedViews.retainView(historyId, minimumCsn);
+    if (retained != null) {
+      onPinned.accept(retained);
+      return;
+    }
+    // A failed future yields no view, so the round ends by its timeout.
+    var _ =
+        openViewAtLeast
+            .apply(minimumCsn)
+            .thenAccept(view -> loop.execute(() -> onPinned.accept(pinnedViews.addView(view))));
+  }
+
+  /** Queues one scan, and passes its chunk to {@code onChunk} on the loop. */
+  void scanChunk(PinnedViews.Pin pin, Range range, Consumer<SnapshotChunk.Builder> onChunk) {
+    pin.retain();
+    waitingScans.add(
+        () -> {
+          ChunkScan scan = ChunkScan.scanRange(pin.getView(), range, settings);
+          loop.execute(
+              () -> {
+                pin.release();
+                chargeScan(scan.scannedBytes());
+                onChunk.accept(scan.chunk());
+                startScans();
+              });
+        });
+    startScans();
+  }
+
+  private void chargeScan(long scannedBytes) {
+    runningScanCount--;
+    paidUntilNanos =
+        Math.max(paidUntilNanos, environment.getClock().getMonotonicNanos() - MAX_BURST_NANOS)
+            + TimeUnit.SECONDS.toNanos(scannedBytes) / settings.scanBytesPerSecond();
+  }
+
+  private void startScans() {
+    while (!throttled && !waitingScans.isEmpty() && runningScanCount < settings.concurrentScans()) {
+      long waitMillis =
+          TimeUnit.NANOSECONDS.toMillis(
+              paidUntilNanos - environment.getClock().getMonotonicNanos());
+      if (waitMillis > 0) {
+        throttled = true;
+        loop.schedule(waitMillis, this::endThrottling);
+      } else {
+        runningScanCount++;
+        workers.execute(waitingScans.remove());
+      }
+    }
+  }
+
+  private void endThrottling() {
+    throttled = false;
+    startScans();
+  }
+}

@@ -1,0 +1,147 @@
+package io.oxbow.replication.snapshot;
+
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.EffectChunks;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.SnapshotChunk;
+import io.oxbow.replication.wire.SnapshotRequest.Range;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.Disk;
+import java.util.Comparator;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The chunks staged over one position of the store, and what they amount to. Chunks of different
+ * CSNs may be mixed, provided that each builds on what its range had reached, and that the final
+ * CSN is at least every CSN involved. One thread at a time uses it.
+ */
+final class StagedSnapshot {
+  private static final Logger LOG = LoggerFactory.getLogger(StagedSnapshot.class);
+
+  private final Position base;
+  private final long historyId;
+  private final StagingLog log;
+  private final RangeVersions versions = new RangeVersions();
+  private long highestChunkCsn;
+  private long recordCount;
+
+  private StagedSnapshot(Disk disk, Position base, long historyId) {
+    this.base = base;
+    this.historyId = historyId;
+    log = new StagingLog(disk, historyId);
+    if (base.getHistoryId() == historyId) {
+      for (String partition : base.getPartitionsList()) {
+        versions.setCsn(KeyRange.ofPartition(partition), base.getCsn());
+      }
+    }
+  }
+
+  /** Resumes from the chunks on disk if they can be applied to {@code base}, or else drops them. */
+  static StagedSnapshot open(Disk disk, Position base, long historyId) {
+    StagedSnapshot staged = null;
+    try {
+      staged = new StagedSnapshot(disk, base, historyId);
+      staged.log.visitChunks(staged::recordChunk);
+      if (staged.isEmpty() || !staged.isSupersededBy(base)) {
+        return staged;
+      }
+    } catch (DamagedDataException | MalformedDataException e) {
+      LOG.info("discarding the staged snapshot: {}", e.getMessage());
+    }
+    if (staged != null) {
+      staged.log.close();
+    }
+    StagingLog.deleteLog(disk);
+    return new StagedSnapshot(disk, base, historyId);
+  }
+
+  StagingLog getLog() {
+    return log;
+  }
+
+  boolean isEmpty() {
+    return log.getSizeBytes() == 0;
+  }
+
+  boolean matches(Position base, long historyId) {
+    return this.base.equals(base) && this.historyId == historyId;
+  }
+
+  boolean isSupersededBy(Position position) {
+    return position.getHistoryId() == historyId && position.getCsn() > highestChunkCsn;
+  }
+
+  long getHighestChunkCsn() {
+    return highestChunkCsn;
+  }
+
+  /**
+   * Returns the least CSN at which {@code target} can be installed. Once chunks are staged, the
+   * target's own CSN is ignored: it moves with every reconnection, and chasing it would never end.
+   */
+  long getMinimumCsn(Position target) {
+    long targetCsn =
+        isEmpty() ? target.getCsn() : Math.min(target.getCsn(), target.getSubscriptionVersion());
+    long baseCsn = base.getHistoryId() == historyId ? base.getCsn() : 0;
+    return Math.max(targetCsn, Math.max(baseCsn, highestChunkCsn));
+  }
+
+  /** Returns all ranges of {@code target}, the oldest first so that every round makes progress. */
+  List<Range> listRanges(Position target) {
+    return target.getPartitionsList().stream()
+        .flatMap(partition -> versions.listRanges(partition).stream())
+        .sorted(Comparator.comparingLong(Range::getSinceCsn))
+        .toList();
+  }
+
+  SnapshotProgress getProgress(Position target) {
+    long csn = getMinimumCsn(target);
+    int completeCount = 0;
+    for (String partition : target.getPartitionsList()) {
+      if (versions.getLowestCsn(KeyRange.ofPartition(partition)) == csn) {
+        completeCount++;
+      }
+    }
+    return new SnapshotProgress(
+        csn, log.getSizeBytes(), recordCount, completeCount, target.getPartitionsCount());
+  }
+
+  /**
+   * Appends {@code chunk}, without syncing. It is checked fully now, because an installation cannot
+   * be undone.
+   *
+   * @throws MalformedDataException if it is invalid; nothing is staged then
+   */
+  void stageChunk(SnapshotChunk chunk) {
+    KeyRange keys = WireRanges.parseKeys(chunk.getRange());
+    List<Effect> effects = decodeEffects(chunk);
+    for (Effect effect : effects) {
+      if (!keys.contains(effect.key()) || effect.version() > chunk.getCsn()) {
+        throw new MalformedDataException("a record lies outside its chunk's range or CSN");
+      }
+    }
+    recordChunk(chunk, effects.size());
+    log.appendChunk(chunk, effects.size());
+  }
+
+  static List<Effect> decodeEffects(SnapshotChunk chunk) {
+    return chunk.getEffects().isEmpty() ? List.of() : EffectChunks.decode(chunk.getEffects());
+  }
+
+  private void recordChunk(SnapshotChunk chunk, int chunkRecordCount) {
+    KeyRange keys = WireRanges.parseKeys(chunk.getRange());
+    long sinceCsn = chunk.getRange().getSinceCsn();
+    long reachedCsn = versions.getLowestCsn(keys);
+    if (sinceCsn > 0 && sinceCsn > reachedCsn) {
+      throw new MalformedDataException(
+          "a chunk builds on CSN " + sinceCsn + ", but its range has reached " + reachedCsn);
+    }
+    versions.setCsn(keys, chunk.getCsn());
+    highestChunkCsn = Math.max(highestChunkCsn, chunk.getCsn());
+    recordCount += chunkRecordCount;
+  }
+}

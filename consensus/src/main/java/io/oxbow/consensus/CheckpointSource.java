@@ -50,10 +50,13 @@ final class CheckpointSource {
     }
   }
 
+  /** Leaves alone a checkpoint that is being created, which is checked against the log later. */
   void discardCheckpoint() {
-    manifest = null;
-    truncationLimit = Long.MAX_VALUE;
-    context.disk().delete(DIRECTORY);
+    if (!creating) {
+      manifest = null;
+      truncationLimit = Long.MAX_VALUE;
+      context.disk().delete(DIRECTORY);
+    }
   }
 
   /** Answers if a checkpoint exists, and otherwise starts one. The peer repeats its request. */
@@ -68,7 +71,7 @@ final class CheckpointSource {
           store -> store.createCheckpoint(DIRECTORY),
           context.raftLoop(),
           appliedIndex -> {
-            LogBase base = host.describeCommittedPrefix(appliedIndex);
+            LogBase base = host.describeAppliedPrefix(appliedIndex);
             context.checkpointLoop().execute(() -> finishCreation(peer, base));
           });
     }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointTransfers {
   /** What transfers need from the member. Called on the Raft loop. */
   interface Host {
-    /** Returns null unless entry {@code index} is committed, and is retained or the base. */
-    @Nullable LogBase describeCommittedPrefix(long index);
+    /** Describes the log through the applied {@code index}; null if the log may not hold it. */
+    @Nullable LogBase describeAppliedPrefix(long index);
 
     /** The incoming directory holds the synced state at {@code base}. */
     void onCheckpointFetched(LogBase base);
@@ -91,6 +91,11 @@ final class CheckpointTransfers {
               links.setTargets(List.of(peer));
               fetch = new CheckpointFetch(context, peer, this::sendMessage, onEnd);
             });
+  }
+
+  /** Stops serving a checkpoint that the log no longer continues. */
+  void discardOutgoingCheckpoint() {
+    context.checkpointLoop().execute(source::discardCheckpoint);
   }
 
   void cancelFetch() {

@@ -208,8 +208,11 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   }
 
   @Override
-  public @Nullable LogBase describeCommittedPrefix(long index) {
-    boolean known = index >= log.getBaseIndex() && index <= core.getCommitIndex();
+  public @Nullable LogBase describeAppliedPrefix(long index) {
+    // After a restart the state may be ahead of the commit index, which cannot advance while a
+    // majority waits for this checkpoint. A leader's log holds every applied entry regardless.
+    long maxIndex = core.isLeader() ? log.getLastIndex() : core.getCommitIndex();
+    boolean known = index >= log.getBaseIndex() && index <= maxIndex;
     return known && !closed ? log.describePrefix(index) : null;
   }
 
@@ -224,6 +227,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       core.raiseTerm(base.getTerm());
       core.close();
       log.resetToCheckpoint(base, delivery.getDeliveredIndex() < index);
+      checkpoints.discardOutgoingCheckpoint();
       core = new RaftCore(context, metadata, log, this);
       core.start();
     }
@@ -407,10 +411,12 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     } else if (checkpoints.isFetching() || delivery.isInstalling()) {
       return Phase.FETCHING_CHECKPOINT;
     }
+    // An old disk counts as repaired only once the entries that it lacked are synced again.
+    long syncedIndex = Math.min(core.getCommitIndex(), log.getDurableIndex());
     boolean caughtUp =
         catchUpIndex != null
             && catchUpIndex.state() == CompletableFuture.State.SUCCESS
-            && delivery.getDeliveredIndex() >= catchUpIndex.resultNow();
+            && Math.min(delivery.getDeliveredIndex(), syncedIndex) >= catchUpIndex.resultNow();
     return caughtUp ? Phase.ACTIVE : Phase.CATCHING_UP;
   }
 }

@@ -22,7 +22,7 @@ final class RaftPersistence implements RaftStore, StateMachine {
   private final MetadataFile metadata;
   private final EntryLog log;
   private final Function<LogEntry, LogRecord> recordSource;
-  private @Nullable RuntimeException failure;
+  private @Nullable Throwable failure;
 
   RaftPersistence(MetadataFile metadata, EntryLog log, Function<LogEntry, LogRecord> recordSource) {
     this.metadata = metadata;
@@ -32,8 +32,10 @@ final class RaftPersistence implements RaftStore, StateMachine {
 
   /** Rethrows a disk failure, which MicroRaft may have swallowed and which must stop the node. */
   void throwIfFailed() {
-    if (failure != null) {
-      throw failure;
+    if (failure instanceof RuntimeException exception) {
+      throw exception;
+    } else if (failure instanceof Error error) {
+      throw error;
     }
   }
 
@@ -94,7 +96,7 @@ final class RaftPersistence implements RaftStore, StateMachine {
   private void runRecordingFailure(Runnable change) {
     try {
       change.run();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       failure = e;
       throw e;
     }

@@ -1,0 +1,179 @@
+package io.oxbow.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.Environment;
+import io.oxbow.storage.KeyValueStore;
+import io.oxbow.storage.StoreBatch;
+import io.oxbow.storage.StoreOptions;
+import io.oxbow.testkit.SimulatedNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One process of a member, whose state is a hash of its entries. It checks what it is told. */
+final class TestMember implements LogListener, CheckpointStore {
+  private static final String STORE_NAME = "state";
+  private static final byte[] STATE_KEY = {0};
+  private static final int STATE_PADDING_BYTES = 2_000;
+  private static final int FLUSH_INTERVAL_ENTRIES = 16;
+
+  final ReplicatedLog log;
+  private final SimulatedNode node;
+  private final CommittedHistory history;
+  private final long committedIndexAtStart;
+  private KeyValueStore store;
+  private long appliedIndex;
+  private long prefixHash;
+  private long flushedIndex;
+  private long leaderTerm;
+  private long proposalCount;
+  private boolean acknowledging = true;
+
+  TestMember(
+      SimulatedNode node,
+      ConsensusSettings settings,
+      List<String> peerNames,
+      CommittedHistory history) {
+    this.node = node;
+    this.history = history;
+    this.committedIndexAtStart = history.getLastIndex();
+    Environment environment = node.start();
+    openStore();
+    log =
+        RaftGroup.open(
+            environment,
+            node.getDisk(),
+            settings,
+            node.getName(),
+            peerNames,
+            appliedIndex,
+            environment.getMainLoop(),
+            this,
+            this);
+  }
+
+  String getName() {
+    return node.getName();
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  long getLeaderTerm() {
+    return leaderTerm;
+  }
+
+  boolean isLeader() {
+    return leaderTerm != 0;
+  }
+
+  boolean isCaughtUp() {
+    if (log.isCaughtUp() && appliedIndex < committedIndexAtStart) {
+      throw new AssertionError(getName() + " claims to have caught up at entry " + appliedIndex);
+    }
+    return log.isCaughtUp();
+  }
+
+  void setAcknowledging(boolean acknowledging) {
+    this.acknowledging = acknowledging;
+    if (acknowledging) {
+      log.acknowledgeDelivery(appliedIndex);
+    }
+  }
+
+  void propose(int paddingBytes) {
+    ByteWriter command = new ByteWriter(Long.BYTES + paddingBytes);
+    command.writeLong(++proposalCount);
+    byte[] padding = new byte[paddingBytes];
+    node.getEnvironment().getRandom().nextBytes(padding);
+    command.writeRaw(padding);
+    log.propose(leaderTerm, command.toByteArray());
+  }
+
+  /** Requests a read index, and stops the node if the answer omits a committed entry. */
+  CompletableFuture<Long> requestCheckedReadIndex() {
+    long minimumIndex = history.getLastIndex();
+    Environment environment = node.getEnvironment();
+    return log.requestReadIndex()
+        .whenComplete(
+            (index, _) -> {
+              if (index != null && index < minimumIndex) {
+                environment.stopNode(
+                    new AssertionError("read index " + index + " is below " + minimumIndex));
+              }
+            });
+  }
+
+  void flushState() {
+    ByteWriter state = new ByteWriter(2 * Long.BYTES);
+    state.writeLong(appliedIndex);
+    state.writeLong(prefixHash);
+    state.writeRaw(new byte[STATE_PADDING_BYTES]);
+    StoreBatch batch = new StoreBatch();
+    batch.put(STATE_KEY, state.toByteArray());
+    store.write(batch);
+    store.flush();
+    flushedIndex = appliedIndex;
+    log.markStateDurable(appliedIndex);
+  }
+
+  @Override
+  public void onCommitted(List<CommittedEntry> entries) {
+    for (CommittedEntry entry : entries) {
+      if (entry.index() != ++appliedIndex) {
+        throw new AssertionError("got entry " + entry.index() + ", expected " + appliedIndex);
+      }
+      prefixHash = history.recordEntry(prefixHash, entry);
+    }
+    setAcknowledging(acknowledging);
+    if (appliedIndex - flushedIndex >= FLUSH_INTERVAL_ENTRIES) {
+      flushState();
+    }
+  }
+
+  @Override
+  public void onLeaderChanged(long term, String leader) {
+    leaderTerm = 0;
+    if (leader != null) {
+      history.recordLeader(term, leader);
+    }
+  }
+
+  @Override
+  public void onLeaderReady(long term) {
+    assertThat(appliedIndex).isGreaterThanOrEqualTo(history.getLastIndexBefore(term));
+    leaderTerm = term;
+    proposalCount = 0;
+  }
+
+  @Override
+  public CompletableFuture<Long> createCheckpoint(String directory) {
+    flushState();
+    store.createCheckpoint(directory);
+    return CompletableFuture.completedFuture(appliedIndex);
+  }
+
+  @Override
+  public CompletableFuture<Void> installCheckpoint(String directory, long checkpointIndex) {
+    store.close();
+    node.getDisk().installCheckpoint(directory, STORE_NAME);
+    openStore();
+    assertThat(appliedIndex).isEqualTo(checkpointIndex);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private void openStore() {
+    store = node.getDisk().openStore(STORE_NAME, StoreOptions.forSiteNode());
+    byte[] state = store.get(STATE_KEY);
+    if (state != null) {
+      ByteReader reader = new ByteReader(state);
+      appliedIndex = reader.readLong();
+      prefixHash = reader.readLong();
+      history.checkPrefix(appliedIndex, prefixHash);
+    }
+    flushedIndex = appliedIndex;
+  }
+}

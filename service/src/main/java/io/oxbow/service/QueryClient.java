@@ -1,5 +1,6 @@
 package io.oxbow.service;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -23,6 +24,16 @@ public final class QueryClient implements ReadService {
 
   public QueryClient(Transport transport) {
     this.transport = transport;
+  }
+
+  /** Returns whether {@code reply} says that its member cannot serve, so that another may. */
+  public static boolean isMemberUnavailable(byte[] reply) {
+    ByteReader input = new ByteReader(reply);
+    if (QueryCodec.readFlag(input)) {
+      return false;
+    }
+    ErrorCode code = QueryCodec.readRefusal(input).code();
+    return code == ErrorCode.NOT_READY || code == ErrorCode.COMMIT_UNREACHABLE;
   }
 
   @Override

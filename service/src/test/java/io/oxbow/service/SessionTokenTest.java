@@ -1,0 +1,77 @@
+package io.oxbow.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.service.SessionToken.Mark;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SessionTokenTest {
+  private static final SessionKey SCANNER = SessionKey.of("ana", "scanner-17");
+  private static final SessionToken TOKEN =
+      new SessionToken(
+          9120,
+          VersionVector.EMPTY.advance(-5, 7).advance(11, 300),
+          VersionVector.EMPTY.advance(11, 200),
+          List.of(new Mark(SCANNER, 8, 5)));
+
+  @Test
+  void survivesEncoding() {
+    assertThat(SessionToken.decode(TOKEN.encode())).isEqualTo(TOKEN);
+  }
+
+  @Test
+  void refusesEveryBitFlipAndTruncation() {
+    byte[] bytes = Base64.getUrlDecoder().decode(TOKEN.encode());
+    for (int bit = 0; bit < bytes.length * 8; bit++) {
+      byte[] damaged = bytes.clone();
+      damaged[bit / 8] ^= (byte) (1 << bit % 8);
+      String text = Base64.getUrlEncoder().encodeToString(damaged);
+      assertThatThrownBy(() -> SessionToken.decode(text))
+          .isInstanceOf(MalformedDataException.class);
+    }
+    for (int length = 0; length < TOKEN.encode().length(); length++) {
+      String text = TOKEN.encode().substring(0, length);
+      assertThatThrownBy(() -> SessionToken.decode(text))
+          .isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  @Test
+  void mergeTakesTheMaximumOfEachPart() {
+    SessionToken other =
+        new SessionToken(
+            9000,
+            VersionVector.EMPTY.advance(11, 301),
+            VersionVector.EMPTY,
+            List.of(new Mark(SCANNER, 7, 6)));
+    assertThat(TOKEN.merge(other))
+        .isEqualTo(other.merge(TOKEN))
+        .isEqualTo(
+            new SessionToken(
+                9120,
+                VersionVector.EMPTY.advance(-5, 7).advance(11, 301),
+                TOKEN.commitVector(),
+                List.of(new Mark(SCANNER, 8, 6))));
+  }
+
+  @Test
+  void evictsOnlyCommittedMarks() {
+    SessionToken token = TOKEN;
+    for (int index = 0; index < 50; index++) {
+      token = token.withMark(new Mark(SessionKey.of("ana", "session-" + index), 1, 1));
+    }
+    assertThat(token.marks()).hasSize(SessionToken.MAX_MARKS).contains(new Mark(SCANNER, 8, 5));
+  }
+
+  @Test
+  void droppingReadGuaranteesKeepsTheVerdictSequence() {
+    assertThat(TOKEN.dropReadGuarantees())
+        .isEqualTo(SessionToken.EMPTY.withMark(new Mark(SCANNER, 5, 5)));
+  }
+}

@@ -1,0 +1,138 @@
+package io.oxbow.site;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.PartitionSet;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.SetReader;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.service.CommittedReads;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed state at one CSN, with the catalog and the committed vector that it contains. It is
+ * immutable, and is the base that tentative writes execute on.
+ */
+final class CommittedPrefix implements RecordReader, AutoCloseable {
+  private final StateView state;
+  private final PartitionSet partitions;
+  private final SetRecords setRecords;
+  private final Catalog catalog;
+  private final VersionVector vector;
+
+  private CommittedPrefix(
+      StateView state,
+      PartitionSet partitions,
+      SetRecords setRecords,
+      Catalog catalog,
+      VersionVector vector) {
+    this.state = state;
+    this.partitions = partitions;
+    this.setRecords = setRecords;
+    this.catalog = catalog;
+    this.vector = vector;
+  }
+
+  /** Reads the catalog and the vector from {@code state}, of which it takes ownership. */
+  static CommittedPrefix load(StateView state) {
+    List<String> partitions = state.getPosition().getPartitionsList();
+    String setPrefix = Catalog.getSetPartition("");
+    SetRecords setRecords =
+        new SetRecords(
+            partitions.stream()
+                .filter(partition -> partition.startsWith(setPrefix))
+                .map(partition -> partition.substring(setPrefix.length()))
+                .findFirst()
+                .orElse(""));
+    return new CommittedPrefix(
+        state,
+        new PartitionSet(partitions),
+        setRecords,
+        CommittedReads.loadCatalog(state),
+        new SetReader(state, setRecords).readCommittedVector());
+  }
+
+  /** Returns the prefix of {@code nextState}, which is this one's state after {@code effects}. */
+  CommittedPrefix advance(StateView nextState, List<Effect> effects) {
+    VersionVector nextVector = vector;
+    Catalog.Builder catalogBuilder = null;
+    for (Effect effect : effects) {
+      RecordKey key = effect.key();
+      byte[] value = effect.value();
+      if (Catalog.isSystemKey(key)) {
+        catalogBuilder = catalogBuilder == null ? catalog.toBuilder() : catalogBuilder;
+        catalogBuilder.applyRecord(key, effect.version(), value);
+      } else if (value != null && key.startsWith(setRecords.getOriginPrefix())) {
+        nextVector =
+            nextVector.advance(SetRecords.getKeyNumber(key), SetRecords.decodeTimestamp(value));
+      }
+    }
+    return new CommittedPrefix(
+        nextState,
+        partitions,
+        setRecords,
+        catalogBuilder == null ? catalog : catalogBuilder.build(),
+        nextVector);
+  }
+
+  StateView getState() {
+    return state;
+  }
+
+  long getCsn() {
+    return state.getPosition().getCsn();
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  Position getPosition() {
+    return state.getPosition();
+  }
+
+  VersionVector getVector() {
+    return vector;
+  }
+
+  SetRecords getSetRecords() {
+    return setRecords;
+  }
+
+  SetReader getSetReader() {
+    return new SetReader(state, setRecords);
+  }
+
+  long readVerdictSequence(SessionKey session) {
+    return getSetReader().readLastSequence(session);
+  }
+
+  boolean holdsPartition(String partition) {
+    return partitions.contains(partition);
+  }
+
+  @Override
+  public boolean holdsPartition(RecordKey key) {
+    return partitions.containsPartitionOf(key);
+  }
+
+  @Override
+  public byte @Nullable [] read(RecordKey key) {
+    if (TentativeRunner.isVirtualKey(key)) {
+      return TentativeRunner.readVirtualKey(key, this);
+    }
+    Effect record = state.get(key);
+    return record == null ? null : record.value();
+  }
+
+  @Override
+  public void close() {
+    state.close();
+  }
+}

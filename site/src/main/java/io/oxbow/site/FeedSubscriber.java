@@ -1,0 +1,162 @@
+package io.oxbow.site;
+
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.FeedAck;
+import io.oxbow.replication.wire.Frame;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.Subscribe;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Environment;
+import org.jspecify.annotations.Nullable;
+
+/** Receives the commit feed from any member of the commit group. Owned by the main loop. */
+final class FeedSubscriber implements MessageLink.Handler {
+  /** Beyond this, frames are not acknowledged until the node has published more of them. */
+  private static final long MAX_UNPUBLISHED_BYTES = 128 << 20;
+
+  /**
+   * A member that serves sends a frame about every second. One that is silent for longer, apart
+   * from heartbeats, is cut off from its group or is behind, and another member may do better.
+   */
+  private static final long STALL_TIMEOUT_MILLIS = 5000;
+
+  private final Replica replica;
+  private final SnapshotHandoff handoff;
+  private final ReconnectingLink connection;
+  private final Runnable onEvent;
+
+  /** The position of the link's subscription; null if it has none. */
+  private @Nullable Position subscribedPosition;
+
+  private boolean answered;
+  private long receivedCsn;
+  private long acknowledgedCsn;
+  private long commitGroupCsn;
+  private long stalledMillis;
+
+  FeedSubscriber(
+      Environment environment,
+      SiteIdentity identity,
+      Replica replica,
+      SnapshotHandoff handoff,
+      Runnable onEvent) {
+    this.replica = replica;
+    this.handoff = handoff;
+    this.onEvent = onEvent;
+    connection =
+        new ReconnectingLink(
+            environment,
+            Channel.FEED,
+            identity.commitNodeNames(),
+            identity.siteName().hashCode(),
+            this);
+  }
+
+  void setEnabled(boolean enabled) {
+    connection.setEnabled(enabled);
+  }
+
+  /** Returns whether the member has answered, with frames or with a snapshot. */
+  boolean isConnected() {
+    return answered;
+  }
+
+  boolean isReceivingFrames() {
+    return answered && subscribedPosition != null && receivedCsn > 0;
+  }
+
+  /** Returns the last CSN that the commit group was known to have. */
+  long getCommitGroupCsn() {
+    return commitGroupCsn;
+  }
+
+  void handleTick(long elapsedMillis) {
+    MessageLink link = connection.getOpenLink();
+    if (link == null) {
+      return;
+    }
+    // A member that is merely idle has nothing to add to what this node has received.
+    boolean waiting = !handoff.isReceiving() && acknowledgedCsn == receivedCsn;
+    stalledMillis = waiting && !link.isMessageArriving() ? stalledMillis + elapsedMillis : 0;
+    if (stalledMillis >= STALL_TIMEOUT_MILLIS) {
+      link.close();
+    }
+  }
+
+  /** Subscribes once no snapshot is in progress, and acknowledges what has been received. */
+  void sendRequests() {
+    MessageLink link = connection.getOpenLink();
+    if (link == null) {
+      return;
+    }
+    CommitLog commitLog = replica.getCommitLog();
+    if (subscribedPosition == null) {
+      if (!handoff.isReceiving() && !handoff.isRefusingHistory(link)) {
+        subscribedPosition = commitLog.getPosition();
+        link.send(
+            Envelope.newBuilder()
+                .setSubscribe(Subscribe.newBuilder().setPosition(subscribedPosition)));
+      }
+    } else if (handoff.isReceiving()) {
+      // A peer is sending the snapshot. Frames of this subscription may not fit its result.
+      link.close();
+    } else if (acknowledgedCsn < receivedCsn
+        && commitLog.countBytesAfter(replica.getCsn()) < MAX_UNPUBLISHED_BYTES) {
+      acknowledgedCsn = receivedCsn;
+      link.send(Envelope.newBuilder().setFeedAck(FeedAck.newBuilder().setCsn(acknowledgedCsn)));
+    }
+  }
+
+  @Override
+  public void onOpen(MessageLink link) {
+    onEvent.run();
+  }
+
+  @Override
+  public void onMessage(MessageLink link, Envelope message) {
+    answered = true;
+    stalledMillis = 0;
+    if (message.hasFrame()) {
+      handleFrame(link, message.getFrame());
+    } else {
+      if (message.hasSnapshotRequired()) {
+        clearSubscription();
+      }
+      handoff.handleMessage(link, message);
+    }
+    onEvent.run();
+  }
+
+  @Override
+  public void onClose(MessageLink link) {
+    answered = false;
+    stalledMillis = 0;
+    clearSubscription();
+    if (handoff.isSource(link)) {
+      // That member keeps its pinned view for a while, which saves a further round.
+      connection.redirect(link.getPeerName());
+    }
+    handoff.handleLinkClosed(link);
+    onEvent.run();
+  }
+
+  private void handleFrame(MessageLink link, Frame frame) {
+    CommitLog commitLog = replica.getCommitLog();
+    if (subscribedPosition == null
+        || handoff.isReceiving()
+        || !Replica.isSameLineage(subscribedPosition, commitLog.getPosition())
+        || !commitLog.appendFrame(frame)) {
+      link.close();
+      return;
+    }
+    receivedCsn = frame.getToCsn();
+    commitGroupCsn = frame.getSenderCsn();
+  }
+
+  private void clearSubscription() {
+    subscribedPosition = null;
+    receivedCsn = 0;
+    acknowledgedCsn = 0;
+  }
+}

@@ -1,0 +1,204 @@
+package io.oxbow.site;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.replay.Rebase;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictRun;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.EffectChunks;
+import io.oxbow.replication.wire.Frame;
+import io.oxbow.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies durable frames to the committed store on the store loop, and queues the resulting
+ * prefixes until a rebase takes them. Frames wait in the log, not in memory, while the queue is
+ * full. Owned by the main loop.
+ */
+final class FrameApplier {
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** The heap that an effect takes beyond its key and value. */
+  private static final int EFFECT_OVERHEAD_BYTES = 112;
+
+  /** Bounds the store's open snapshots while a rebase runs for long. */
+  private static final int MAX_QUEUED_BATCHES = 256;
+
+  /**
+   * A committed prefix, and what changed since the previous one.
+   *
+   * @param changes the keys that tentative writes may have read; null after a snapshot
+   * @param verdictSequences each session's last new verdict; null after a snapshot
+   */
+  record Batch(
+      CommittedPrefix prefix,
+      @Nullable List<Rebase.Change> changes,
+      @Nullable Map<SessionKey, Long> verdictSequences,
+      long heapBytes) {}
+
+  private final CommittedStore store;
+  private final CommitLog commitLog;
+  private final Executor storeLoop;
+  private final EventLoop mainLoop;
+  private final long maxQueuedBytes;
+  private final Runnable onApplied;
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private CommittedPrefix latest;
+  private long queuedBytes;
+  private boolean applying;
+
+  /** Applies the frames that the store lost in a crash, before it returns. */
+  FrameApplier(
+      CommittedStore store,
+      CommitLog commitLog,
+      Executor storeLoop,
+      EventLoop mainLoop,
+      long maxQueuedBytes,
+      Runnable onApplied) {
+    this.store = store;
+    this.commitLog = commitLog;
+    this.storeLoop = storeLoop;
+    this.mainLoop = mainLoop;
+    this.maxQueuedBytes = maxQueuedBytes;
+    this.onApplied = onApplied;
+    latest = CommittedPrefix.load(store.openView());
+    while (latest.getCsn() < commitLog.getDurableCsn()) {
+      try (CommittedPrefix previous = latest) {
+        latest = applyFrames(previous, readFrames()).prefix();
+      }
+    }
+  }
+
+  /** Returns the prefix that the store holds. It may be closed unless it is the first. */
+  CommittedPrefix getLatestPrefix() {
+    return latest;
+  }
+
+  boolean isIdle() {
+    return !applying && latest.getCsn() == commitLog.getCsn();
+  }
+
+  /** Starts to apply the next durable frames, if there are any and there is room. */
+  void applyNextFrames() {
+    if (applying
+        || queuedBytes >= maxQueuedBytes
+        || batches.size() >= MAX_QUEUED_BATCHES
+        || latest.getCsn() >= commitLog.getDurableCsn()) {
+      return;
+    }
+    applying = true;
+    CommittedPrefix previous = latest;
+    List<Frame> frames = readFrames();
+    storeLoop.execute(
+        () -> {
+          Batch batch = applyFrames(previous, frames);
+          mainLoop.execute(
+              () -> {
+                applying = false;
+                addBatch(batch);
+              });
+        });
+  }
+
+  /** Queues the prefix of a snapshot that was installed while this was idle. */
+  void addSnapshot(CommittedPrefix prefix) {
+    addBatch(new Batch(prefix, null, null, 0));
+  }
+
+  /** Removes the batches whose CSN is stable, and returns them as one; null if there are none. */
+  @Nullable Batch takeBatches(LongPredicate isCsnStable) {
+    CommittedPrefix prefix = null;
+    List<Rebase.Change> changes = new ArrayList<>();
+    Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
+    boolean snapshot = false;
+    while (!batches.isEmpty() && isCsnStable.test(batches.getFirst().prefix().getCsn())) {
+      Batch batch = batches.removeFirst();
+      queuedBytes -= batch.heapBytes();
+      if (prefix != null) {
+        prefix.close();
+      }
+      prefix = batch.prefix();
+      if (batch.changes() == null || batch.verdictSequences() == null) {
+        snapshot = true;
+      } else {
+        changes.addAll(batch.changes());
+        batch
+            .verdictSequences()
+            .forEach((key, last) -> verdictSequences.merge(key, last, Math::max));
+      }
+    }
+    if (prefix == null) {
+      return null;
+    }
+    return snapshot
+        ? new Batch(prefix, null, null, 0)
+        : new Batch(prefix, changes, verdictSequences, 0);
+  }
+
+  private void addBatch(Batch batch) {
+    latest = batch.prefix();
+    batches.add(batch);
+    queuedBytes += batch.heapBytes();
+    onApplied.run();
+  }
+
+  private List<Frame> readFrames() {
+    List<Frame> frames = new ArrayList<>();
+    long bytes = 0;
+    for (long csn = latest.getCsn(); csn < commitLog.getDurableCsn() && bytes < MAX_BATCH_BYTES; ) {
+      Frame frame = Objects.requireNonNull(commitLog.readFrameAfter(csn));
+      frames.add(frame);
+      bytes += frame.getSerializedSize();
+      csn = frame.getToCsn();
+    }
+    return frames;
+  }
+
+  /** Runs on the store loop. It uses only the immutable fields of {@code previous}. */
+  private Batch applyFrames(CommittedPrefix previous, List<Frame> frames) {
+    List<Effect> effects = new ArrayList<>();
+    for (Frame frame : frames) {
+      frame.getChunksList().forEach(chunk -> effects.addAll(EffectChunks.decode(chunk)));
+    }
+    store.apply(
+        effects, previous.getPosition().toBuilder().setCsn(frames.getLast().getToCsn()).build());
+    CommittedPrefix prefix = previous.advance(store.openView(), effects);
+
+    List<Rebase.Change> changes = new ArrayList<>(effects.size());
+    Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
+    long heapBytes = 0;
+    for (Effect effect : effects) {
+      RecordKey key = effect.key();
+      byte[] value = effect.value();
+      if (!key.isInternal() || Catalog.isSystemKey(key)) {
+        changes.add(new Rebase.Change(key, value));
+        heapBytes +=
+            EFFECT_OVERHEAD_BYTES + key.getEncoded().length + (value == null ? 0 : value.length);
+      } else if (value != null && key.startsWith(prefix.getSetRecords().getVerdictPrefix())) {
+        SessionKey session = SetRecords.getKeySession(key);
+        VerdictRun run = VerdictRun.decode(SetRecords.getKeyNumber(key), value);
+        verdictSequences.merge(session, run.lastSequence(), Math::max);
+        for (Verdict verdict : run.verdicts()) {
+          if (verdict.outcome() == Outcome.CONFLICT) {
+            changes.add(TentativeRunner.createRejectionChange(session, verdict.sequence()));
+            heapBytes += EFFECT_OVERHEAD_BYTES;
+          }
+        }
+      }
+    }
+    return new Batch(prefix, changes, verdictSequences, heapBytes);
+  }
+}

@@ -1,0 +1,127 @@
+package io.oxbow.site;
+
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Environment;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one {@link AntiEntropySession} with each reachable peer. Of two nodes, the one whose name
+ * sorts first connects. Owned by the main loop.
+ */
+final class PeerLinks implements MessageLink.Handler {
+  private final Replica replica;
+  private final SnapshotHandoff handoff;
+  private final SiteSettings settings;
+  private final Runnable onEvent;
+  private final Map<String, PeerState> peers = new LinkedHashMap<>();
+  private final Map<String, AntiEntropySession> sessions = new LinkedHashMap<>();
+
+  PeerLinks(
+      List<PeerState> peerStates,
+      Replica replica,
+      SnapshotHandoff handoff,
+      SiteSettings settings,
+      Runnable onEvent) {
+    this.replica = replica;
+    this.handoff = handoff;
+    this.settings = settings;
+    this.onEvent = onEvent;
+    peerStates.forEach(peer -> peers.put(peer.getIdentity().name(), peer));
+  }
+
+  void start(Environment environment, String nodeName) {
+    MessageLink.listen(
+        environment,
+        environment.getMainLoop(),
+        MessageLink.Timeouts.DEFAULT,
+        Channel.PEER,
+        unused -> this);
+    for (String name : peers.keySet()) {
+      if (nodeName.compareTo(name) < 0) {
+        new ReconnectingLink(environment, Channel.PEER, () -> List.of(name), 0, this)
+            .setEnabled(true);
+      }
+    }
+  }
+
+  /** Returns whether this node has caught up from {@code peer} over the current link. */
+  boolean isCaughtUpFrom(PeerState peer) {
+    AntiEntropySession session = sessions.get(peer.getIdentity().name());
+    return session != null && session.isCaughtUp();
+  }
+
+  /** Returns whether a peer of this site would wait in vain for this node's disk. */
+  boolean isStalled() {
+    for (PeerState peer : peers.values()) {
+      AntiEntropySession session = sessions.get(peer.getIdentity().name());
+      if (peer.isSameSite() && session != null && session.isStalled()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void consumeBlocks() {
+    sessions.values().forEach(AntiEntropySession::consumeBlocks);
+  }
+
+  void exchange(AntiEntropySession.Flags flags, boolean hasFeed) {
+    for (AntiEntropySession session : sessions.values()) {
+      session.exchange(flags, hasFeed);
+    }
+  }
+
+  void handleTick(long elapsedMillis) {
+    peers.values().forEach(peer -> peer.handleTick(elapsedMillis, replica.getCommittedVector()));
+    sessions.values().forEach(session -> session.handleTick(elapsedMillis));
+  }
+
+  /** Restarts every exchange, because what the links have agreed on no longer holds. */
+  void closeAll() {
+    sessions.values().forEach(session -> session.getLink().close());
+  }
+
+  @Override
+  public void onOpen(MessageLink link) {
+    PeerState peer = peers.get(link.getPeerName());
+    if (peer == null || !peer.getIdentity().site().equals(link.getPeerSite())) {
+      link.close();
+      return;
+    }
+    AntiEntropySession replaced =
+        sessions.put(
+            link.getPeerName(), new AntiEntropySession(link, peer, replica, handoff, settings));
+    if (replaced != null) {
+      replaced.getLink().close();
+    }
+    onEvent.run();
+  }
+
+  @Override
+  public void onMessage(MessageLink link, Envelope message) {
+    AntiEntropySession session = findSession(link);
+    if (session != null) {
+      session.handleMessage(message);
+      onEvent.run();
+    }
+  }
+
+  @Override
+  public void onClose(MessageLink link) {
+    if (findSession(link) != null) {
+      sessions.remove(link.getPeerName());
+    }
+    handoff.handleLinkClosed(link);
+    onEvent.run();
+  }
+
+  private @Nullable AntiEntropySession findSession(MessageLink link) {
+    AntiEntropySession session = sessions.get(link.getPeerName());
+    return session != null && session.getLink().equals(link) ? session : null;
+  }
+}

@@ -1,0 +1,138 @@
+package io.oxbow.site;
+
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.BlockBuilder;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.Block;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.Frame;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.SnapshotRequired;
+
+/**
+ * The sending half of anti-entropy on one peer link: missing commits first, then missing tentative
+ * entries in tentative order, each within a window. Owned by the main loop.
+ *
+ * <p>What this node accepted, or got from the commit group, goes out at once. What it got from
+ * another peer has most likely reached this peer too, so it is relayed only once it is overdue.
+ */
+final class PeerSender {
+  private final MessageLink link;
+  private final PeerState peer;
+  private final Replica replica;
+  private final SiteSettings settings;
+
+  private VersionVector sentVector = VersionVector.EMPTY;
+  private VersionVector announcedCommitted = VersionVector.EMPTY;
+  private long sentBlockBytes;
+  private long consumedBlockBytes;
+  private long sentCsn;
+  private boolean snapshotOffered;
+
+  private VersionVector vectorAtTick;
+  private VersionVector overdueVector;
+  private long csnAtTick;
+  private long overdueCsn;
+
+  PeerSender(MessageLink link, PeerState peer, Replica replica, SiteSettings settings) {
+    this.link = link;
+    this.peer = peer;
+    this.replica = replica;
+    this.settings = settings;
+    vectorAtTick = replica.getTail().getReceivedVector();
+    overdueVector = vectorAtTick;
+    csnAtTick = replica.getCommitLog().getCsn();
+    overdueCsn = csnAtTick;
+  }
+
+  void setConsumedBlockBytes(long bytes) {
+    consumedBlockBytes = bytes;
+  }
+
+  void handleTick() {
+    overdueVector = vectorAtTick;
+    vectorAtTick = replica.getTail().getReceivedVector();
+    overdueCsn = csnAtTick;
+    csnAtTick = replica.getCommitLog().getCsn();
+    snapshotOffered = false;
+  }
+
+  /** Sends what the windows allow. {@code hasFeed} says that the commit group feeds this node. */
+  void sendMissing(boolean hasFeed) {
+    sendCommits(hasFeed);
+    sendEntries();
+  }
+
+  private void sendCommits(boolean hasFeed) {
+    CommitLog commitLog = replica.getCommitLog();
+    Position own = commitLog.getPosition();
+    Position other = peer.getPosition();
+    if (peer.isReceivingSnapshot()) {
+      sentCsn = 0;
+      return;
+    }
+    if (!Replica.isSameLineage(own, other)) {
+      // CSNs of two histories do not compare. The one that the commit group feeds is current.
+      boolean ahead =
+          own.getHistoryId() == other.getHistoryId()
+              ? own.getSubscriptionVersion() > other.getSubscriptionVersion()
+              : other.getHistoryId() == 0 || hasFeed;
+      if (ahead && own.getHistoryId() != 0) {
+        offerSnapshot();
+      }
+      return;
+    }
+    sentCsn = Math.max(sentCsn, other.getCsn());
+    if (sentCsn < commitLog.getStartCsn()) {
+      offerSnapshot();
+      return;
+    }
+    long targetCsn = hasFeed && !peer.hasUplink() ? own.getCsn() : overdueCsn;
+    while (sentCsn < targetCsn
+        && commitLog.countBytesAfter(other.getCsn()) - commitLog.countBytesAfter(sentCsn)
+            < settings.sitePeerWindowBytes()) {
+      Frame frame = commitLog.readFrameAfter(sentCsn);
+      if (frame == null) {
+        return;
+      }
+      link.send(Envelope.newBuilder().setFrame(frame));
+      sentCsn = frame.getToCsn();
+    }
+  }
+
+  private void offerSnapshot() {
+    if (!snapshotOffered) {
+      snapshotOffered = true;
+      link.send(
+          Envelope.newBuilder()
+              .setSnapshotRequired(
+                  SnapshotRequired.newBuilder().setTarget(replica.getCommitLog().getPosition())));
+    }
+  }
+
+  private void sendEntries() {
+    TentativeLog tail = replica.getTail();
+    VersionVector committed = replica.getCommittedVector();
+    long originId = replica.getOriginId();
+    while (sentBlockBytes - consumedBlockBytes < settings.sitePeerWindowBytes()) {
+      sentVector = tail.mergeHeldOrigins(sentVector, peer.getReceivedVector(), committed);
+      if (sentVector.covers(originId, tail.getReceivedVector().getTimestamp(originId))
+          && sentVector.dominates(overdueVector.subtract(committed))) {
+        return;
+      }
+      // The entries may follow committed ones that this node no longer holds, so the base names
+      // those too. The peer takes blocks in order, so naming each once per link is enough.
+      BlockBuilder builder =
+          new BlockBuilder(sentVector.merge(committed.subtract(announcedCommitted)));
+      announcedCommitted = committed;
+      tail.fillBlock(builder, sentVector, settings.siteBlockBytes());
+      if (builder.getWriteCount() == 0) {
+        return;
+      }
+      sentVector = sentVector.merge(builder.getEnd());
+      Block block = builder.build(/* allowCompression= */ !peer.isSameSite());
+      sentBlockBytes += block.getRawBytes();
+      link.send(Envelope.newBuilder().setBlock(block));
+    }
+  }
+}

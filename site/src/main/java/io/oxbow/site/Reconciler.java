@@ -1,0 +1,280 @@
+package io.oxbow.site;
+
+import io.oxbow.replay.ScopedView;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.storage.Disk;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds a site node's replica and keeps it moving: every event leads to one round that syncs,
+ * exchanges with peers and the commit group, advances the view and releases replies. Owned by the
+ * main loop.
+ */
+final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
+
+  private static final int TICKS_PER_FAILURE_TIMEOUT = 5;
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 1000;
+
+  /** A slice of replay ends after this long or this many steps, so that requests get the loop. */
+  private static final long SLICE_NANOS = 1_000_000;
+
+  private static final int STEPS_PER_CALL = 64;
+  private static final int CALLS_PER_SLICE = 64;
+
+  /** After this many slices in a row, replay is paced to about half of the loop's time. */
+  private static final int UNPACED_SLICES = 200;
+
+  private final EventLoop mainLoop;
+  private final EventLoop storeLoop;
+  private final Clock clock;
+  private final SiteSettings settings;
+  private final SiteStorage storage;
+  private final FrameApplier applier;
+  private final Replica replica;
+  private final List<PeerState> peers;
+  private final Durability durability;
+  private final SnapshotHandoff handoff;
+  private final PeerLinks peerLinks;
+  private final Uplink uplink;
+  private final CommitQueries queries;
+  private final boolean startedEmpty;
+
+  private boolean roundQueued;
+  private boolean sliceQueued;
+  private int consecutiveSlices;
+  private boolean ready;
+  private long uptimeMillis;
+  private long millisSinceMaintenance;
+
+  Reconciler(
+      Environment environment,
+      Disk disk,
+      SiteIdentity identity,
+      SiteSettings settings,
+      RequestWaiters waiters,
+      PredictionWatchers watchers) {
+    this.settings = settings;
+    mainLoop = environment.getMainLoop();
+    clock = environment.getClock();
+    storeLoop = environment.createLoop("store");
+    storage = new SiteStorage(disk, settings);
+    CommitLog commitLog =
+        new CommitLog(
+            storage.getCommitSegments(),
+            storage.getStore().getPosition(),
+            clock,
+            environment.createLoop("commit-log"),
+            mainLoop,
+            this::requestRound);
+    applier =
+        new FrameApplier(
+            storage.getStore(),
+            commitLog,
+            storeLoop,
+            mainLoop,
+            settings.siteRebaseBytes(),
+            this::requestRound);
+    CommittedPrefix prefix = applier.getLatestPrefix();
+    TentativeLog tail =
+        new TentativeLog(
+            storage.getTailSegments(),
+            prefix.getVector(),
+            environment.createLoop("tentative-log"),
+            mainLoop,
+            this::requestRound);
+    SessionTable sessions = new SessionTable(prefix, settings.siteIdleSessions());
+    TentativeRunner runner = new TentativeRunner(sessions, prefix.getCatalog());
+    Replica.Parts parts =
+        new Replica.Parts(
+            tail, commitLog, applier, sessions, runner, new ScopedView(runner, prefix, watchers, disk, settings.replay()));
+    // A fresh origin at every start means that an old or empty disk never reuses a stamp.
+    replica =
+        new Replica(
+            environment.getRandom().nextLong(), parts, settings.siteRebaseWrites(), waiters);
+    startedEmpty = !replica.hasState();
+    peers =
+        identity.peers().stream()
+            .map(peer -> new PeerState(peer, peer.site().equals(identity.siteName())))
+            .toList();
+    durability = new Durability(replica, peers, clock, settings.siteAcknowledgeTimeoutMillis());
+    watchers.setDurability(durability);
+    handoff =
+        new SnapshotHandoff(
+            environment, disk, storage.getStore(), parts, storeLoop, settings, this);
+    peerLinks = new PeerLinks(peers, replica, handoff, settings, this::requestRound);
+    uplink =
+        new Uplink(environment, identity, peers, replica, handoff, settings, this::requestRound);
+    queries = new CommitQueries(environment, identity, uplink::isSiteConnected);
+    peerLinks.start(environment, identity.nodeName());
+    mainLoop.execute(this::handleTick);
+  }
+
+  Replica getReplica() {
+    return replica;
+  }
+
+  Durability getDurability() {
+    return durability;
+  }
+
+  CommitQueries getQueries() {
+    return queries;
+  }
+
+  long getFreeBytes() {
+    return storage.getFreeBytes();
+  }
+
+  boolean isReady() {
+    return ready;
+  }
+
+  boolean isSiteConnected() {
+    return uplink.isSiteConnected();
+  }
+
+  /** Queues a round, which the events of the loop's current turn then share. */
+  void requestRound() {
+    if (!roundQueued) {
+      roundQueued = true;
+      mainLoop.execute(this::runRound);
+    }
+  }
+
+  Map<String, Object> describe() {
+    Map<String, Object> details = new LinkedHashMap<>();
+    details.put("origin_id", Long.toHexString(replica.getOriginId()));
+    details.put("history_id", Long.toHexString(replica.getPrefix().getPosition().getHistoryId()));
+    details.put(
+        "partitions",
+        replica.getPrefix().getPosition().getPartitionsList().stream()
+            .filter(partition -> !partition.startsWith("_"))
+            .toList());
+    details.put("site_connected", uplink.isSiteConnected());
+    details.put("has_uplink", uplink.isConnected());
+    details.put("alone", durability.isAlone());
+    details.put("received_csn", replica.getCommitLog().getCsn());
+    details.put("commit_group_csn", Math.max(replica.getCsn(), uplink.getCommitGroupCsn()));
+    details.put("log_start_csn", replica.getCommitLog().getStartCsn());
+    details.put("log_bytes", replica.getCommitLog().getSizeBytes());
+    details.put("tentative_bytes", replica.getTail().getSizeBytes());
+    details.put("oldest_accept_time_millis", replica.getTail().readOldestAcceptTimeMillis());
+    handoff.describe(details);
+    details.put("peers", peers.stream().map(PeerState::describe).toList());
+    return details;
+  }
+
+  @Override
+  public void onSnapshotInstalled(Position previous, Position installed) {
+    if (previous.getHistoryId() != 0 && previous.getHistoryId() != installed.getHistoryId()) {
+      peerLinks.closeAll();
+      uplink.handleHistoryChange();
+    }
+    requestRound();
+  }
+
+  @Override
+  public void onHandoffEvent() {
+    requestRound();
+  }
+
+  @Override
+  public void close() {
+    replica.close();
+    storage.close();
+  }
+
+  private void runRound() {
+    roundQueued = false;
+    // Syncs and messages come first, so that they overlap with the work on the view.
+    durability.releaseWaiters();
+    peerLinks.consumeBlocks();
+    replica.getTail().requestSync();
+    applier.applyNextFrames();
+    handoff.advance();
+    ready = ready || checkReady();
+    peerLinks.exchange(
+        new AntiEntropySession.Flags(
+            ready && !peerLinks.isStalled(), uplink.isConnected(), handoff.isReceiving()),
+        uplink.isReceivingFrames());
+    uplink.exchange();
+    if (!sliceQueued) {
+      runSlice();
+    }
+  }
+
+  private void runSlice() {
+    sliceQueued = false;
+    long csn = replica.getCsn();
+    long startNanos = clock.getMonotonicNanos();
+    boolean busy = replica.step(STEPS_PER_CALL, durability::isCsnStable);
+    for (int call = 1;
+        busy && call < CALLS_PER_SLICE && clock.getMonotonicNanos() - startNanos < SLICE_NANOS;
+        call++) {
+      busy = replica.step(STEPS_PER_CALL, durability::isCsnStable);
+    }
+    consecutiveSlices = busy ? consecutiveSlices + 1 : 0;
+    if (busy) {
+      sliceQueued = true;
+      mainLoop.schedule(ready && consecutiveSlices > UNPACED_SLICES ? 1 : 0, this::runSlice);
+    }
+    if (replica.getCsn() != csn) {
+      // Held blocks, queued frames and replies may have been waiting for the new prefix.
+      consecutiveSlices = 0;
+      requestRound();
+    }
+  }
+
+  private void handleTick() {
+    long tickMillis = Math.ceilDiv(settings.siteFailureTimeoutMillis(), TICKS_PER_FAILURE_TIMEOUT);
+    uptimeMillis += tickMillis;
+    peerLinks.handleTick(tickMillis);
+    uplink.handleTick(tickMillis);
+    queries.handleTick(tickMillis);
+    millisSinceMaintenance += tickMillis;
+    if (millisSinceMaintenance >= MAINTENANCE_INTERVAL_MILLIS) {
+      millisSinceMaintenance = 0;
+      storage.maintain(replica, handoff.isReceiving(), storeLoop);
+    }
+    requestRound();
+    mainLoop.schedule(tickMillis, this::handleTick);
+  }
+
+  /** Returns whether the node has rebuilt its view and caught up from every reachable peer. */
+  private boolean checkReady() {
+    if (!replica.hasState() || !replica.isRecovered()) {
+      return false;
+    }
+    boolean discoveryOver = uptimeMillis > 2 * settings.siteFailureTimeoutMillis();
+    int sitePeerCount = 0;
+    int caughtUpCount = 0;
+    for (PeerState peer : peers) {
+      if (peer.isSameSite()) {
+        sitePeerCount++;
+        if (peerLinks.isCaughtUpFrom(peer)) {
+          caughtUpCount++;
+        } else if (peer.isAlive() || !discoveryOver) {
+          return false;
+        }
+      }
+    }
+    // An empty disk may have held writes of which only a peer has the other copy.
+    if ((startedEmpty && sitePeerCount > 0 && caughtUpCount == 0)
+        || !durability.isCsnStable(replica.getCsn())) {
+      return false;
+    }
+    LOG.info(
+        "ready at CSN {} with {} tentative writes",
+        replica.getCsn(),
+        replica.getTail().getWriteCount());
+    return true;
+  }
+}

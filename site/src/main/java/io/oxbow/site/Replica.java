@@ -1,0 +1,336 @@
+package io.oxbow.site;
+
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.Write;
+import io.oxbow.replay.Rebase;
+import io.oxbow.replay.TentativeView;
+import io.oxbow.replication.Entry;
+import io.oxbow.replication.wire.Position;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Bayou replica: a committed prefix, a tail of tentative writes, and the published view that they
+ * add up to. Owned by the main loop.
+ *
+ * <p>An entry that sorts after everything in the view is appended to it directly. Commits, and
+ * entries that sort earlier, enter through a rebase, which runs in steps beside the published view
+ * and then replaces the prefix, the verdicts and the overlay together.
+ */
+final class Replica implements AutoCloseable {
+  /** Learns that the published view has grown. */
+  interface Listener {
+    /** {@code sessions} got verdicts; null if any session may have. */
+    void onCommitsPublished(@Nullable Collection<SessionKey> sessions);
+
+    void onEntriesPublished();
+  }
+
+  /** What the running rebase will publish. */
+  private record Pass(FrameApplier.@Nullable Batch batch, VersionVector insertedVector) {}
+
+  private final long originId;
+  private final TentativeLog tail;
+  private final CommitLog commitLog;
+  private final FrameApplier applier;
+  private final SessionTable sessions;
+  private final TentativeRunner runner;
+  private final TentativeView view;
+  private final int maxInsertionCount;
+  private final Listener listener;
+
+  /** What the tail held at start-up. */
+  private final VersionVector recoveredVector;
+
+  /** Volatile, because any thread may ask for its catalog. */
+  private volatile CommittedPrefix prefix;
+
+  /** The uncommitted entries in the published view. */
+  private VersionVector publishedVector = VersionVector.EMPTY;
+
+  /** The last stamp given to the view. */
+  private Stamp lastStamp = new Stamp(0, 0, 0);
+
+  private long lastCommittedTimestamp;
+  private @Nullable Pass pass;
+  private boolean cleaning;
+
+  /** The entry that the node is accepting, which never outlives a task of the loop. */
+  private final List<Write> openWrites = new ArrayList<>();
+
+  /** The parts that a replica coordinates. */
+  record Parts(
+      TentativeLog tail,
+      CommitLog commitLog,
+      FrameApplier applier,
+      SessionTable sessions,
+      TentativeRunner runner,
+      TentativeView view) {}
+
+  Replica(long originId, Parts parts, int maxInsertionCount, Listener listener) {
+    this.originId = originId;
+    this.tail = parts.tail();
+    this.commitLog = parts.commitLog();
+    this.applier = parts.applier();
+    this.sessions = parts.sessions();
+    this.runner = parts.runner();
+    this.view = parts.view();
+    this.maxInsertionCount = maxInsertionCount;
+    this.listener = listener;
+    recoveredVector = tail.getReceivedVector();
+    prefix = applier.getLatestPrefix();
+    lastCommittedTimestamp = prefix.getVector().getMaxTimestamp();
+  }
+
+  /** Returns whether frames that continue one position also continue the other. */
+  static boolean isSameLineage(Position first, Position second) {
+    return first.getHistoryId() == second.getHistoryId()
+        && first.getSubscriptionVersion() == second.getSubscriptionVersion();
+  }
+
+  long getOriginId() {
+    return originId;
+  }
+
+  TentativeLog getTail() {
+    return tail;
+  }
+
+  CommitLog getCommitLog() {
+    return commitLog;
+  }
+
+  TentativeView getView() {
+    return view;
+  }
+
+  CommittedPrefix getPrefix() {
+    return prefix;
+  }
+
+  Session getSession(SessionKey key) {
+    return sessions.getSession(key);
+  }
+
+  /** Returns whether a first snapshot has been published. */
+  boolean hasState() {
+    return prefix.getPosition().getHistoryId() != 0;
+  }
+
+  /** Returns whether the view has been rebuilt from the tail that was on the disk. */
+  boolean isRecovered() {
+    return isPublished(recoveredVector);
+  }
+
+  long getCsn() {
+    return prefix.getCsn();
+  }
+
+  VersionVector getCommittedVector() {
+    return prefix.getVector();
+  }
+
+  VersionVector getPublishedVector() {
+    return publishedVector;
+  }
+
+  /** Returns whether the published view includes every write that {@code vector} covers. */
+  boolean isPublished(VersionVector vector) {
+    return publishedVector.dominates(vector.subtract(getCommittedVector()));
+  }
+
+  /** Returns whether this replica holds the causal past of entries that build on {@code base}. */
+  boolean canReceiveEntries(VersionVector base) {
+    return hasState() && tail.getReceivedVector().dominates(base.subtract(getCommittedVector()));
+  }
+
+  /** Logs the entries that are new. {@link #step} brings them into the view. */
+  void receiveEntries(List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (!tail.getReceivedVector().covers(entry.originId(), entry.timestamp())
+          && !getCommittedVector().covers(entry.originId(), entry.timestamp())) {
+        // Throws for a malformed write, which must not reach the log.
+        List<Write> unused = entry.decodeWrites();
+        tail.appendEntry(entry);
+      }
+    }
+  }
+
+  /** Runs {@code write} on the published view, and changes nothing. */
+  Execution predictWrite(Write write) {
+    return view.predict(write);
+  }
+
+  /**
+   * Accepts the write that was just predicted, and returns how many the open entry holds. The
+   * caller closes the entry before it is full, and before the loop's task ends.
+   */
+  int acceptWrite(Session session, Write write, Execution execution) {
+    long timestamp = Math.max(tail.getLastTimestamp(), lastCommittedTimestamp) + 1;
+    lastStamp = new Stamp(timestamp, originId, openWrites.size());
+    Write accepted = write.withPrediction(execution);
+    view.appendPredicted(lastStamp, accepted);
+    session.putStamp(write.getSequence(), lastStamp);
+    openWrites.add(accepted);
+    return openWrites.size();
+  }
+
+  /** Appends the accepted writes to the tail as one entry. */
+  void closeEntry() {
+    if (!openWrites.isEmpty()) {
+      tail.appendEntry(Entry.fromWrites(originId, lastStamp.timestamp(), openWrites));
+      publishedVector = publishedVector.advance(originId, lastStamp.timestamp());
+      openWrites.clear();
+    }
+  }
+
+  /**
+   * Does about {@code stepBudget} steps of bringing received entries and commits into the view.
+   *
+   * @return whether there may be more to do
+   */
+  boolean step(int stepBudget, LongPredicate isCsnStable) {
+    sessions.evictIdleSessions();
+ boolean appended = appendReceivedEntries(stepBudget);
+    if (pass == null) {
+      beginRebase(applier.takeBatches(isCsnStable));
+    }
+    if (pass != null) {
+      if (view.stepRebase(stepBudget)) {
+        publishRebase(pass);
+      }
+      return true;
+    }
+    cleaning = cleaning && !view.stepCleanup(stepBudget);
+    return appended || cleaning;
+  }
+
+  private boolean appendReceivedEntries(int writeBudget) {
+    // Entries that a rebase inserts may be in the causal past of the next one.
+    if (pass != null && !pass.insertedVector().isEmpty()) {
+      return false;
+    }
+    int writeCount = 0;
+    while (writeCount < writeBudget && !publishedVector.dominates(tail.getReceivedVector())) {
+      Entry entry = tail.readEntryAfter(publishedVector);
+      if (entry == null || entry.getStamp(0).compareTo(lastStamp) <= 0) {
+        break;
+      }
+      List<Write> writes = entry.decodeWrites();
+      if (pass != null && !writes.stream().allMatch(this::isSettled)) {
+        break;
+      }
+      for (int index = 0; index < writes.size(); index++) {
+        Write write = writes.get(index);
+        Session session = sessions.getSession(write.getSessionKey());
+        lastStamp = entry.getStamp(index);
+        if (write.getSequence() > session.getVerdictSequence()
+            && session.findStamp(write.getSequence()) == null) {
+          Execution unused = view.predict(write);
+          view.appendPredicted(lastStamp, write);
+          session.putStamp(write.getSequence(), lastStamp);
+        }
+      }
+      publishedVector = publishedVector.advance(entry.originId(), entry.timestamp());
+      writeCount += writes.size();
+    }
+    if (writeCount > 0) {
+      listener.onEntriesPublished();
+    }
+    return writeCount > 0;
+  }
+
+  private boolean isSettled(Write write) {
+    return sessions.getSession(write.getSessionKey()).isSettled(write.getSequence());
+  }
+
+  private void beginRebase(FrameApplier.@Nullable Batch batch) {
+    CommittedPrefix target = batch == null ? prefix : batch.prefix();
+    if (batch == null && publishedVector.dominates(tail.getReceivedVector())) {
+      return;
+    }
+    List<Stamp> removals = new ArrayList<>();
+    if (batch != null) {
+      removals.addAll(sessions.beginRebase(target, batch.verdictSequences()));
+      runner.setCatalog(target.getCatalog());
+    }
+    List<Rebase.Insertion> insertions = new ArrayList<>();
+    VersionVector insertedVector = collectInsertions(target, insertions, removals);
+    if (batch != null || !insertedVector.isEmpty()) {
+      pass = new Pass(batch, insertedVector);
+      view.beginRebase(
+          new Rebase(
+              target,
+              batch == null ? List.of() : batch.changes(),
+              target.getVector(),
+              removals,
+              insertions));
+    }
+  }
+
+  /** Collects the received entries that sort before the view's end, and returns their vector. */
+  private VersionVector collectInsertions(
+      CommittedPrefix target, List<Rebase.Insertion> insertions, List<Stamp> removals) {
+    VersionVector cursor = tail.mergeHeldOrigins(publishedVector, target.getVector());
+    VersionVector insertedVector = VersionVector.EMPTY;
+    for (int writeCount = 0; writeCount < maxInsertionCount; ) {
+      Entry entry = tail.readEntryAfter(cursor);
+      if (entry == null || entry.getStamp(0).compareTo(lastStamp) > 0) {
+        break;
+      }
+      List<Write> writes = entry.decodeWrites();
+      for (int index = 0; index < writes.size(); index++) {
+        Write write = writes.get(index);
+        Stamp stamp = entry.getStamp(index);
+        Session session = sessions.getSession(write.getSessionKey());
+        Stamp otherCopy = session.findStamp(write.getSequence());
+        if (write.getSequence() <= session.getNextVerdictSequence()
+            || (otherCopy != null && otherCopy.compareTo(stamp) < 0)) {
+          continue;
+        }
+        if (otherCopy != null) {
+          removals.add(otherCopy);
+        }
+        sessions.markInserting(session);
+        session.putStamp(write.getSequence(), stamp);
+        insertions.add(new Rebase.Insertion(stamp, write));
+      }
+      cursor = cursor.advance(entry.originId(), entry.timestamp());
+      insertedVector = insertedVector.advance(entry.originId(), entry.timestamp());
+      writeCount += writes.size();
+    }
+    return insertedVector;
+  }
+
+  private void publishRebase(Pass finished) {
+    pass = null;
+    cleaning = true;
+    FrameApplier.Batch batch = finished.batch();
+    if (batch != null) {
+      prefix.close();
+      prefix = batch.prefix();
+      tail.removeCommitted(prefix.getVector());
+      lastCommittedTimestamp =
+          Math.max(lastCommittedTimestamp, prefix.getVector().getMaxTimestamp());
+    }
+    publishedVector = publishedVector.merge(finished.insertedVector()).subtract(prefix.getVector());
+    sessions.finishRebase(prefix);
+    if (batch != null) {
+      listener.onCommitsPublished(
+          batch.verdictSequences() == null ? null : batch.verdictSequences().keySet());
+    }
+    listener.onEntriesPublished();
+  }
+
+  @Override
+  public void close() {
+    view.close();
+    prefix.close();
+  }
+}

@@ -1,0 +1,118 @@
+package io.oxbow.site;
+
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.SessionToken.Mark;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Compares session tokens with the published view, and issues new ones. Owned by the main loop. */
+final class SessionGuarantees {
+  private final Replica replica;
+
+  SessionGuarantees(Replica replica) {
+    this.replica = replica;
+  }
+
+  /** Returns whether the tentative view, or else the committed one, covers {@code token}. */
+  boolean isCovered(SessionToken token, boolean tentative) {
+    VersionVector committed = replica.getCommittedVector();
+    if (replica.getCsn() < token.csn()
+        || !committed.dominates(token.commitVector())
+        || !(tentative
+            ? replica.isPublished(token.readVector())
+            : committed.dominates(token.readVector()))) {
+      return false;
+    }
+    for (Mark mark : token.marks()) {
+      if (!mark.isCommitted()) {
+        Session session = replica.getSession(mark.session());
+        if (tentative
+            ? !session.includesEffectsThrough(mark.writtenSequence())
+            : session.getVerdictSequence() < mark.writtenSequence()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns the token after a read of the published view, without what has committed since. */
+  SessionToken issueReadToken(SessionToken token, boolean tentative) {
+    VersionVector committed = replica.getCommittedVector();
+    VersionVector readVector = token.readVector().subtract(committed);
+    List<Mark> marks = new ArrayList<>(token.marks().size());
+    for (Mark mark : token.marks()) {
+      marks.add(
+          mark.isCommitted()
+              ? mark
+              : new Mark(
+                  mark.session(),
+                  mark.writtenSequence(),
+                  Math.max(
+                      mark.verdictSequence(),
+                      replica.getSession(mark.session()).getVerdictSequence())));
+    }
+    return new SessionToken(
+        Math.max(token.csn(), replica.getCsn()),
+        tentative ? readVector.merge(replica.getPublishedVector()) : readVector,
+        token.commitVector().subtract(committed),
+        marks);
+  }
+
+  /** Returns the token after the client has learnt how far the verdicts of {@code key} reach. */
+  SessionToken issueVerdictToken(SessionToken token, SessionKey key) {
+    long verdictSequence = replica.getSession(key).getVerdictSequence();
+    SessionToken refreshed = issueReadToken(token, /* tentative= */ false);
+    return verdictSequence == 0
+        ? refreshed
+        : refreshed.withMark(new Mark(key, verdictSequence, verdictSequence));
+  }
+
+  /** Returns the token after the writes that {@code written} names, which are in the view. */
+  SessionToken issueWriteToken(SessionToken token, Collection<Mark> written) {
+    SessionToken issued = token;
+    if (written.size() > SessionToken.MAX_MARKS) {
+      for (Mark mark : written) {
+        issued = replaceByVector(issued, mark);
+      }
+      return issueReadToken(issued, /* tentative= */ false);
+    }
+    for (Mark mark : written) {
+      issued = issued.withMark(mark);
+    }
+    issued = issueReadToken(issued, /* tentative= */ false);
+    for (int index = 0; index < issued.marks().size() - written.size(); index++) {
+      Mark oldest = issued.marks().get(index);
+      if (issued.marks().size() > SessionToken.MAX_MARKS && isHeld(oldest)) {
+        issued = replaceByVector(issued, oldest);
+        index--;
+      }
+    }
+    return issued;
+  }
+
+  private boolean isHeld(Mark mark) {
+    Session session = replica.getSession(mark.session());
+    return mark.isCommitted()
+        || (!session.isInserting() && session.findStamp(mark.writtenSequence()) != null);
+  }
+
+  /** Covers the writes of {@code mark} by the view's vector, which keeps the token small. */
+  private SessionToken replaceByVector(SessionToken token, Mark mark) {
+    VersionVector published = replica.getPublishedVector();
+    boolean deferred = replica.getSession(mark.session()).hasDeferredWrite();
+    List<Mark> marks = new ArrayList<>(token.marks());
+    marks.removeIf(
+        other ->
+            other.session().equals(mark.session())
+                && other.writtenSequence() <= mark.writtenSequence());
+    return new SessionToken(
+        token.csn(),
+        token.readVector().merge(published),
+        deferred ? token.commitVector().merge(published) : token.commitVector(),
+        marks);
+  }
+}

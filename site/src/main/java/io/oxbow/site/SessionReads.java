@@ -1,0 +1,280 @@
+package io.oxbow.site;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.Verdict;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.SessionStatus;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Answers questions about a session's writes. A site holds the verdicts of the writes that it
+ * uploaded, and asks the commit group about those of a scanner from another site. Owned by the main
+ * loop.
+ */
+final class SessionReads {
+  private final RequestSupport support;
+  private final Replica replica;
+
+  SessionReads(RequestSupport support) {
+    this.support = support;
+    this.replica = support.replica();
+  }
+
+  void getWrite(
+      RequestContext context,
+      SessionKey key,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    // A write that was acknowledged elsewhere in the site is on its way here.
+    boolean expected = getWrittenSequence(context, key) >= sequence || waitMillis > 0;
+    Runnable lookUp = () -> awaitVerdict(context, key, sequence, waitMillis, responder);
+    support
+        .waiters()
+        .awaitView(
+            expected || replica.getSession(key).isInserting()
+                ? support.settings().siteSessionWaitMillis()
+                : 0,
+            () -> {
+              Session session = replica.getSession(key);
+              boolean known = sequence <= session.getLastSequence() && !session.isInserting();
+              if (known) {
+                lookUp.run();
+              }
+              return known;
+            },
+            lookUp);
+  }
+
+  void getSession(RequestContext context, SessionKey key, Responder<SessionStatus> responder) {
+    Runnable respondLocally =
+        () ->
+            support.respondWhenDurable(
+                describeSession(replica.getSession(key)),
+                support.guarantees().issueVerdictToken(context.token(), key),
+                /* tentative= */ true,
+                responder);
+    if (replica.getSession(key).getPendingCount() > 0) {
+      respondLocally.run();
+      return;
+    }
+    // The session may have gone on at another site.
+    support
+        .commitGroup()
+        .getSession(
+            withoutToken(context),
+            key.getSession(),
+            Responders.create(
+                (remote, remoteToken) -> {
+                  long sequence = remote.verdictSequence();
+                  if (sequence <= replica.getSession(key).getLastSequence()) {
+                    respondLocally.run();
+                  } else {
+                    responder.respond(remote, coverRemote(context, remoteToken, key, sequence));
+                  }
+                },
+                refusal -> respondLocally.run()));
+  }
+
+  void listVerdicts(
+      RequestContext context,
+      SessionKey key,
+      long afterSequence,
+      int limit,
+      long waitMillis,
+      Responder<List<WriteStatus>> responder) {
+    Runnable listRemotely =
+        () ->
+            support
+                .commitGroup()
+                .listVerdicts(
+                    withoutToken(context),
+                    key.getSession(),
+                    afterSequence,
+                    limit,
+                    0,
+                    Responders.create(
+                        (statuses, remoteToken) ->
+                            responder.respond(
+                                statuses,
+                                statuses.isEmpty()
+                                    ? context.token()
+                                    : coverRemote(
+                                        context, remoteToken, key, statuses.getLast().sequence())),
+                        responder::refuse));
+    // Waiting here is pointless for verdicts of writes that this site has never seen.
+    boolean elsewhere =
+        getWrittenSequence(context, key) > afterSequence
+            && replica.getSession(key).getLastSequence() <= afterSequence
+            && support.queries().isAvailable();
+    support
+        .waiters()
+        .awaitVerdicts(
+            key,
+            elsewhere
+                ? Math.min(waitMillis, support.settings().siteSessionWaitMillis())
+                : waitMillis,
+            () -> {
+              if (replica.getSession(key).getVerdictSequence() <= afterSequence) {
+                return false;
+              }
+              List<Verdict> verdicts =
+                  replica
+                      .getPrefix()
+                      .getSetReader()
+                      .listConsecutiveVerdicts(key, afterSequence, limit);
+              if (verdicts.isEmpty()) {
+                listRemotely.run();
+              } else {
+                String name = key.getSession();
+                responder.respond(
+                    verdicts.stream()
+                        .map(verdict -> WriteStatus.fromVerdict(name, verdict))
+                        .toList(),
+                    support.guarantees().issueVerdictToken(context.token(), key));
+              }
+              return true;
+            },
+            elsewhere ? listRemotely : () -> responder.respond(List.of(), context.token()));
+  }
+
+  private void awaitVerdict(
+      RequestContext context,
+      SessionKey key,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    Runnable respond = () -> respondWithWrite(context, key, sequence, waitMillis, responder);
+    support
+        .waiters()
+        .awaitVerdicts(
+            key,
+            waitMillis,
+            () -> {
+              boolean pending = replica.getSession(key).findStamp(sequence) != null;
+              if (!pending) {
+                respond.run();
+              }
+              return !pending;
+            },
+            respond);
+  }
+
+  private void respondWithWrite(
+      RequestContext context,
+      SessionKey key,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    Session session = replica.getSession(key);
+    WriteResult result = support.lookup().findWrite(session, sequence);
+    switch (result) {
+      case Refusal refusal -> responder.refuse(refusal);
+      case WriteStatus status -> {
+        SessionToken token = support.guarantees().issueVerdictToken(context.token(), key);
+        if (status.isTentative()) {
+          // The durability in the status is current only after the wait.
+          support.respondWhenDurable(
+              status,
+              token,
+              /* tentative= */ true,
+              Responders.create(
+                  (held, issued) -> {
+                    WriteStatus current =
+                        support.lookup().findPrediction(replica.getSession(key), sequence);
+                    responder.respond(
+                        held.withSingleDisk(
+                            held.singleDisk() && current != null && current.singleDisk()),
+                        issued);
+                  },
+                  responder::refuse));
+        } else {
+          responder.respond(status, token);
+        }
+      }
+      case null -> {
+        if (session.findStamp(sequence) != null && session.isInserting()) {
+          responder.refuse(Refusal.createSessionAhead());
+        } else {
+          lookUpRemotely(context, key, sequence, waitMillis, responder);
+        }
+      }
+    }
+  }
+
+  private void lookUpRemotely(
+      RequestContext context,
+      SessionKey key,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    SessionToken.Mark mark = context.token().findMark(key);
+    boolean decided =
+        sequence <= replica.getSession(key).getVerdictSequence()
+            || (mark != null && sequence <= mark.verdictSequence());
+    support
+        .commitGroup()
+        .getWrite(
+            withoutToken(context),
+            key.getSession(),
+            sequence,
+            waitMillis,
+            Responders.create(
+                (status, remoteToken) ->
+                    responder.respond(status, coverRemote(context, remoteToken, key, sequence)),
+                refusal -> {
+                  if (refusal.code() == ErrorCode.EXPIRED) {
+                    responder.refuse(refusal);
+                  } else if (decided) {
+                    responder.refuse(
+                        new Refusal(
+                            ErrorCode.COMMIT_UNREACHABLE,
+                            "the verdict is at the commit group, which did not supply it"));
+                  } else {
+                    // The client then sends the write again, which is safe.
+                    responder.refuse(Refusal.createWriteNotFound(sequence));
+                  }
+                }));
+  }
+
+  private SessionStatus describeSession(Session session) {
+    List<WriteStatus> pending = new ArrayList<>();
+    int count = Math.min(session.getPendingCount(), SessionStatus.MAX_PENDING);
+    for (int index = 0; index < count; index++) {
+      WriteStatus status =
+          support.lookup().findPrediction(session, session.getPendingSequence(index));
+      if (status != null) {
+        pending.add(status);
+      }
+    }
+    return new SessionStatus(
+        session.getLastSequence() + 1,
+        session.getVerdictSequence(),
+        session.getPendingCount(),
+        pending);
+  }
+
+  private static long getWrittenSequence(RequestContext context, SessionKey key) {
+    SessionToken.Mark mark = context.token().findMark(key);
+    return mark == null ? 0 : mark.writtenSequence();
+  }
+
+  private static RequestContext withoutToken(RequestContext context) {
+    return new RequestContext(context.caller(), SessionToken.EMPTY);
+  }
+
+  private static SessionToken coverRemote(
+      RequestContext context, SessionToken remoteToken, SessionKey key, long verdictSequence) {
+    return context
+        .token()
+        .advanceCsn(remoteToken.csn())
+        .withMark(new SessionToken.Mark(key, verdictSequence, verdictSequence));
+  }
+}

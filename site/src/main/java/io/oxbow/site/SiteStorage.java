@@ -1,0 +1,100 @@
+package io.oxbow.site;
+
+import io.oxbow.replication.snapshot.SnapshotReceiver;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.SegmentLog;
+import io.oxbow.storage.SegmentLogOptions;
+import io.oxbow.storage.StoreOptions;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A site node's files, and the upkeep that bounds their size. Owned by the main loop. */
+final class SiteStorage implements AutoCloseable {
+  private static final long MAX_SEGMENT_BYTES = 8 << 20;
+  private static final long MIN_SEGMENT_BYTES = 4 << 10;
+  private static final int SWEEP_KEYS_PER_CALL = 2000;
+
+  /** Tombstones outlast the log by this many calls, so that peers get incremental snapshots. */
+  private static final int TOMBSTONE_DELAY_CALLS = 600;
+
+  private final Disk disk;
+  private final SiteSettings settings;
+  private final CommittedStore store;
+  private final SegmentLog tailSegments;
+  private final SegmentLog commitSegments;
+  private final AtomicBoolean maintaining = new AtomicBoolean();
+  private volatile long freeBytes;
+  private long callCount;
+  private long nextSweepCsn;
+  private long sweepCsn;
+
+  SiteStorage(Disk disk, SiteSettings settings) {
+    this.disk = disk;
+    this.settings = settings;
+    SegmentLogOptions options =
+        SegmentLogOptions.withSegmentBytes(
+            Math.clamp(settings.logRetentionBytes() / 4, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
+    store = new CommittedStore(disk.openStore("state", StoreOptions.forSiteNode()));
+    SnapshotReceiver.recoverInstallation(disk, store);
+    tailSegments = SegmentLog.open(disk, "tentative-log", options);
+    commitSegments = SegmentLog.open(disk, "commit-log", options);
+    freeBytes = disk.getFreeBytes();
+  }
+
+  CommittedStore getStore() {
+    return store;
+  }
+
+  SegmentLog getTailSegments() {
+    return tailSegments;
+  }
+
+  SegmentLog getCommitSegments() {
+    return commitSegments;
+  }
+
+  long getFreeBytes() {
+    return freeBytes;
+  }
+
+  /** Truncates the logs and sweeps tombstones, on {@code storeLoop}. Call it once a second. */
+  void maintain(Replica replica, boolean receivingSnapshot, EventLoop storeLoop) {
+    if (++callCount % TOMBSTONE_DELAY_CALLS == 0) {
+      sweepCsn = nextSweepCsn;
+      nextSweepCsn = replica.getCommitLog().getStartCsn();
+    }
+    if (!maintaining.compareAndSet(false, true)) {
+      return;
+    }
+    CommitLog commitLog = replica.getCommitLog();
+    long expiredCsn =
+        Math.min(
+            replica.getCsn(),
+            commitLog.findExpiredCsn(settings.logRetentionBytes(), settings.logRetentionMillis()));
+    // The frames are the store's write-ahead log, so they stay until the store has flushed them.
+    long durableCsn = store.getDurablePosition().getCsn();
+    boolean flushNeeded = expiredCsn > durableCsn && !receivingSnapshot;
+    long maxSweptVersion = receivingSnapshot ? 0 : Math.min(sweepCsn, commitLog.getStartCsn());
+    commitLog.truncateThrough(Math.min(expiredCsn, durableCsn), storeLoop);
+    replica.getTail().truncate(storeLoop);
+    storeLoop.execute(
+        () -> {
+          if (flushNeeded) {
+            store.flush();
+          }
+          if (maxSweptVersion > 0) {
+            boolean unused = store.sweepTombstones(maxSweptVersion, SWEEP_KEYS_PER_CALL);
+          }
+          freeBytes = disk.getFreeBytes();
+          maintaining.set(false);
+        });
+  }
+
+  @Override
+  public void close() {
+    tailSegments.close();
+    commitSegments.close();
+    store.close();
+  }
+}

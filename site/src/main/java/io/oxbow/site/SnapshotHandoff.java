@@ -1,0 +1,237 @@
+package io.oxbow.site;
+
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.snapshot.SnapshotReceiver;
+import io.oxbow.replication.snapshot.SnapshotSender;
+import io.oxbow.replication.snapshot.SnapshotSource;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.storage.Disk;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Receives a snapshot from whichever link first says that frames will not do, and serves snapshots
+ * to peers. The tail and the published view stay in use throughout. Owned by the main loop.
+ */
+final class SnapshotHandoff implements SnapshotReceiver.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotHandoff.class);
+
+  /** Learns about the end of a handoff. */
+  interface Listener {
+    void onSnapshotInstalled(Position previous, Position installed);
+
+    void onHandoffEvent();
+  }
+
+  private enum State {
+    IDLE,
+    /** The frames received so far are being applied, so that the store has one known position. */
+    DRAINING,
+    TRANSFERRING
+  }
+
+  private record ViewRequest(long minimumCsn, CompletableFuture<StateView> future) {}
+
+  private final CommittedStore store;
+  private final CommitLog commitLog;
+  private final FrameApplier applier;
+  private final SiteSettings settings;
+  private final EventLoop mainLoop;
+  private final EventLoop storeLoop;
+  private final Listener listener;
+  private final SnapshotReceiver receiver;
+  private final SnapshotSource source;
+  private final Metrics.Counter installedSnapshots;
+  private final Map<MessageLink, SnapshotSender> senders = new HashMap<>();
+  private final List<ViewRequest> viewRequests = new ArrayList<>();
+
+  private State state = State.IDLE;
+  private @Nullable MessageLink sourceLink;
+  private Position target = Position.getDefaultInstance();
+  private @Nullable MessageLink refusedLink;
+  private long refusedHistoryId;
+
+  SnapshotHandoff(
+      Environment environment,
+      Disk disk,
+      CommittedStore store,
+      Replica.Parts parts,
+      EventLoop storeLoop,
+      SiteSettings settings,
+      Listener listener) {
+    this.store = store;
+    this.commitLog = parts.commitLog();
+    this.applier = parts.applier();
+    this.settings = settings;
+    this.mainLoop = environment.getMainLoop();
+    this.storeLoop = storeLoop;
+    this.listener = listener;
+    receiver =
+        new SnapshotReceiver(
+            environment, disk, store, mainLoop, storeLoop, settings.snapshot(), this);
+    source =
+        new SnapshotSource(environment, mainLoop, storeLoop, settings.snapshot(), this::openView);
+    installedSnapshots =
+        environment.getMetrics().getCounter("site_installed_snapshots", "Snapshots installed");
+  }
+
+  /** Returns whether a handoff is in progress, during which the node takes no frames. */
+  boolean isReceiving() {
+    return state != State.IDLE;
+  }
+
+  boolean isSource(MessageLink link) {
+    return link.equals(sourceLink);
+  }
+
+  /** Returns whether {@code link} offers only a history that this node may not follow. */
+  boolean isRefusingHistory(MessageLink link) {
+    return link.equals(refusedLink);
+  }
+
+  void describe(Map<String, Object> details) {
+    details.put("receiving_snapshot", isReceiving());
+    if (refusedHistoryId != 0) {
+      details.put("refused_history_id", Long.toHexString(refusedHistoryId));
+    }
+  }
+
+  void handleMessage(MessageLink link, Envelope message) {
+    switch (message.getBodyCase()) {
+      case SNAPSHOT_REQUIRED -> handleOffer(link, message.getSnapshotRequired().getTarget());
+      case SNAPSHOT_CHUNK -> {
+        if (state == State.TRANSFERRING && link.equals(sourceLink)) {
+          receiver.onChunk(message.getSnapshotChunk());
+        }
+      }
+      case SNAPSHOT_REQUEST ->
+          senders.computeIfAbsent(link, this::openSender).onRequest(message.getSnapshotRequest());
+      default -> throw new MalformedDataException("unexpected " + message.getBodyCase());
+    }
+  }
+
+  void handleLinkClosed(MessageLink link) {
+    SnapshotSender sender = senders.remove(link);
+    if (sender != null) {
+      sender.close();
+    }
+    if (link.equals(sourceLink)) {
+      sourceLink = null;
+      if (state == State.DRAINING || receiver.stopTransfer()) {
+        state = State.IDLE;
+      }
+    }
+  }
+
+  /** Continues whatever waited for frames to be applied. */
+  void advance() {
+    MessageLink link = sourceLink;
+    if (state == State.DRAINING && link != null && applier.isIdle()) {
+      state = State.TRANSFERRING;
+      receiver.startTransfer(
+          target, request -> link.send(Envelope.newBuilder().setSnapshotRequest(request)));
+    }
+    for (int index = viewRequests.size() - 1; index >= 0; index--) {
+      if (viewRequests.get(index).minimumCsn() <= store.getPosition().getCsn()) {
+        StateView view = store.openView();
+        if (!viewRequests.remove(index).future().complete(view)) {
+          view.close();
+        }
+      }
+    }
+  }
+
+  @Override
+  public void onInstalled(Position installed) {
+    storeLoop.execute(
+        () -> {
+          CommittedPrefix prefix = CommittedPrefix.load(store.openView());
+          mainLoop.execute(() -> finishInstallation(prefix));
+        });
+  }
+
+  @Override
+  public void onRefused(String reason) {
+    LOG.info("the snapshot sender refused: {}", reason);
+    // Another sender may be able to serve, and closing the link is what finds one.
+    if (sourceLink != null) {
+      sourceLink.close();
+    }
+    sourceLink = null;
+    state = State.IDLE;
+    listener.onHandoffEvent();
+  }
+
+  private void finishInstallation(CommittedPrefix prefix) {
+    Position previous = commitLog.getPosition();
+    LOG.info("installed a snapshot from CSN {} to CSN {}", previous.getCsn(), prefix.getCsn());
+    installedSnapshots.increment();
+    commitLog.restartAt(prefix.getPosition());
+    applier.addSnapshot(prefix);
+    state = State.IDLE;
+    sourceLink = null;
+    refusedHistoryId = 0;
+    listener.onSnapshotInstalled(previous, prefix.getPosition());
+  }
+
+  private void handleOffer(MessageLink link, Position offered) {
+    if (isReceiving()) {
+      return;
+    }
+    Position own = commitLog.getPosition();
+    if (own.getHistoryId() != 0 && own.getHistoryId() != offered.getHistoryId()) {
+      if (offered.getHistoryId() != settings.getFollowedHistoryId()) {
+        refuseHistory(link, offered.getHistoryId());
+        return;
+      }
+    } else if (own.getHistoryId() != 0
+        && (offered.getSubscriptionVersion() < own.getSubscriptionVersion()
+            || (Replica.isSameLineage(own, offered) && offered.getCsn() <= own.getCsn()))) {
+      // The offer crossed a newer state on its way here.
+      return;
+    }
+    state = State.DRAINING;
+    sourceLink = link;
+    target = offered;
+  }
+
+  private void refuseHistory(MessageLink link, long historyId) {
+    refusedLink = link;
+    if (refusedHistoryId != historyId) {
+      refusedHistoryId = historyId;
+      LOG.error(
+          "{} follows another history. If the commit group was restored from a backup, set"
+              + " site.follow_history_id={} to replace this node's committed state",
+          link.getPeerName(),
+          Long.toHexString(historyId));
+    }
+  }
+
+  private SnapshotSender openSender(MessageLink link) {
+    return source.openSender(
+        partition -> commitLog.getPosition().getPartitionsList().contains(partition),
+        chunk -> link.send(Envelope.newBuilder().setSnapshotChunk(chunk)));
+  }
+
+  private CompletableFuture<StateView> openView(long minimumCsn) {
+    if (minimumCsn <= store.getPosition().getCsn()) {
+      return CompletableFuture.completedFuture(store.openView());
+    }
+    CompletableFuture<StateView> future = new CompletableFuture<>();
+    viewRequests.add(new ViewRequest(minimumCsn, future));
+    return future;
+  }
+}

@@ -1,0 +1,54 @@
+package io.oxbow.site;
+
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Stamp;
+import io.oxbow.replay.Prediction;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictRun;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a write's verdict or prediction in the published view. Owned by the main loop. */
+final class WriteLookup {
+  private final Replica replica;
+  private final Durability durability;
+
+  WriteLookup(Replica replica, Durability durability) {
+    this.replica = replica;
+    this.durability = durability;
+  }
+
+  /** Returns the write's status, a refusal if its verdict expired, or null if neither is here. */
+  @Nullable WriteResult findWrite(Session session, long sequence) {
+    if (sequence > session.getVerdictSequence()) {
+      return findPrediction(session, sequence);
+    }
+    VerdictRun run = replica.getPrefix().getSetReader().findRun(session.getKey(), sequence);
+    if (run == null) {
+      return null;
+    }
+    Verdict verdict = run.findVerdict(sequence);
+    return verdict == null
+        ? Refusal.createVerdictExpired(sequence)
+        : WriteStatus.fromVerdict(session.getKey().getSession(), verdict);
+  }
+
+  @Nullable WriteStatus findPrediction(Session session, long sequence) {
+    Stamp stamp = session.findStamp(sequence);
+    Prediction prediction = stamp == null ? null : replica.getView().getPrediction(stamp);
+    if (stamp == null || prediction == null) {
+      return null;
+    }
+    return new WriteStatus(
+        session.getKey().getSession(),
+        sequence,
+        0,
+        prediction.outcome(),
+        prediction.outcome() == Outcome.CONFLICT ? prediction.reason() : prediction.result(),
+        replica.getTail().readWrite(stamp).getContentHash(),
+        durability.getEntryLevel(stamp.originId(), stamp.timestamp())
+            != Durability.Level.REPLICATED);
+  }
+}

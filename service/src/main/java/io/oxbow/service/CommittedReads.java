@@ -50,7 +50,7 @@ public final class CommittedReads {
   }
 
   public static RecordPage scanRecords(StateView state, ScanRequest request) {
-    return scanRecords(state, request, unused -> Collections.emptyIterator());
+    return scanRecords(state, request, _ -> Collections.emptyIterator());
   }
 
   /**

@@ -77,7 +77,7 @@ public final class QueryServer {
       case QueryCodec.RESOLVE_TOKEN ->
           service.resolveToken(context, createResponder(onReply, ByteWriter::writeVarint));
       default ->
-          createResponder(onReply, (output, value) -> {})
+          createResponder(onReply, (_, _) -> {})
               .refuse(new Refusal(ErrorCode.INVALID, "unknown query kind " + kind));
     }
   }

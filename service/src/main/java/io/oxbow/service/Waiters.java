@@ -41,7 +41,7 @@ public final class Waiters<K> {
       return;
     }
     Waiter waiter = new Waiter(attempt);
-    waitersByKey.computeIfAbsent(key, unused -> new LinkedHashSet<>()).add(waiter);
+    waitersByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>()).add(waiter);
     waiterCount++;
     waiter.timer =
         loop.schedule(

@@ -40,7 +40,7 @@ final class PeerLinks implements MessageLink.Handler {
         environment.getMainLoop(),
         MessageLink.Timeouts.DEFAULT,
         Channel.PEER,
-        unused -> this);
+        _ -> this);
     for (String name : peers.keySet()) {
       if (nodeName.compareTo(name) < 0) {
         new ReconnectingLink(environment, Channel.PEER, () -> List.of(name), 0, this)

@@ -27,11 +27,11 @@ final class PredictionWatchers implements PredictionListener {
   }
 
   NodeService.Registration addListener(SessionKey session, Consumer<WriteStatus> listener) {
-    listeners.computeIfAbsent(session, unused -> new ArrayList<>(1)).add(listener);
+    listeners.computeIfAbsent(session, _ -> new ArrayList<>(1)).add(listener);
     return () ->
         listeners.computeIfPresent(
             session,
-            (unused, remaining) -> {
+            (_, remaining) -> {
               remaining.remove(listener);
               return remaining.isEmpty() ? null : remaining;
             });

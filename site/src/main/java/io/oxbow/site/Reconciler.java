@@ -26,8 +26,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   /** A slice of replay ends after this long or this many steps, so that requests get the loop. */
   private static final long SLICE_NANOS = 1_000_000;
 
-  private static final int STEPS_PER_CALL = 64;
-  private static final int CALLS_PER_SLICE = 64;
+  private static final int CALLS_PER_SLICE = 16;
 
   /** After this many slices in a row, replay is paced to about half of the loop's time. */
   private static final int UNPACED_SLICES = 200;
@@ -94,7 +93,12 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
     TentativeRunner runner = new TentativeRunner(sessions, prefix.getCatalog());
     Replica.Parts parts =
         new Replica.Parts(
-            tail, commitLog, applier, sessions, runner, new ScopedView(runner, prefix, watchers, disk, settings.replay()));
+            tail,
+            commitLog,
+            applier,
+            sessions,
+            runner,
+            new ScopedView(runner, prefix, watchers, disk, settings.replay()));
     // A fresh origin at every start means that an old or empty disk never reuses a stamp.
     replica =
         new Replica(
@@ -215,11 +219,11 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
     sliceQueued = false;
     long csn = replica.getCsn();
     long startNanos = clock.getMonotonicNanos();
-    boolean busy = replica.step(STEPS_PER_CALL, durability::isCsnStable);
+    boolean busy = replica.step(settings.siteReplaySteps(), durability::isCsnStable);
     for (int call = 1;
         busy && call < CALLS_PER_SLICE && clock.getMonotonicNanos() - startNanos < SLICE_NANOS;
         call++) {
-      busy = replica.step(STEPS_PER_CALL, durability::isCsnStable);
+      busy = replica.step(settings.siteReplaySteps(), durability::isCsnStable);
     }
     consecutiveSlices = busy ? consecutiveSlices + 1 : 0;
     if (busy) {

@@ -161,11 +161,11 @@ final class RecordReads {
           .resolveToken(
               context,
               Responders.create(
-                  (csn, unused) -> {
+                  (csn, _) -> {
                     token = context.token().resolveAt(csn);
                     support.waiters().onEntriesPublished();
                   },
-                  refusal -> {}));
+                  _ -> {}));
     }
   }
 }

@@ -156,7 +156,7 @@ final class Replica implements AutoCloseable {
       if (!tail.getReceivedVector().covers(entry.originId(), entry.timestamp())
           && !getCommittedVector().covers(entry.originId(), entry.timestamp())) {
         // Throws for a malformed write, which must not reach the log.
-        List<Write> unused = entry.decodeWrites();
+        var _ = entry.decodeWrites();
         tail.appendEntry(entry);
       }
     }
@@ -197,7 +197,7 @@ final class Replica implements AutoCloseable {
    */
   boolean step(int stepBudget, LongPredicate isCsnStable) {
     sessions.evictIdleSessions();
- boolean appended = appendReceivedEntries(stepBudget);
+    boolean appended = appendReceivedEntries(stepBudget);
     if (pass == null) {
       beginRebase(applier.takeBatches(isCsnStable));
     }
@@ -232,7 +232,7 @@ final class Replica implements AutoCloseable {
         lastStamp = entry.getStamp(index);
         if (write.getSequence() > session.getVerdictSequence()
             && session.findStamp(write.getSequence()) == null) {
-          Execution unused = view.predict(write);
+          var _ = view.predict(write);
           view.appendPredicted(lastStamp, write);
           session.putStamp(write.getSequence(), lastStamp);
         }

@@ -80,7 +80,7 @@ final class SessionReads {
                     responder.respond(remote, coverRemote(context, remoteToken, key, sequence));
                   }
                 },
-                refusal -> respondLocally.run()));
+                _ -> respondLocally.run()));
   }
 
   void listVerdicts(

@@ -18,6 +18,7 @@ import io.oxbow.replication.snapshot.SnapshotSettings;
  * @param sitePeerWindowBytes the bytes that may be in flight to one peer
  * @param siteRebaseBytes the committed changes that one rebase may hold in memory
  * @param siteRebaseWrites the out-of-order writes that one rebase may insert
+ * @param siteReplaySteps the steps of replay between two looks at the clock
  * @param siteIdleSessions how many sessions without tentative writes stay cached
  * @param siteFollowHistoryId the history id, in hexadecimal, for which the node may discard its
  *     committed state after the commit group was restored from a backup; empty for none
@@ -35,9 +36,11 @@ public record SiteSettings(
     int sitePeerWindowBytes,
     int siteRebaseBytes,
     int siteRebaseWrites,
+    int siteReplaySteps,
     int siteIdleSessions,
     String siteFollowHistoryId,
-    SnapshotSettings snapshot, ReplaySettings replay) {
+    SnapshotSettings snapshot,
+    ReplaySettings replay) {
 
   public static final SiteSettings DEFAULTS =
       new SiteSettings(
@@ -53,9 +56,11 @@ public record SiteSettings(
           /* sitePeerWindowBytes= */ 1 << 20,
           /* siteRebaseBytes= */ 16 << 20,
           /* siteRebaseWrites= */ 8192,
+          /* siteReplaySteps= */ 64,
           /* siteIdleSessions= */ 8192,
           /* siteFollowHistoryId= */ "",
-          SnapshotSettings.DEFAULTS, ReplaySettings.DEFAULTS);
+          SnapshotSettings.DEFAULTS,
+          ReplaySettings.DEFAULTS);
 
   public SiteSettings {
     requirePositive("log.retention_bytes", logRetentionBytes);
@@ -70,6 +75,7 @@ public record SiteSettings(
     requirePositive("site.peer_window_bytes", sitePeerWindowBytes);
     requirePositive("site.rebase_bytes", siteRebaseBytes);
     requirePositive("site.rebase_writes", siteRebaseWrites);
+    requirePositive("site.replay_steps", siteReplaySteps);
     requirePositive("site.idle_sessions", siteIdleSessions);
     if (!siteFollowHistoryId.matches("[0-9a-fA-F]{0,16}")) {
       throw new IllegalArgumentException(

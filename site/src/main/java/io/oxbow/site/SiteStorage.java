@@ -84,7 +84,7 @@ final class SiteStorage implements AutoCloseable {
             store.flush();
           }
           if (maxSweptVersion > 0) {
-            boolean unused = store.sweepTombstones(maxSweptVersion, SWEEP_KEYS_PER_CALL);
+            var _ = store.sweepTombstones(maxSweptVersion, SWEEP_KEYS_PER_CALL);
           }
           freeBytes = disk.getFreeBytes();
           maintaining.set(false);

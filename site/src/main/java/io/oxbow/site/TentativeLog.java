@@ -228,7 +228,7 @@ final class TentativeLog {
     if (receivedVector.covers(entry.originId(), entry.timestamp())) {
       Invariants.check(false, "%s is already in %s", entry.getStamp(0), receivedVector);
     }
-    Origin origin = origins.computeIfAbsent(entry.originId(), unused -> new Origin());
+    Origin origin = origins.computeIfAbsent(entry.originId(), _ -> new Origin());
     int row = origin.entries.insertRow(entry.timestamp());
     origin.entries.set(row, POSITION, position);
     origin.entries.set(row, WRITES_BEFORE, origin.totalWriteCount);

@@ -109,7 +109,7 @@ final class WriteReply {
             sequence,
             0,
             Responders.create(
-                (status, remoteToken) -> {
+                (status, _) -> {
                   token = token.advanceCsn(status.csn());
                   finishRemoteRetry(index, checkContent(submission, status));
                 },

@@ -1,0 +1,241 @@
+package io.oxbow.server;
+
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Role;
+import io.oxbow.runtime.Environment;
+import io.oxbow.server.config.ConfigurationException;
+import io.oxbow.server.config.NodeConfiguration;
+import io.oxbow.server.config.ReloadingValue;
+import io.oxbow.server.config.ServerSettings;
+import io.oxbow.server.config.TlsFiles;
+import io.oxbow.server.config.Topology;
+import io.oxbow.server.http.ApiContext;
+import io.oxbow.server.http.HttpServer;
+import io.oxbow.server.process.NodeMetrics;
+import io.oxbow.server.process.NodeThreads;
+import io.oxbow.server.process.ProcessEnvironment;
+import io.oxbow.server.security.NodeIdentity;
+import io.oxbow.server.security.TlsContexts;
+import io.oxbow.server.security.TokenVerifier;
+import io.oxbow.server.transport.SocketNetwork;
+import io.oxbow.service.NodeService;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.LocalDisk;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A running node: a role on real threads, behind its two listeners. One thread that is not a loop
+ * starts and stops it.
+ */
+public final class NodeServer {
+  /** A node's certificates are all revoked by revoking this prefix and its name as a principal. */
+  public static final String NODE_PRINCIPAL_PREFIX = "node:";
+
+  private static final long RELOAD_INTERVAL_MILLIS = 1000;
+  private static final long DRAIN_TIMEOUT_MILLIS = 2000;
+  private static final long THREAD_STOP_TIMEOUT_MILLIS = 5000;
+
+  private final NodeConfiguration configuration;
+  private final ServerSettings settings;
+  private final Topology.Node self;
+  private final String clusterId;
+  private final ReloadingValue<Topology> topology;
+  private final ReloadingValue<TokenVerifier> tokenVerifier;
+  private final @Nullable ReloadingValue<TlsContexts> tls;
+  private final InetSocketAddress httpAddress;
+  private final @Nullable InetSocketAddress proxyAddress;
+  private final NodeMetrics metrics = new NodeMetrics();
+  private final Disk disk;
+  private final NodeThreads threads;
+  private volatile @Nullable NodeService service;
+  private @Nullable HttpServer httpServer;
+
+  /** Creates a node's role. It is called on the main loop. */
+  public interface RoleFactory {
+    RunningRole createRole(
+        Environment environment, Disk disk, Topology.Node self, Supplier<Topology> topology);
+  }
+
+  /** A role's service, and its admin commands if it has any. */
+  public record RunningRole(NodeService service, ApiContext.@Nullable AdminCommands commands) {}
+
+  /**
+   * Checks the configuration and locks the data directory.
+   *
+   * @param failureHandler gets the error, on any thread, after which the node must not continue
+   */
+  public NodeServer(
+      NodeConfiguration configuration,
+      ServerSettings settings,
+      Consumer<Throwable> failureHandler) {
+    this.configuration = configuration;
+    this.settings = settings;
+    Topology initialTopology = Topology.read(configuration.topology());
+    self = initialTopology.getNode(configuration.node());
+    clusterId = initialTopology.clusterId();
+    topology = new ReloadingValue<>(List.of(configuration.topology()), this::readTopology);
+    tokenVerifier =
+        new ReloadingValue<>(
+            List.of(configuration.tokenPublicKey()),
+            () -> TokenVerifier.read(configuration.tokenPublicKey()));
+    TlsFiles tlsFiles = configuration.tls();
+    tls =
+        tlsFiles == null
+            ? null
+            : new ReloadingValue<>(
+                List.of(tlsFiles.caCertificate(), tlsFiles.identity()),
+                () -> TlsContexts.load(tlsFiles, self));
+    String listenHost = Objects.requireNonNullElse(configuration.listenHost(), self.host());
+    httpAddress = resolveAddress(listenHost, self.httpPort());
+    if (tls == null && !httpAddress.getAddress().isLoopbackAddress()) {
+      throw new ConfigurationException(
+          "node %s would listen on %s without TLS; set tls in its node file, or use a loopback host"
+              .formatted(self.name(), listenHost));
+    }
+    proxyAddress = configuration.linkProxy() == null ? null : parseProxy(configuration.linkProxy());
+    disk = LocalDisk.open(configuration.dataDirectory());
+    threads = new NodeThreads(failureHandler);
+  }
+
+  /** Returns the base URL of the HTTP API. */
+  public String getUrl() {
+    return self.formatUrl(tls != null);
+  }
+
+  /**
+   * Recovers the role from disk, and only then listens: until it can answer, a refused connection
+   * sends clients to another node at once.
+   */
+  public void start(RoleFactory roleFactory) {
+    SocketNetwork network =
+        new SocketNetwork(
+            new SocketNetwork.Options(
+                self, topology, tls, proxyAddress, this::isRevoked, settings.links()),
+            threads,
+            metrics);
+    Environment environment = new ProcessEnvironment(threads, network, metrics);
+    RunningRole role =
+        callOnMainLoop(() -> roleFactory.createRole(environment, disk, self, topology));
+    service = role.service();
+    registerGauges(role.service());
+    network.bind(new InetSocketAddress(httpAddress.getAddress(), self.nodePort()));
+    httpServer =
+        new HttpServer(
+            new ApiContext(
+                self,
+                clusterId,
+                role.service(),
+                role.commands(),
+                tokenVerifier,
+                tls,
+                settings.http(),
+                threads,
+                metrics));
+    httpServer.bind(httpAddress);
+    scheduleReload(threads.createWorkerPool("reload", 1));
+  }
+
+  /** Answers the writes in progress, stops all threads, and releases the data directory. */
+  public void stop() throws InterruptedException {
+    if (httpServer != null) {
+      CountDownLatch drained = new CountDownLatch(1);
+      httpServer.drainRequests(drained::countDown);
+      var _ = drained.await(DRAIN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    // A store must not be closed under a running thread, and no state depends on closing it.
+    if (threads.stopAll(THREAD_STOP_TIMEOUT_MILLIS)) {
+      NodeService stopped = service;
+      if (stopped != null) {
+        stopped.close();
+      }
+      disk.close();
+    }
+  }
+
+  private Topology readTopology() {
+    Topology loaded = Topology.read(configuration.topology());
+    if (!loaded.clusterId().equals(clusterId)) {
+      throw new ConfigurationException(
+          "cluster_id changed from " + clusterId + " to " + loaded.clusterId());
+    }
+    return loaded;
+  }
+
+  private void scheduleReload(Executor worker) {
+    Runnable reloadFiles =
+        () -> {
+          topology.reloadIfChanged();
+          tokenVerifier.reloadIfChanged();
+          if (tls != null) {
+            tls.reloadIfChanged();
+          }
+          scheduleReload(worker);
+        };
+    threads.getMainLoop().schedule(RELOAD_INTERVAL_MILLIS, () -> worker.execute(reloadFiles));
+  }
+
+  private boolean isRevoked(NodeIdentity peer) {
+    NodeService current = service;
+    Caller caller =
+        new Caller(
+            NODE_PRINCIPAL_PREFIX + peer.name(), peer.credentialId(), Role.SCANNER, peer.site());
+    return current != null && current.getCatalog().isRevoked(caller);
+  }
+
+  private void registerGauges(NodeService started) {
+    metrics.registerGauge(
+        "node_ready", "1 if the node serves clients", () -> started.getStatus().ready() ? 1 : 0);
+    metrics.registerGauge(
+        "node_leader", "1 on the commit leader", () -> started.getStatus().leader() ? 1 : 0);
+    metrics.registerGauge("node_csn", "The committed prefix", () -> started.getStatus().csn());
+    metrics.registerGauge(
+        "node_tentative_writes",
+        "Writes without a verdict",
+        () -> started.getStatus().tentativeCount());
+    metrics.registerGauge("node_disk_free_bytes", "Free space for data", disk::getFreeBytes);
+    ReloadingValue<TlsContexts> contexts = tls;
+    if (contexts != null) {
+      metrics.registerGauge(
+          "node_certificate_expiry_timestamp_seconds",
+          "When the node's certificate expires",
+          () -> contexts.get().identity().expiresAt().getEpochSecond());
+    }
+  }
+
+  private <T> T callOnMainLoop(Supplier<T> task) {
+    try {
+      return CompletableFuture.supplyAsync(task, threads.getMainLoop()).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private static InetSocketAddress parseProxy(String hostAndPort) {
+    try {
+      URI uri = new URI("http://" + hostAndPort).parseServerAuthority();
+      return resolveAddress(uri.getHost(), uri.getPort());
+    } catch (URISyntaxException | IllegalArgumentException e) {
+      throw new ConfigurationException("link_proxy is " + hostAndPort + ", expected HOST:PORT", e);
+    }
+  }
+
+  private static InetSocketAddress resolveAddress(String host, int port) {
+    InetSocketAddress address = new InetSocketAddress(host, port);
+    if (address.isUnresolved()) {
+      throw new ConfigurationException("cannot resolve host " + host);
+    }
+    return address;
+  }
+}

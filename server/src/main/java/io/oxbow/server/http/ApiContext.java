@@ -1,0 +1,37 @@
+package io.oxbow.server.http;
+
+import io.oxbow.server.config.ServerSettings;
+import io.oxbow.server.config.Topology;
+import io.oxbow.server.process.NodeMetrics;
+import io.oxbow.server.process.NodeThreads;
+import io.oxbow.server.security.TlsContexts;
+import io.oxbow.server.security.TokenVerifier;
+import io.oxbow.service.NodeService;
+import io.oxbow.service.Responder;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the HTTP API is built on.
+ *
+ * @param adminCommands null on a site node
+ * @param tls null for plaintext
+ */
+public record ApiContext(
+    Topology.Node self,
+    String clusterId,
+    NodeService service,
+    @Nullable AdminCommands adminCommands,
+    Supplier<TokenVerifier> tokenVerifier,
+    @Nullable Supplier<TlsContexts> tls,
+    ServerSettings.Http settings,
+    NodeThreads threads,
+    NodeMetrics metrics) {
+
+  /** Runs an operator's command on the main loop. */
+  public interface AdminCommands {
+    void runAdminCommand(
+        String command, Map<String, Object> arguments, Responder<Map<String, Object>> responder);
+  }
+}

@@ -1,0 +1,307 @@
+package io.oxbow.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Protocol;
+import io.oxbow.engine.Caller;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.SessionToken;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its response, with the session token that passes from one to the other. */
+final class Exchange {
+  static final AsciiString SESSION_TOKEN = AsciiString.cached(Protocol.SESSION_TOKEN_HEADER);
+
+  private static final int MAX_SESSION_TOKENS = 64;
+  private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
+  private static final AsciiString EXPOSED_HEADERS =
+      AsciiString.cached(Protocol.SESSION_TOKEN_HEADER + ", Retry-After");
+
+  /** No response header holds a client's text, so none needs validation. */
+  private static final HttpHeadersFactory HEADERS =
+      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+  private final RequestDispatcher dispatcher;
+  private final HttpConnection connection;
+  private final HttpConnection.Request request;
+  private final HttpHeaders responseHeaders = HEADERS.newHeaders();
+  private List<String> pathParameters = List.of();
+  private QueryParameters query = QueryParameters.EMPTY;
+  private Authenticator.@Nullable Identity identity;
+  private boolean isStreaming;
+  private @Nullable Runnable onFinish;
+  private boolean isFinished;
+
+  /** Null if the request's token is unreadable. A response then has none to overwrite it with. */
+  private @Nullable SessionToken token;
+
+  /** Writes one JSON value. */
+  interface JsonBody {
+    void writeTo(JsonGenerator json) throws IOException;
+  }
+
+  Exchange(
+      RequestDispatcher dispatcher, HttpConnection connection, HttpConnection.Request request) {
+    this.dispatcher = dispatcher;
+    this.connection = connection;
+    this.request = request;
+  }
+
+  HttpConnection getConnection() {
+    return connection;
+  }
+
+  HttpConnection.Request getRequest() {
+    return request;
+  }
+
+  @Nullable String getHeader(CharSequence name) {
+    return request.head().headers().get(name);
+  }
+
+  String getPathParameter(int index) {
+    return pathParameters.get(index);
+  }
+
+  QueryParameters getQuery() {
+    return query;
+  }
+
+  Authenticator.Identity getIdentity() {
+    return Objects.requireNonNull(identity, "the route needs no token");
+  }
+
+  Caller getCaller() {
+    return getIdentity().caller();
+  }
+
+  RequestContext getContext() {
+    return new RequestContext(getCaller(), Objects.requireNonNull(token));
+  }
+
+  void setIdentity(Authenticator.Identity identity) {
+    this.identity = identity;
+  }
+
+  void setParameters(List<String> pathParameters, QueryParameters query) {
+    this.pathParameters = pathParameters;
+    this.query = query;
+    if (token != null && query.getFlag(Route.DROP_READ_GUARANTEES)) {
+      token = token.dropReadGuarantees();
+    }
+  }
+
+  void setOnFinish(Runnable onFinish) {
+    this.onFinish = onFinish;
+  }
+
+  void setResponseHeader(CharSequence name, CharSequence value) {
+    responseHeaders.set(name, value);
+  }
+
+  /** Merges the request's session tokens. */
+  void readSessionTokens() {
+    HttpRequest head = request.head();
+    if (head.decoderResult().isFailure()) {
+      return;
+    }
+    SessionToken merged = SessionToken.EMPTY;
+    int tokenCount = 0;
+    for (String header : head.headers().getAll(SESSION_TOKEN)) {
+      for (String text : header.split(",", -1)) {
+        if (text.isBlank()) {
+          continue;
+        }
+        if (++tokenCount > MAX_SESSION_TOKENS) {
+          throw RefusedException.createInvalid(
+              Protocol.SESSION_TOKEN_HEADER, "more than " + MAX_SESSION_TOKENS + " session tokens");
+        }
+        SessionToken decoded = decodeSessionToken(text.strip());
+        merged = tokenCount == 1 ? decoded : merged.merge(decoded);
+      }
+    }
+    token = merged;
+  }
+
+  /**
+   * Calls the node's service. A refusal becomes the response, and a value goes to {@code onValue}.
+   * An exception from the service stops the node, whose state it may have left half changed.
+   */
+  <T> void callService(Consumer<Responder<T>> call, Consumer<T> onValue) {
+    callService(call, onValue, this::sendProblem);
+  }
+
+  <T> void callService(
+      Consumer<Responder<T>> call, Consumer<T> onValue, Consumer<Refusal> onRefusal) {
+    Responder<T> responder =
+        new Responder<>() {
+          @Override
+          public void respond(T value, SessionToken newToken) {
+            token = newToken;
+            onValue.accept(value);
+          }
+
+          @Override
+          public void refuse(Refusal refusal) {
+            onRefusal.accept(refusal);
+          }
+        };
+    dispatcher.getApi().threads().runTask(() -> call.accept(responder));
+  }
+
+  /** Runs a step that precedes the service call, and answers with whatever it throws. */
+  void runStep(Runnable step) {
+    try {
+      step.run();
+    } catch (RefusedException e) {
+      sendProblem(e.getRefusal());
+    } catch (RuntimeException e) {
+      sendProblem(dispatcher.reportDefect(e));
+    }
+  }
+
+  void sendJson(HttpResponseStatus status, JsonBody body) {
+    sendResponse(status, HttpHeaderValues.APPLICATION_JSON, encodeJson(body));
+  }
+
+  void sendProblem(Refusal refusal) {
+    sendProblem(refusal, _ -> {});
+  }
+
+  void sendProblem(Refusal refusal, JsonBody extraFields) {
+    ErrorCode code = refusal.code();
+    dispatcher.countRefusal(code);
+    if (code == ErrorCode.OVERLOADED || code == ErrorCode.NOT_READY) {
+      responseHeaders.set(HttpHeaderNames.RETRY_AFTER, "1");
+    } else if (code == ErrorCode.UNAUTHORIZED) {
+      responseHeaders.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    sendResponse(
+        HttpResponseStatus.valueOf(code.getHttpStatus()),
+        PROBLEM_JSON,
+        encodeJson(json -> ResponseJson.writeProblem(json, refusal, extraFields)));
+  }
+
+  void sendBytes(CharSequence contentType, byte[] content) {
+    sendResponse(HttpResponseStatus.OK, contentType, Unpooled.wrappedBuffer(content));
+  }
+
+  void sendResponse(
+      HttpResponseStatus status, @Nullable CharSequence contentType, ByteBuf content) {
+    if (contentType != null) {
+      responseHeaders.add(HttpHeaderNames.CONTENT_TYPE, contentType);
+    }
+    responseHeaders.addInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
+    addCommonHeaders(request.isLast());
+    DefaultFullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, status, content, responseHeaders, EmptyHttpHeaders.INSTANCE);
+    Channel socket = connection.getSocket();
+    var _ =
+        socket
+            .writeAndFlush(response)
+            .addListener(
+                request.isLast()
+                    ? ChannelFutureListener.CLOSE
+                    : ChannelFutureListener.CLOSE_ON_FAILURE);
+    finish();
+  }
+
+  /** Sends the head of a chunked response, after which the connection closes. */
+  void startStream(CharSequence contentType) {
+    isStreaming = true;
+    responseHeaders.add(HttpHeaderNames.CONTENT_TYPE, contentType);
+    responseHeaders.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+    addCommonHeaders(true);
+    var _ =
+        connection
+            .getSocket()
+            .write(
+                new DefaultHttpResponse(
+                    HttpVersion.HTTP_1_1, HttpResponseStatus.OK, responseHeaders));
+  }
+
+  boolean isStreaming() {
+    return isStreaming;
+  }
+
+  /** Releases the request's share of the limits, which it holds until the service has answered. */
+  void finish() {
+    if (!isFinished) {
+      isFinished = true;
+      connection.finishExchange(request);
+      if (onFinish != null) {
+        onFinish.run();
+      }
+    }
+  }
+
+  private ByteBuf encodeJson(JsonBody body) {
+    ByteBuf buffer = connection.getSocket().alloc().ioBuffer();
+    appendJson(buffer, body);
+    return buffer;
+  }
+
+  static void appendJson(ByteBuf buffer, JsonBody body) {
+    OutputStream output = new ByteBufOutputStream(buffer);
+    try (JsonGenerator json = ResponseJson.FACTORY.createGenerator(output)) {
+      body.writeTo(json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void addCommonHeaders(boolean isLast) {
+    if (token != null) {
+      responseHeaders.add(SESSION_TOKEN, token.encode());
+    }
+    responseHeaders.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
+    if (isLast) {
+      responseHeaders.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    } else if (!request.head().protocolVersion().isKeepAliveDefault()) {
+      responseHeaders.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    // Credentials are never ambient, so another origin gains nothing, except unprotected metrics.
+    if (request.head().headers().contains(HttpHeaderNames.ORIGIN)
+        && !request.head().uri().startsWith(Route.GET_METRICS.template)) {
+      String origin = dispatcher.getApi().settings().corsOrigin();
+      responseHeaders.add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+      responseHeaders.add(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, EXPOSED_HEADERS);
+    }
+  }
+
+  private static SessionToken decodeSessionToken(String text) {
+    try {
+      return SessionToken.decode(text);
+    } catch (MalformedDataException e) {
+      throw RefusedException.createInvalid(
+          Protocol.SESSION_TOKEN_HEADER, "invalid session token: " + e.getMessage());
+    }
+  }
+}

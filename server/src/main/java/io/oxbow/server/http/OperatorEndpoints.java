@@ -1,0 +1,173 @@
+package io.oxbow.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.server.process.NodeMetrics;
+import io.oxbow.server.process.PrometheusExporter;
+import io.oxbow.service.NodeStatus;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The requests of supervisors, operators and monitoring. */
+final class OperatorEndpoints {
+  private static final Logger LOG = LoggerFactory.getLogger(OperatorEndpoints.class);
+
+  private final ApiContext api;
+  private final Executor metricsWorker;
+
+  /** Created by the first scrape, on {@link #metricsWorker}. */
+  private volatile @Nullable PrometheusExporter exporter;
+
+  OperatorEndpoints(ApiContext api) {
+    this.api = api;
+    metricsWorker = api.threads().createWorkerPool("metrics", 1);
+  }
+
+  void recordAcknowledgement(long startNanos) {
+    PrometheusExporter current = exporter;
+    if (current != null) {
+      current.recordAcknowledgement(System.nanoTime() - startNanos);
+    }
+  }
+
+  void getReadiness(Exchange exchange) {
+    if (!api.service().getStatus().ready()) {
+      throw new RefusedException(ErrorCode.NOT_READY, null, "this node has not caught up yet");
+    }
+    exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, Map.of("ready", true)));
+  }
+
+  void getStatus(Exchange exchange) {
+    NodeStatus status = api.service().getStatus();
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("name", api.self().name());
+    fields.put("site", api.self().site());
+    fields.put("role", api.self().getRole());
+    fields.put("cluster_id", api.clusterId());
+    fields.put("ready", status.ready());
+    fields.put("leader", status.leader());
+    fields.put("csn", status.csn());
+    fields.put("tentative_count", status.tentativeCount());
+    fields.put("details", status.details());
+    exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, fields));
+  }
+
+  void getMetrics(Exchange exchange) {
+    List<NodeMetrics.Sample> samples = api.metrics().readSamples();
+    metricsWorker.execute(
+        () -> {
+          PrometheusExporter current = exporter;
+          if (current == null) {
+            current = new PrometheusExporter();
+            exporter = current;
+          }
+          byte[] text = current.formatSamples(samples).getBytes(StandardCharsets.UTF_8);
+          api.threads()
+              .getMainLoop()
+              .execute(() -> exchange.sendBytes("text/plain; version=0.0.4; charset=utf-8", text));
+        });
+  }
+
+  void runAdminCommand(Exchange exchange) {
+    ApiContext.AdminCommands commands = api.adminCommands();
+    if (commands == null) {
+      throw new RefusedException(
+          ErrorCode.FAILED_PRECONDITION, null, "only commit nodes run admin commands");
+    }
+    String command = exchange.getPathParameter(0);
+    Map<String, Object> arguments = new LinkedHashMap<>();
+    if (exchange.getRequest().bodyLength() > 0) {
+      Values.toJavaMap(RequestJson.readBody(exchange, Values::readJson))
+          .forEach((name, value) -> arguments.compute(name, (_, _) -> value));
+    }
+    LOG.info("{} runs the admin command {}", exchange.getCaller().principal(), command);
+    exchange.<Map<String, Object>>callService(
+        responder -> commands.runAdminCommand(command, arguments, responder),
+        result -> exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, result)));
+  }
+
+  void listExceptions(Exchange exchange) {
+    long after = exchange.getQuery().getAfter();
+    int limit = exchange.getQuery().getLimit();
+    exchange.<List<ExceptionRecord>>callService(
+        responder -> api.service().listExceptions(exchange.getContext(), after, limit, responder),
+        exceptions ->
+            exchange.sendJson(
+                HttpResponseStatus.OK,
+                json -> {
+                  json.writeStartObject();
+                  json.writeArrayFieldStart("exceptions");
+                  for (ExceptionRecord exception : exceptions) {
+                    writeException(json, exception);
+                  }
+                  json.writeEndArray();
+                  json.writeNumberField(
+                      "next", exceptions.isEmpty() ? after : exceptions.getLast().verdict().csn());
+                  json.writeEndObject();
+                }));
+  }
+
+  private static void writeException(JsonGenerator json, ExceptionRecord exception)
+      throws IOException {
+    Write write = exception.write();
+    json.writeStartObject();
+    json.writeNumberField("csn", exception.verdict().csn());
+    json.writeStringField("principal", write.getSessionKey().getPrincipal());
+    json.writeStringField("session", write.getSessionKey().getSession());
+    json.writeNumberField("sequence", write.getSequence());
+    json.writeStringField("site", write.getSite());
+    json.writeStringField(
+        "accepted_at", Instant.ofEpochMilli(write.getAcceptTimeMillis()).toString());
+    if (!write.isInline()) {
+      json.writeStringField("procedure", write.getProcedure());
+      ResponseJson.writeValueField(json, "args", write.getArgs());
+    }
+    Outcome predicted = write.getPredictedOutcome();
+    json.writeObjectFieldStart("predicted");
+    ResponseJson.writeOutcomeFields(
+        json, predicted == null ? Outcome.DEFERRED : predicted, write.getPredictedResult());
+    json.writeEndObject();
+    json.writeObjectFieldStart("verdict");
+    ResponseJson.writeOutcomeFields(
+        json, exception.verdict().outcome(), exception.verdict().detail());
+    json.writeEndObject();
+    json.writeEndObject();
+  }
+
+  private static void writeValue(JsonGenerator json, @Nullable Object value) throws IOException {
+    switch (value) {
+      case Map<?, ?> fields -> {
+        json.writeStartObject();
+        for (Map.Entry<?, ?> field : fields.entrySet()) {
+          json.writeFieldName(field.getKey().toString());
+          writeValue(json, field.getValue());
+        }
+        json.writeEndObject();
+      }
+      case Collection<?> elements -> {
+        json.writeStartArray();
+        for (Object element : elements) {
+          writeValue(json, element);
+        }
+        json.writeEndArray();
+      }
+      case null -> json.writeNull();
+      case Number _, Boolean _ -> json.writeObject(value);
+      default -> json.writeString(value.toString());
+    }
+  }
+}

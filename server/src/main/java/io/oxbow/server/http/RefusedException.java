@@ -1,0 +1,31 @@
+package io.oxbow.server.http;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.service.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** Ends the handling of a request with a problem document, before it has had any effect. */
+final class RefusedException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final transient Refusal refusal;
+
+  RefusedException(ErrorCode code, @Nullable String field, String message) {
+    super(message, null, false, false);
+    refusal = new Refusal(code, message, field, 0);
+  }
+
+  static RefusedException createInvalid(@Nullable String field, String message) {
+    return new RefusedException(ErrorCode.INVALID, field, message);
+  }
+
+  /** Shortens a client's text for use in a message. */
+  static String quoteText(String text) {
+    int maxLength = 100;
+    return "'" + (text.length() <= maxLength ? text : text.substring(0, maxLength) + "...") + "'";
+  }
+
+  Refusal getRefusal() {
+    return refusal;
+  }
+}

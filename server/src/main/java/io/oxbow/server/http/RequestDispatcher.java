@@ -1,0 +1,212 @@
+package io.oxbow.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Protocol;
+import io.oxbow.engine.Role;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.service.Refusal;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes a request, authenticates it, applies the in-flight and rate limits, and serves it. */
+final class RequestDispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
+
+  private final ApiContext api;
+  private final Authenticator authenticator;
+  private final WriteEndpoints writes;
+  private final SessionEndpoints sessions;
+  private final RecordEndpoints records;
+  private final OperatorEndpoints operators;
+  private final StaticFiles staticFiles = new StaticFiles();
+  private final Map<Route, Metrics.Counter> requestCounters = new EnumMap<>(Route.class);
+  private final Map<ErrorCode, Metrics.Counter> refusalCounters = new EnumMap<>(ErrorCode.class);
+  private int inFlightCount;
+  private int unacknowledgedRequestCount;
+
+  /** Set once the node is stopping. */
+  private @Nullable Runnable onDrained;
+
+  RequestDispatcher(ApiContext api) {
+    this.api = api;
+    authenticator = new Authenticator(api);
+    writes = new WriteEndpoints(api);
+    sessions = new SessionEndpoints(api, authenticator);
+    records = new RecordEndpoints(api.service());
+    operators = new OperatorEndpoints(api);
+    api.metrics()
+        .registerGauge(
+            "http_in_flight_requests", "Requests and streams being served", () -> inFlightCount);
+  }
+
+  ApiContext getApi() {
+    return api;
+  }
+
+  void dispatchRequest(Exchange exchange) {
+    exchange.runStep(() -> routeRequest(exchange));
+  }
+
+  void drainRequests(Runnable callback) {
+    onDrained = callback;
+    if (unacknowledgedRequestCount == 0) {
+      callback.run();
+    }
+  }
+
+  void countRefusal(ErrorCode code) {
+    refusalCounters
+        .computeIfAbsent(
+            code, key -> createCounter("http_refusals", "Refused requests", "code", key))
+        .increment();
+  }
+
+  /** Logs an unexpected exception from before a request had any effect. */
+  Refusal reportDefect(Throwable cause) {
+    LOG.error("a request failed unexpectedly", cause);
+    return new Refusal(ErrorCode.INTERNAL, "the request failed unexpectedly; see the node's log");
+  }
+
+  private void routeRequest(Exchange exchange) {
+    exchange.readSessionTokens();
+    HttpRequest head = exchange.getRequest().head();
+    Refusal refusal = exchange.getRequest().refusal();
+    if (refusal != null) {
+      exchange.sendProblem(refusal);
+      return;
+    }
+    if (head.method().equals(HttpMethod.OPTIONS)) {
+      sendPreflightResponse(exchange);
+      return;
+    }
+    String uri = head.uri();
+    int queryStart = uri.indexOf('?');
+    Route.Match match = matchRoute(exchange, queryStart < 0 ? uri : uri.substring(0, queryStart));
+    Route route = match.route();
+    requestCounters
+        .computeIfAbsent(route, key -> createCounter("http_requests", "Requests", "route", key))
+        .increment();
+    Role role = route.requiredRole;
+    if (role == null || (route == Route.GET_METRICS && exchange.getConnection().isFromLoopback())) {
+      exchange.setParameters(match.pathParameters(), QueryParameters.EMPTY);
+      serveRequest(exchange, route);
+      return;
+    }
+    authenticator.authenticate(
+        exchange,
+        identity -> {
+          exchange.setIdentity(identity);
+          checkRole(identity, route, role);
+          exchange.setParameters(
+              match.pathParameters(),
+              queryStart < 0
+                  ? QueryParameters.EMPTY
+                  : QueryParameters.parse(uri.substring(queryStart + 1), route.queryParameters));
+          admitRequest(exchange, route);
+          serveRequest(exchange, route);
+        });
+  }
+
+  private void admitRequest(Exchange exchange, Route route) {
+    long startNanos = System.nanoTime();
+    if (!exchange.getIdentity().rateLimiter().tryAcquire(startNanos)) {
+      throw createOverloaded(
+          "the principal exceeds " + api.settings().principalRequestsPerSecond() + " requests/s");
+    }
+    // An operator needs the status most when the node is overloaded.
+    if (inFlightCount >= api.settings().maxInFlightRequests() && route != Route.GET_STATUS) {
+      throw createOverloaded("this node is serving " + inFlightCount + " requests already");
+    }
+    boolean awaitsAcknowledgement =
+        (route == Route.SUBMIT_WRITE || route == Route.SUBMIT_BATCH)
+            && exchange.getQuery().getWaitMillis() == 0;
+    inFlightCount++;
+    if (!awaitsAcknowledgement) {
+      exchange.setOnFinish(() -> inFlightCount--);
+      return;
+    }
+    unacknowledgedRequestCount++;
+    exchange.setOnFinish(
+        () -> {
+          inFlightCount--;
+          operators.recordAcknowledgement(startNanos);
+          if (--unacknowledgedRequestCount == 0 && onDrained != null) {
+            onDrained.run();
+          }
+        });
+  }
+
+  private void serveRequest(Exchange exchange, Route route) {
+    if (onDrained != null) {
+      throw new RefusedException(ErrorCode.NOT_READY, null, "this node is stopping");
+    }
+    switch (route) {
+      case SUBMIT_WRITE -> writes.submitWrite(exchange);
+      case SUBMIT_BATCH -> writes.submitBatch(exchange);
+      case CLEAR_EXCEPTION -> writes.clearException(exchange);
+      case GET_WRITE -> sessions.getWrite(exchange);
+      case GET_SESSION -> sessions.getSession(exchange);
+      case LIST_VERDICTS -> sessions.listVerdicts(exchange);
+      case GET_RECORD -> records.getRecord(exchange);
+      case SCAN_RECORDS -> records.scanRecords(exchange);
+      case LIST_CHANGES -> records.listChanges(exchange);
+      case LIST_EXCEPTIONS -> operators.listExceptions(exchange);
+      case GET_STATUS -> operators.getStatus(exchange);
+      case RUN_ADMIN_COMMAND -> operators.runAdminCommand(exchange);
+      case GET_READINESS -> operators.getReadiness(exchange);
+      case GET_METRICS -> operators.getMetrics(exchange);
+      case GET_OPENAPI -> staticFiles.sendOpenApi(exchange);
+      case GET_DASHBOARD -> staticFiles.sendDashboardFile(exchange, "index.html");
+      case GET_DASHBOARD_ASSET ->
+          staticFiles.sendDashboardFile(exchange, exchange.getPathParameter(0));
+    }
+  }
+
+  private Metrics.Counter createCounter(
+      String name, String description, String label, Enum<?> value) {
+    List<String> labels = List.of(label, value.name().toLowerCase(Locale.ROOT));
+    return api.metrics().getLabeledCounter(name, description, labels);
+  }
+
+  private static Route.Match matchRoute(Exchange exchange, String path) {
+    try {
+      return Route.matchRequest(exchange.getRequest().head().method().name(), path);
+    } catch (RefusedException e) {
+      if (e.getRefusal().code() == ErrorCode.METHOD_NOT_ALLOWED) {
+        exchange.setResponseHeader(HttpHeaderNames.ALLOW, Route.findAllowedMethod(path));
+      }
+      throw e;
+    }
+  }
+
+  private static void checkRole(Authenticator.Identity identity, Route route, Role role) {
+    if (!identity.caller().role().includes(role)) {
+      String roleName = role.name().toLowerCase(Locale.ROOT);
+      throw new RefusedException(
+          ErrorCode.FORBIDDEN, null, route.template + " needs the " + roleName + " role");
+    }
+  }
+
+  private static RefusedException createOverloaded(String message) {
+    return new RefusedException(ErrorCode.OVERLOADED, null, message);
+  }
+
+  private static void sendPreflightResponse(Exchange exchange) {
+    exchange.setResponseHeader(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, DELETE");
+    exchange.setResponseHeader(
+        HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
+        "Authorization, Content-Type, Last-Event-ID, " + Protocol.SESSION_TOKEN_HEADER);
+    exchange.setResponseHeader(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "86400");
+    exchange.sendResponse(HttpResponseStatus.NO_CONTENT, null, Unpooled.EMPTY_BUFFER);
+  }
+}

@@ -1,0 +1,52 @@
+package io.oxbow.server.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.MalformedDataException;
+import java.io.IOException;
+
+/** Reads a request body that must be exactly one JSON object. */
+final class RequestJson {
+  /** The deepest value, inside a write, inside a batch. */
+  private static final int MAX_DEPTH = Values.MAX_DEPTH + 4;
+
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+          .build();
+
+  /** Reads from an object's first token, and leaves the parser on its last one. */
+  interface ObjectReader<T> {
+    T readObject(JsonParser parser) throws IOException;
+  }
+
+  private RequestJson() {}
+
+  static <T> T readBody(Exchange exchange, ObjectReader<T> reader) {
+    HttpConnection.Request request = exchange.getRequest();
+    try (JsonParser parser = FACTORY.createParser(request.body(), 0, request.bodyLength())) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        throw RefusedException.createInvalid(null, "the body must be a JSON object");
+      }
+      T value = reader.readObject(parser);
+      if (parser.nextToken() != null) {
+        throw RefusedException.createInvalid(null, "the body has more input after its object");
+      }
+      return value;
+    } catch (StreamConstraintsException e) {
+      throw RefusedException.createInvalid(
+          null,
+          "the body is nested deeper than " + MAX_DEPTH + ", or has an overlong name or number");
+    } catch (JsonProcessingException e) {
+      throw RefusedException.createInvalid(null, "malformed JSON: " + e.getOriginalMessage());
+    } catch (IOException | MalformedDataException e) {
+      throw RefusedException.createInvalid(null, "malformed JSON: " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.oxbow.server.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.value.Values;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteStatus;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON objects that several responses share, streamed straight from canonical values. */
+final class ResponseJson {
+  static final JsonFactory FACTORY = new JsonFactory();
+
+  // A batch writes each of these 1,000 times, so they are encoded in advance.
+  private static final SerializableString SESSION = new SerializedString("session");
+  private static final SerializableString SEQUENCE = new SerializedString("sequence");
+  private static final SerializableString STATUS = new SerializedString("status");
+  private static final SerializableString TENTATIVE = new SerializedString("tentative");
+  private static final SerializableString COMMITTED = new SerializedString("committed");
+  private static final SerializableString REJECTED = new SerializedString("rejected");
+  private static final SerializableString CSN = new SerializedString("csn");
+  private static final SerializableString DURABILITY = new SerializedString("durability");
+  private static final SerializableString REPLICATED = new SerializedString("replicated");
+  private static final SerializableString SINGLE_DISK = new SerializedString("single_disk");
+  private static final SerializableString OUTCOME = new SerializedString("outcome");
+  private static final SerializableString APPLIED = new SerializedString("applied");
+  private static final SerializableString MERGED = new SerializedString("merged");
+  private static final SerializableString CONFLICT = new SerializedString("conflict");
+  private static final SerializableString DEFERRED = new SerializedString("deferred");
+  private static final SerializableString RESULT = new SerializedString("result");
+  private static final SerializableString REASON = new SerializedString("reason");
+
+  private ResponseJson() {}
+
+  /** Writes a status. An acknowledgement states its durability even if it has a verdict. */
+  static void writeWriteStatus(JsonGenerator json, WriteStatus status, boolean isAcknowledgement)
+      throws IOException {
+    json.writeStartObject();
+    json.writeFieldName(SESSION);
+    json.writeString(status.session());
+    json.writeFieldName(SEQUENCE);
+    json.writeNumber(status.sequence());
+    json.writeFieldName(STATUS);
+    if (status.isTentative()) {
+      json.writeString(TENTATIVE);
+    } else {
+      json.writeString(status.isRejected() ? REJECTED : COMMITTED);
+      json.writeFieldName(CSN);
+      json.writeNumber(status.csn());
+    }
+    if (status.isTentative() || isAcknowledgement) {
+      json.writeFieldName(DURABILITY);
+      json.writeString(isSingleDisk(status) ? SINGLE_DISK : REPLICATED);
+    }
+    writeOutcomeFields(json, status.outcome(), status.detail());
+    json.writeEndObject();
+  }
+
+  static boolean isSingleDisk(WriteStatus status) {
+    return status.isTentative() && status.singleDisk();
+  }
+
+  static void writeWriteStatuses(JsonGenerator json, String field, List<WriteStatus> statuses)
+      throws IOException {
+    json.writeArrayFieldStart(field);
+    for (WriteStatus status : statuses) {
+      writeWriteStatus(json, status, false);
+    }
+    json.writeEndArray();
+  }
+
+  static void writeOutcomeFields(JsonGenerator json, Outcome outcome, byte @Nullable [] detail)
+      throws IOException {
+    json.writeFieldName(OUTCOME);
+    json.writeString(
+        switch (outcome) {
+          case APPLIED -> APPLIED;
+          case MERGED -> MERGED;
+          case CONFLICT -> CONFLICT;
+          case DEFERRED -> DEFERRED;
+        });
+    if (detail != null) {
+      json.writeFieldName(outcome == Outcome.CONFLICT ? REASON : RESULT);
+      Values.writeJson(detail, json);
+    }
+  }
+
+  static void writeRecord(JsonGenerator json, RecordResult record) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("key", record.key().getKey());
+    writeValueField(json, "value", record.value());
+    json.writeNumberField("version", record.version());
+    json.writeBooleanField("tentative", record.tentative());
+    json.writeNumberField("csn", record.csn());
+    json.writeEndObject();
+  }
+
+  static void writeValueField(JsonGenerator json, String field, byte @Nullable [] value)
+      throws IOException {
+    if (value != null) {
+      json.writeFieldName(field);
+      Values.writeJson(value, json);
+    }
+  }
+
+  static void writeProblem(JsonGenerator json, Refusal refusal, Exchange.JsonBody extraFields)
+      throws IOException {
+    int status = refusal.code().getHttpStatus();
+    json.writeStartObject();
+    json.writeStringField("title", HttpResponseStatus.valueOf(status).reasonPhrase());
+    json.writeNumberField("status", status);
+    json.writeStringField("code", refusal.code().getCode());
+    json.writeStringField("detail", refusal.message());
+    if (refusal.field() != null) {
+      json.writeStringField("field", refusal.field());
+    }
+    json.writeBooleanField("retry_safe", refusal.code().isRetrySafe());
+    if (refusal.expectedSequence() != 0) {
+      json.writeNumberField("expected_sequence", refusal.expectedSequence());
+    }
+    extraFields.writeTo(json);
+    json.writeEndObject();
+  }
+}

@@ -1,0 +1,112 @@
+package io.oxbow.server.http;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Role;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The API's operations. The OpenAPI file describes exactly these. */
+enum Route {
+  SUBMIT_WRITE("POST", "/v1/writes", Role.SCANNER, "wait_ms"),
+  SUBMIT_BATCH("POST", "/v1/writes/batch", Role.SCANNER, "wait_ms"),
+  GET_RECORD("GET", "/v1/records/{partition}/{key}", Role.SCANNER, "view"),
+  SCAN_RECORDS("GET", "/v1/records/{partition}", Role.SCANNER, "prefix", "after", "limit", "view"),
+  GET_WRITE("GET", "/v1/writes/{session}/{sequence}", Role.SCANNER, "wait_ms"),
+  GET_SESSION("GET", "/v1/sessions/{session}", Role.SCANNER),
+  LIST_VERDICTS(
+      "GET", "/v1/sessions/{session}/verdicts", Role.SCANNER, "after", "limit", "wait_ms"),
+  LIST_CHANGES("GET", "/v1/changes", Role.SCANNER, "partition", "after", "limit", "wait_ms"),
+  LIST_EXCEPTIONS("GET", "/v1/exceptions", Role.SUPERVISOR, "after", "limit"),
+  CLEAR_EXCEPTION("DELETE", "/v1/exceptions/{csn}", Role.SUPERVISOR, "wait_ms"),
+  GET_STATUS("GET", "/v1/status", Role.SCANNER),
+  RUN_ADMIN_COMMAND("POST", "/v1/admin/{command}", Role.ADMIN),
+  GET_READINESS("GET", "/health/ready", null),
+  GET_METRICS("GET", "/metrics", Role.SCANNER),
+  GET_OPENAPI("GET", "/openapi.json", null),
+  GET_DASHBOARD("GET", "/", null),
+  GET_DASHBOARD_ASSET("GET", "/dashboard/{asset}", null);
+
+  /** The query parameter that every route takes. */
+  static final String DROP_READ_GUARANTEES = "drop_read_guarantees";
+
+  /** The one path parameter that takes the rest of the path, slashes included. */
+  private static final String KEY_PARAMETER = "{key}";
+
+  private static final List<Route> ALL = List.of(values());
+
+  final String method;
+  final String template;
+
+  /** Null if the route needs no token. */
+  final @Nullable Role requiredRole;
+
+  @SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.
+  final List<String> queryParameters;
+
+  /** A route, and its decoded path parameters in template order. */
+  record Match(Route route, List<String> pathParameters) {}
+
+  Route(String method, String template, @Nullable Role requiredRole, String... queryParameters) {
+    this.method = method;
+    this.template = template;
+    this.requiredRole = requiredRole;
+    this.queryParameters = List.of(queryParameters);
+  }
+
+  /** Finds the route of a request, or throws {@link RefusedException}. */
+  static Match matchRequest(String method, String path) {
+    Route otherMethodRoute = null;
+    List<String> parameters = new ArrayList<>(2);
+    for (Route route : ALL) {
+      parameters.clear();
+      if (route.matchPath(path, parameters)) {
+        if (route.method.equals(method) || (method.equals("HEAD") && route.requiredRole == null)) {
+          parameters.replaceAll(parameter -> QueryParameters.decodePercent(parameter, "path"));
+          return new Match(route, parameters);
+        }
+        otherMethodRoute = route;
+      }
+    }
+    if (otherMethodRoute != null) {
+      throw new RefusedException(
+          ErrorCode.METHOD_NOT_ALLOWED,
+          null,
+          otherMethodRoute.template + " takes only " + otherMethodRoute.method);
+    }
+    throw new RefusedException(
+        ErrorCode.NOT_FOUND,
+        "path",
+        "no endpoint has the path " + RefusedException.quoteText(path));
+  }
+
+  /** Returns the method of the route with this {@code path}, for the {@code Allow} header. */
+  static String findAllowedMethod(String path) {
+    return ALL.stream()
+        .filter(route -> route.matchPath(path, new ArrayList<>()))
+        .map(route -> route.method)
+        .findFirst()
+        .orElse("");
+  }
+
+  private boolean matchPath(String path, List<String> parameters) {
+    int pathIndex = 0;
+    for (int index = 0; index < template.length(); index++) {
+      if (pathIndex == path.length()) {
+        return false;
+      }
+      if (template.charAt(index) != '{') {
+        if (template.charAt(index) != path.charAt(pathIndex++)) {
+          return false;
+        }
+        continue;
+      }
+      int slash = template.startsWith(KEY_PARAMETER, index) ? -1 : path.indexOf('/', pathIndex);
+      int end = slash < 0 ? path.length() : slash;
+      parameters.add(path.substring(pathIndex, end));
+      pathIndex = end;
+      index = template.indexOf('}', index);
+    }
+    return pathIndex == path.length();
+  }
+}

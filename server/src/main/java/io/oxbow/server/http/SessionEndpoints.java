@@ -1,0 +1,100 @@
+package io.oxbow.server.http;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.service.NodeService;
+import io.oxbow.service.SessionStatus;
+import io.oxbow.service.WriteStatus;
+import java.util.List;
+
+/** The requests that look up a session's writes and verdicts. */
+final class SessionEndpoints {
+  /** The largest integer that a JavaScript client represents exactly. */
+  static final long MAX_SEQUENCE = (1L << 53) - 1;
+
+  private static final String LAST_EVENT_ID = "Last-Event-ID";
+
+  private final ApiContext api;
+  private final NodeService service;
+  private final Authenticator authenticator;
+
+  SessionEndpoints(ApiContext api, Authenticator authenticator) {
+    this.api = api;
+    this.service = api.service();
+    this.authenticator = authenticator;
+  }
+
+  static String checkSessionName(String session) {
+    if (!SessionKey.isValidName(session)) {
+      throw RefusedException.createInvalid(
+          "session",
+          "session must be 1 to "
+              + SessionKey.MAX_NAME_BYTES
+              + " bytes without control characters");
+    }
+    return session;
+  }
+
+  void getWrite(Exchange exchange) {
+    String session = checkSessionName(exchange.getPathParameter(0));
+    long sequence =
+        QueryParameters.parseLong(exchange.getPathParameter(1), "sequence", 1, MAX_SEQUENCE);
+    long waitMillis = exchange.getQuery().getWaitMillis();
+    exchange.<WriteStatus>callService(
+        responder ->
+            service.getWrite(exchange.getContext(), session, sequence, waitMillis, responder),
+        status ->
+            exchange.sendJson(
+                HttpResponseStatus.OK, json -> ResponseJson.writeWriteStatus(json, status, false)));
+  }
+
+  void getSession(Exchange exchange) {
+    String session = checkSessionName(exchange.getPathParameter(0));
+    exchange.<SessionStatus>callService(
+        responder -> service.getSession(exchange.getContext(), session, responder),
+        status ->
+            exchange.sendJson(
+                HttpResponseStatus.OK,
+                json -> {
+                  json.writeStartObject();
+                  json.writeStringField("session", session);
+                  json.writeNumberField("next_sequence", status.nextSequence());
+                  json.writeNumberField("verdict_sequence", status.verdictSequence());
+                  json.writeNumberField("pending_count", status.pendingCount());
+                  ResponseJson.writeWriteStatuses(json, "pending", status.pending());
+                  json.writeEndObject();
+                }));
+  }
+
+  void listVerdicts(Exchange exchange) {
+    String session = checkSessionName(exchange.getPathParameter(0));
+    long after = exchange.getQuery().getAfter();
+    String accept = exchange.getHeader(HttpHeaderNames.ACCEPT);
+    if (accept != null && accept.contains(VerdictStream.CONTENT_TYPE)) {
+      String lastEventId = exchange.getHeader(LAST_EVENT_ID);
+      long resumeAfter =
+          lastEventId == null || lastEventId.isEmpty()
+              ? after
+              : QueryParameters.parseLong(lastEventId, LAST_EVENT_ID, 0, MAX_SEQUENCE);
+      new VerdictStream(api, authenticator, exchange, session, resumeAfter).start();
+      return;
+    }
+    int limit = exchange.getQuery().getLimit();
+    long waitMillis = exchange.getQuery().getWaitMillis();
+    exchange.<List<WriteStatus>>callService(
+        responder ->
+            service.listVerdicts(
+                exchange.getContext(), session, after, limit, waitMillis, responder),
+        verdicts ->
+            exchange.sendJson(
+                HttpResponseStatus.OK,
+                json -> {
+                  json.writeStartObject();
+                  ResponseJson.writeWriteStatuses(json, "verdicts", verdicts);
+                  json.writeNumberField(
+                      "next", verdicts.isEmpty() ? after : verdicts.getLast().sequence());
+                  json.writeEndObject();
+                }));
+  }
+}

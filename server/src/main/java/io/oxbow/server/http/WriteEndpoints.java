@@ -1,0 +1,197 @@
+package io.oxbow.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.WriteValidator;
+import io.oxbow.runtime.Invariants;
+import io.oxbow.server.http.WriteParser.ParsedWrite;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The requests that submit writes. */
+final class WriteEndpoints {
+  private final ApiContext api;
+
+  /** Compiles expressions. The first compilation loads cel-java, which takes about a second. */
+  private final Executor compiler;
+
+  WriteEndpoints(ApiContext api) {
+    this.api = api;
+    compiler = api.threads().createWorkerPool("compiler", 1);
+  }
+
+  void submitWrite(Exchange exchange) {
+    submitSingleWrite(exchange, RequestJson.readBody(exchange, WriteParser::readWrite));
+  }
+
+  void clearException(Exchange exchange) {
+    long csn = QueryParameters.parseLong(exchange.getPathParameter(0), "csn", 1, Long.MAX_VALUE);
+    WriteRequest request =
+        WriteRequest.createCall(
+            WriteParser.createOneWriteSession(), 1, "clear_exception", Map.of("csn", csn));
+    submitSingleWrite(exchange, ParsedWrite.fromSubmission(new WriteSubmission(request)));
+  }
+
+  void submitBatch(Exchange exchange) {
+    List<ParsedWrite> writes = RequestJson.readBody(exchange, WriteParser::readBatch);
+    submitWrites(
+        exchange,
+        writes,
+        results ->
+            exchange.sendJson(
+                HttpResponseStatus.OK, json -> writeBatchResults(json, writes, results)));
+  }
+
+  private void submitSingleWrite(Exchange exchange, ParsedWrite write) {
+    submitWrites(
+        exchange,
+        List.of(write),
+        results -> {
+          switch (results.getFirst()) {
+            case Refusal refusal -> exchange.sendProblem(refusal, json -> writeId(json, write));
+            case WriteStatus status ->
+                exchange.sendJson(
+                    ResponseJson.isSingleDisk(status)
+                        ? HttpResponseStatus.ACCEPTED
+                        : HttpResponseStatus.CREATED,
+                    json -> ResponseJson.writeWriteStatus(json, status, true));
+          }
+        });
+  }
+
+  private void submitWrites(
+      Exchange exchange, List<ParsedWrite> writes, Consumer<List<WriteResult>> onResults) {
+    long waitMillis = exchange.getQuery().getWaitMillis();
+    boolean needsCompilation = false;
+    for (ParsedWrite write : writes) {
+      needsCompilation |= needsCompilation(write);
+    }
+    if (!needsCompilation) {
+      callService(exchange, writes, waitMillis, onResults);
+      return;
+    }
+    boolean isAdmin = exchange.getCaller().isAdmin();
+    CompletableFuture<List<ParsedWrite>> compiled =
+        CompletableFuture.supplyAsync(
+            () -> writes.stream().map(write -> compileWrite(write, isAdmin)).toList(), compiler);
+    var _ =
+        compiled.whenCompleteAsync(
+            (_, _) ->
+                exchange.runStep(
+                    () -> callService(exchange, compiled.join(), waitMillis, onResults)),
+            api.threads().getMainLoop());
+  }
+
+  /** Submits the writes that neither were refused nor follow a refused one of their session. */
+  private void callService(
+      Exchange exchange,
+      List<ParsedWrite> writes,
+      long waitMillis,
+      Consumer<List<WriteResult>> onResults) {
+    List<WriteSubmission> submissions = new ArrayList<>(writes.size());
+    Refusal[] refusals = new Refusal[writes.size()];
+    Set<String> refusedSessions = new HashSet<>();
+    for (int index = 0; index < refusals.length; index++) {
+      ParsedWrite write = writes.get(index);
+      if (write.submission() == null) {
+        refusals[index] = write.refusal();
+        refusedSessions.add(write.session());
+      } else if (!refusedSessions.isEmpty() && refusedSessions.contains(write.session())) {
+        refusals[index] = Refusal.createPredecessorRefused();
+      } else {
+        submissions.add(write.submission());
+      }
+    }
+    if (submissions.isEmpty()) {
+      onResults.accept(List.of(refusals));
+      return;
+    }
+    exchange.<List<WriteResult>>callService(
+        responder ->
+            api.service().submitWrites(exchange.getContext(), submissions, waitMillis, responder),
+        results -> {
+          if (results.size() != submissions.size()) {
+            Invariants.check(false, "%s results for %s writes", results.size(), submissions.size());
+          }
+          onResults.accept(refusedSessions.isEmpty() ? results : mergeResults(refusals, results));
+        });
+  }
+
+  private static List<WriteResult> mergeResults(Refusal[] refusals, List<WriteResult> submitted) {
+    List<WriteResult> merged = new ArrayList<>(refusals.length);
+    Iterator<WriteResult> remaining = submitted.iterator();
+    for (Refusal refusal : refusals) {
+      merged.add(refusal == null ? remaining.next() : refusal);
+    }
+    return merged;
+  }
+
+  private static boolean needsCompilation(ParsedWrite write) {
+    return write.submission() != null
+        && WriteValidator.needsCompilation(write.submission().request());
+  }
+
+  private static ParsedWrite compileWrite(ParsedWrite write, boolean isAdmin) {
+    WriteSubmission submission = write.submission();
+    if (submission == null || !needsCompilation(write)) {
+      return write;
+    }
+    if (!isAdmin) {
+      return write.withRefusal(
+          new Refusal(ErrorCode.FORBIDDEN, "a write with expressions needs the admin role"));
+    }
+    try {
+      return ParsedWrite.fromSubmission(
+          new WriteSubmission(
+              WriteValidator.compile(submission.request()),
+              submission.minCopies(),
+              submission.writesFollowReads()));
+    } catch (WriteRefusedException e) {
+      return write.withRefusal(Refusal.fromException(e));
+    }
+  }
+
+  private static void writeBatchResults(
+      JsonGenerator json, List<ParsedWrite> writes, List<WriteResult> results) throws IOException {
+    json.writeStartObject();
+    json.writeArrayFieldStart("results");
+    for (int index = 0; index < results.size(); index++) {
+      switch (results.get(index)) {
+        case WriteStatus status -> ResponseJson.writeWriteStatus(json, status, true);
+        case Refusal refusal -> {
+          json.writeStartObject();
+          writeId(json, writes.get(index));
+          json.writeFieldName("error");
+          ResponseJson.writeProblem(json, refusal, _ -> {});
+          json.writeEndObject();
+        }
+      }
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+  }
+
+  private static void writeId(JsonGenerator json, ParsedWrite write) throws IOException {
+    if (write.session() != null) {
+      json.writeStringField("session", write.session());
+    }
+    if (write.sequence() != 0) {
+      json.writeNumberField("sequence", write.sequence());
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package io.oxbow.server.http;
+
+import static io.oxbow.server.http.RefusedException.createInvalid;
+import static io.oxbow.server.http.RefusedException.quoteText;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Protocol;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteSubmission;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses one write. A bad field refuses only that write: the parser reads on to the end of its
+ * object, so that a batch continues and knows the refused write's session.
+ */
+final class WriteParser {
+  private static final byte[] NO_ARGS = Values.fromJava(Map.of());
+  private static final Map<String, Field> FIELDS_BY_NAME = new HashMap<>();
+
+  static {
+    for (Field field : Field.values()) {
+      FIELDS_BY_NAME.put(field.name().toLowerCase(Locale.ROOT), field);
+    }
+  }
+
+  private final JsonParser parser;
+  private final Set<Field> seenFields = EnumSet.noneOf(Field.class);
+  private @Nullable Refusal refusal;
+  private @Nullable String session;
+  private long sequence;
+  private @Nullable String procedure;
+  private int version = WriteRequest.LATEST_VERSION;
+  private byte @Nullable [] args;
+  private @Nullable Map<String, @Nullable Object> inlineBody;
+  private List<Long> requires = List.of();
+  private boolean rejectOnPredictedConflict;
+  private int minCopies = 1;
+  private long acknowledgedSequence;
+  private boolean writesFollowReads;
+
+  /** The fields of a write, named in JSON in lower case. */
+  enum Field {
+    SESSION,
+    SEQUENCE,
+    PROCEDURE,
+    VERSION,
+    ARGS,
+    CHECK,
+    UPDATE,
+    MERGE,
+    REQUIRES,
+    ON_PREDICTED_CONFLICT,
+    MIN_COPIES,
+    ACKNOWLEDGED_SEQUENCE,
+    WRITES_FOLLOW_READS
+  }
+
+  /** A write with either its submission or its refusal, and as much of its id as was valid. */
+  record ParsedWrite(
+      @Nullable String session,
+      long sequence,
+      @Nullable WriteSubmission submission,
+      @Nullable Refusal refusal) {
+    ParsedWrite withRefusal(Refusal newRefusal) {
+      return new ParsedWrite(session, sequence, null, newRefusal);
+    }
+
+    static ParsedWrite fromSubmission(WriteSubmission submission) {
+      WriteRequest request = submission.request();
+      return new ParsedWrite(request.session(), request.sequence(), submission, null);
+    }
+  }
+
+  private WriteParser(JsonParser parser) {
+    this.parser = parser;
+  }
+
+  static String createOneWriteSession() {
+    return "once-" + UUID.randomUUID();
+  }
+
+  /** Reads the value at the parser's current token as a write. */
+  static ParsedWrite readWrite(JsonParser parser) throws IOException {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      parser.skipChildren();
+      return new ParsedWrite(
+          null, 0, null, new Refusal(ErrorCode.INVALID, "a write must be a JSON object"));
+    }
+    return new WriteParser(parser).readFields();
+  }
+
+  /** Reads {@code {"writes": [...]}}. */
+  static List<ParsedWrite> readBatch(JsonParser parser) throws IOException {
+    String errorMessage = "the body must be {\"writes\": [...]}";
+    if (!"writes".equals(parser.nextFieldName()) || parser.nextToken() != JsonToken.START_ARRAY) {
+      throw createInvalid("writes", errorMessage);
+    }
+    List<ParsedWrite> writes = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (writes.size() == Protocol.MAX_BATCH_WRITES) {
+        throw new RefusedException(
+            ErrorCode.TOO_LARGE, "writes", "a batch holds at most " + writes.size() + " writes");
+      }
+      writes.add(readWrite(parser));
+    }
+    if (parser.nextToken() != JsonToken.END_OBJECT) {
+      throw createInvalid(parser.currentName(), errorMessage);
+    }
+    return writes;
+  }
+
+  private ParsedWrite readFields() throws IOException {
+    int depth = parser.getParsingContext().getNestingDepth();
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      parser.nextToken();
+      try {
+        readField(name);
+      } catch (RefusedException e) {
+        recordRefusal(e);
+      } catch (MalformedDataException e) {
+        recordRefusal(createInvalid(name, name + ": " + e.getMessage()));
+      }
+      while (parser.getParsingContext().getNestingDepth() > depth) {
+        parser.nextToken();
+      }
+    }
+    if (refusal == null) {
+      try {
+        return ParsedWrite.fromSubmission(createSubmission());
+      } catch (RefusedException e) {
+        recordRefusal(e);
+      } catch (MalformedDataException e) {
+        recordRefusal(createInvalid(null, String.valueOf(e.getMessage())));
+      }
+    }
+    return new ParsedWrite(session, sequence, null, refusal);
+  }
+
+  private void recordRefusal(RefusedException cause) {
+    if (refusal == null) {
+      refusal = cause.getRefusal();
+    }
+  }
+
+  private void readField(String name) throws IOException {
+    Field field = FIELDS_BY_NAME.get(name);
+    if (field == null) {
+      throw createInvalid(name, "unknown field " + quoteText(name));
+    }
+    if (!seenFields.add(field)) {
+      throw createInvalid(name, "field " + name + " appears twice");
+    }
+    if (parser.currentToken() == JsonToken.VALUE_NULL) {
+      return;
+    }
+    switch (field) {
+      case SESSION -> session = SessionEndpoints.checkSessionName(readString(name));
+      case SEQUENCE -> sequence = readInteger(name, 1, SessionEndpoints.MAX_SEQUENCE);
+      case PROCEDURE -> procedure = readProcedureName(name);
+      case VERSION -> version = (int) readInteger(name, 1, Integer.MAX_VALUE);
+      case ARGS -> {
+        expectToken(JsonToken.START_OBJECT, name, "an object");
+        args = Values.readJson(parser);
+      }
+      case CHECK, UPDATE, MERGE -> {
+        inlineBody = inlineBody == null ? new HashMap<>() : inlineBody;
+        inlineBody.put(name, Values.toJava(Values.readJson(parser)));
+      }
+      case REQUIRES -> requires = readRequires(name);
+      case ON_PREDICTED_CONFLICT ->
+          rejectOnPredictedConflict =
+              switch (readString(name)) {
+                case "reject" -> true;
+                case "submit" -> false;
+                default -> throw createInvalid(name, name + " must be \"submit\" or \"reject\"");
+              };
+      case MIN_COPIES -> minCopies = (int) readInteger(name, 1, 2);
+      case ACKNOWLEDGED_SEQUENCE ->
+          acknowledgedSequence = readInteger(name, 0, SessionEndpoints.MAX_SEQUENCE);
+      case WRITES_FOLLOW_READS -> {
+        if (!parser.currentToken().isBoolean()) {
+          throw createInvalid(name, name + " must be true or false");
+        }
+        writesFollowReads = parser.getBooleanValue();
+      }
+    }
+  }
+
+  private WriteSubmission createSubmission() {
+    if ((session == null) != (sequence == 0)) {
+      String missing = session == null ? "session" : "sequence";
+      throw createInvalid(missing, missing + " is missing; send both session and sequence");
+    }
+    if (inlineBody == null && procedure == null) {
+      throw createInvalid("procedure", "procedure is missing");
+    }
+    if (inlineBody != null
+        && (procedure != null || args != null || version != WriteRequest.LATEST_VERSION)) {
+      throw createInvalid(
+          "procedure", "a write has either procedure and args, or check, update and merge");
+    }
+    byte[] body = inlineBody != null ? Values.fromJava(inlineBody) : args;
+    return new WriteSubmission(
+        new WriteRequest(
+            session == null ? createOneWriteSession() : session,
+            session == null ? 1 : sequence,
+            procedure,
+            version,
+            body == null ? NO_ARGS : body,
+            requires,
+            rejectOnPredictedConflict,
+            acknowledgedSequence,
+            null),
+        minCopies,
+        writesFollowReads);
+  }
+
+  private String readProcedureName(String name) throws IOException {
+    String text = readString(name);
+    if (text.isEmpty() || text.length() > SessionKey.MAX_NAME_BYTES) {
+      throw new RefusedException(
+          ErrorCode.UNKNOWN_PROCEDURE, name, "unknown procedure " + quoteText(text));
+    }
+    return text;
+  }
+
+  private List<Long> readRequires(String name) throws IOException {
+    expectToken(JsonToken.START_ARRAY, name, "an array of sequences");
+    List<Long> sequences = new ArrayList<>(2);
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      if (sequences.size() == Write.MAX_REQUIRES_DISTANCE) {
+        throw createInvalid(name, name + " lists more than " + sequences.size() + " sequences");
+      }
+      sequences.add(readInteger(name, 1, SessionEndpoints.MAX_SEQUENCE));
+    }
+    return sequences;
+  }
+
+  private String readString(String name) throws IOException {
+    expectToken(JsonToken.VALUE_STRING, name, "a string");
+    return parser.getText();
+  }
+
+  private long readInteger(String name, long minimum, long maximum) throws IOException {
+    if (parser.currentToken() == JsonToken.VALUE_NUMBER_INT
+        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
+      long value = parser.getLongValue();
+      if (value >= minimum && value <= maximum) {
+        return value;
+      }
+    }
+    throw QueryParameters.createRangeError(name, minimum, maximum);
+  }
+
+  private void expectToken(JsonToken expected, String name, String description) {
+    if (parser.currentToken() != expected) {
+      throw createInvalid(name, name + " must be " + description);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.oxbow.server.process;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
+/** Formats samples as Prometheus text. Owned by one worker, apart from the latency histogram. */
+public final class PrometheusExporter {
+  private static final String PREFIX = "oxbow_";
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Map<NodeMetrics.Series, Double> values = new HashMap<>();
+  private final Timer acknowledgementLatency;
+
+  public PrometheusExporter() {
+    new JvmMemoryMetrics().bindTo(registry);
+    new ProcessorMetrics().bindTo(registry);
+    new FileDescriptorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    acknowledgementLatency =
+        Timer.builder(PREFIX + "http_acknowledgement")
+            .description("Time from a write request to its response, for requests without wait_ms")
+            .serviceLevelObjectives(
+                LongStream.of(1, 2, 5, 10, 20, 50, 100, 500, 2000)
+                    .mapToObj(Duration::ofMillis)
+                    .toArray(Duration[]::new))
+            .register(registry);
+  }
+
+  /** Records one write request's latency. Any thread may call this. */
+  public void recordAcknowledgement(long latencyNanos) {
+    acknowledgementLatency.record(latencyNanos, TimeUnit.NANOSECONDS);
+  }
+
+  public String formatSamples(List<NodeMetrics.Sample> samples) {
+    for (NodeMetrics.Sample sample : samples) {
+      if (values.put(sample.series(), sample.value()) == null) {
+        registerSeries(sample.series());
+      }
+    }
+    return registry.scrape();
+  }
+
+  private void registerSeries(NodeMetrics.Series series) {
+    String name = PREFIX + series.name();
+    String[] labels = series.labels().toArray(String[]::new);
+    if (series.isCounter()) {
+      FunctionCounter.builder(name, values, latest -> latest.getOrDefault(series, 0.0))
+          .description(series.description())
+          .tags(labels)
+          .register(registry);
+    } else {
+      Gauge.builder(name, values, latest -> latest.getOrDefault(series, 0.0))
+          .description(series.description())
+          .tags(labels)
+          .register(registry);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.oxbow.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSVerifier;
+import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.server.config.ConfigurationException;
+import io.oxbow.server.config.ConfigurationFiles;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Verifies the signatures of access tokens against a set of public keys. Thread-safe. */
+public final class TokenVerifier {
+  private final List<JWSVerifier> verifiers;
+
+  private TokenVerifier(List<JWSVerifier> verifiers) {
+    this.verifiers = verifiers;
+  }
+
+  /** Reads a JSON Web Key Set. It holds two keys while the signing key is being replaced. */
+  public static TokenVerifier read(Path file) {
+    String errorMessage = file + " is not a JSON Web Key Set of public EC keys";
+    List<JWSVerifier> verifiers = new ArrayList<>();
+    try {
+      for (JWK key :
+          JWKSet.parse(new String(ConfigurationFiles.readBytes(file), UTF_8)).getKeys()) {
+        if (key.isPrivate() || !(key instanceof ECKey publicKey)) {
+          throw new ConfigurationException(errorMessage);
+        }
+        verifiers.add(new ECDSAVerifier(publicKey));
+      }
+    } catch (ParseException | JOSEException e) {
+      throw new ConfigurationException(errorMessage, e);
+    }
+    if (verifiers.isEmpty()) {
+      throw new ConfigurationException(errorMessage);
+    }
+    return new TokenVerifier(verifiers);
+  }
+
+  /**
+   * Returns the claims of a well-formed token that one of the keys signed, otherwise null. Expiry,
+   * site and revocation are the caller's to check, on each use.
+   */
+  public @Nullable Credential verifyToken(String bearerToken) {
+    try {
+      SignedJWT token = SignedJWT.parse(bearerToken);
+      for (JWSVerifier verifier : verifiers) {
+        if (token.verify(verifier)) {
+          return readClaims(token.getJWTClaimsSet());
+        }
+      }
+      return null;
+    } catch (ParseException | JOSEException | IllegalArgumentException e) {
+      return null;
+    }
+  }
+
+  private static @Nullable Credential readClaims(JWTClaimsSet claims) throws ParseException {
+    String role = claims.getStringClaim(Credential.ROLE_CLAIM);
+    if (role == null
+        || claims.getExpirationTime() == null
+        || !isValidName(claims.getJWTID())
+        || !isValidName(claims.getSubject())) {
+      return null;
+    }
+    Instant expiresAt = claims.getExpirationTime().toInstant();
+    return new Credential(
+        claims.getJWTID(),
+        claims.getSubject(),
+        Role.valueOf(role.toUpperCase(Locale.ROOT)),
+        claims.getAudience(),
+        expiresAt);
+  }
+
+  private static boolean isValidName(@Nullable String name) {
+    return name != null && SessionKey.isValidName(name);
+  }
+}

@@ -1,0 +1,160 @@
+package io.oxbow.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.server.process.IoThreads;
+import io.oxbow.server.security.NodeIdentity;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One socket's handshake, and afterwards the delivery of its messages. Owned by the socket's
+ * thread. An open link is checked again periodically, so that a revocation closes it.
+ */
+final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
+  private static final long RECHECK_INTERVAL_MILLIS = 2000;
+
+  private final SocketNetwork network;
+  private final MessageDecoder decoder;
+  private final @Nullable Hello outgoingHello;
+  private @Nullable SocketLink link;
+  private @Nullable Future<?> timer;
+  private boolean isOpen;
+  private boolean isRefused;
+
+  /** An accepted socket has neither {@code link} nor {@code outgoingHello}. */
+  LinkHandler(
+      SocketNetwork network,
+      MessageDecoder decoder,
+      @Nullable SocketLink link,
+      @Nullable Hello outgoingHello) {
+    this.network = network;
+    this.decoder = decoder;
+    this.link = link;
+    this.outgoingHello = outgoingHello;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    Channel socket = context.channel();
+    timer =
+        context
+            .executor()
+            .schedule(
+                () -> IoThreads.closeChannel(socket),
+                network.getSettings().handshakeTimeoutMillis(),
+                TimeUnit.MILLISECONDS);
+    var _ = socket.closeFuture().addListener(_ -> cancelTimer());
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (outgoingHello != null) {
+      // The proxy and TLS handlers hold this back until their own handshakes are done.
+      var _ = writeMessage(context, outgoingHello.encode());
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, byte[] message) {
+    if (isRefused) {
+      return;
+    }
+    if (link == null) {
+      handleHello(context, message);
+    } else if (isOpen) {
+      link.deliverMessage(context.channel(), message);
+    } else {
+      String refusal = Hello.decodeReply(message);
+      if (!refusal.isEmpty()) {
+        throw new LinkRefusedException("refused by the other end: " + refusal);
+      }
+      NodeIdentity identity = readPeerIdentity(context);
+      network.getPolicy().checkPeer(link.getPeerName(), identity);
+      openLink(context, link, identity);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!isRefused) {
+      isRefused = true;
+      network.reportLinkFailure(describePeer(context), cause);
+    }
+    IoThreads.closeChannel(context.channel());
+  }
+
+  private void handleHello(ChannelHandlerContext context, byte[] message) {
+    NodeIdentity identity;
+    SocketLink accepted;
+    try {
+      identity = readPeerIdentity(context);
+      accepted = network.acceptLink(Hello.decode(message), identity, decoder);
+    } catch (LinkRefusedException | MalformedDataException e) {
+      isRefused = true;
+      network.reportLinkFailure(describePeer(context), e);
+      var _ =
+          writeMessage(context, Hello.encodeReply(String.valueOf(e.getMessage())))
+              .addListener(ChannelFutureListener.CLOSE);
+      return;
+    }
+    var _ = writeMessage(context, Hello.encodeReply(""));
+    // A listener must not get onClose for an accepted link that it never saw open.
+    if (context.channel().isActive()) {
+      link = accepted;
+      accepted.attachSocket(context.channel());
+      openLink(context, accepted, identity);
+    }
+  }
+
+  private void openLink(
+      ChannelHandlerContext context, SocketLink opened, @Nullable NodeIdentity identity) {
+    cancelTimer();
+    isOpen = true;
+    Runnable recheckPeer =
+        () -> {
+          try {
+            network.getPolicy().checkPeer(opened.getPeerName(), identity);
+          } catch (LinkRefusedException e) {
+            exceptionCaught(context, e);
+          }
+        };
+    timer =
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                recheckPeer,
+                RECHECK_INTERVAL_MILLIS,
+                RECHECK_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    opened.open(context.channel());
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+  }
+
+  private String describePeer(ChannelHandlerContext context) {
+    return link == null
+        ? "from " + context.channel().remoteAddress()
+        : "with " + link.getPeerName();
+  }
+
+  private static @Nullable NodeIdentity readPeerIdentity(ChannelHandlerContext context) {
+    return PeerPolicy.readIdentity(context.pipeline().get(SslHandler.class));
+  }
+
+  private static ChannelFuture writeMessage(ChannelHandlerContext context, byte[] message) {
+    ByteBuf buffer = context.alloc().ioBuffer(Integer.BYTES + message.length);
+    return context.writeAndFlush(buffer.writeInt(message.length).writeBytes(message));
+  }
+}

@@ -1,0 +1,192 @@
+package io.oxbow.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.PlainJWT;
+import com.nimbusds.jwt.SignedJWT;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.SessionReply;
+import io.oxbow.engine.Role;
+import io.oxbow.server.security.Credential;
+import io.oxbow.server.security.FleetAuthority;
+import io.oxbow.server.security.TokenIssuer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.Test;
+
+/** No commit node runs in the site node's tests, so each refusal is a disconnected site's. */
+final class ClientSecurityTest extends FleetTestBase {
+  private static final Duration DAY = Duration.ofDays(1);
+
+  @Test
+  void refusesMissingMalformedAndForeignTokens() throws Exception {
+    FakeService service = startSiteNode();
+    JWTClaimsSet claims = SignedJWT.parse(scanner.bearerToken()).getJWTClaimsSet();
+    SignedJWT keyedWithPublicKey = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
+    keyedWithPublicKey.sign(
+        new MACSigner(Files.readAllBytes(fleet.directory.resolve("tokens.jwks"))));
+    TokenIssuer otherFleet = TokenIssuer.generate();
+
+    assertUnauthorized(null, "no 'Authorization");
+    for (String token :
+        List.of(
+            "garbage",
+            "a.b.c",
+            "bnVsbA.bnVsbA.bnVsbA",
+            "W10.W10.W10",
+            new PlainJWT(claims).serialize(),
+            keyedWithPublicKey.serialize(),
+            otherFleet.issueToken("ana", Role.ADMIN, Credential.ALL_SITES, DAY).bearerToken())) {
+      assertUnauthorized(token, "did not sign");
+    }
+    assertThat(service.submissions).isEmpty();
+  }
+
+  @Test
+  void refusesExpiredAndWrongSiteTokens() throws Exception {
+    startSiteNode();
+    List<String> otherSites = List.of("site-002", "hq");
+
+    for (int use = 0; use < 2; use++) {
+      assertUnauthorized(issueToken(Credential.ALL_SITES, DAY.negated()), "expired");
+      assertUnauthorized(issueToken(otherSites, DAY), "not valid at site site-001");
+    }
+    String twoSites = issueToken(List.of("site-002", TestFleet.SITE), DAY);
+    assertThat(scanner.withToken(twoSites).post("/v1/writes", NOOP).getStatus()).isEqualTo(201);
+  }
+
+  @Test
+  void refusesACachedTokenOnceItIsRevoked() throws Exception {
+    FakeService service = startSiteNode();
+    TokenIssuer.IssuedToken lost = fleet.issueToken("ana", Role.SCANNER);
+    assertThat(scanner.withToken(lost.bearerToken()).get("/v1/status").getStatus()).isEqualTo(200);
+
+    service.addRevocation("credential", lost.credential().id());
+    assertUnauthorized(lost.bearerToken(), "revoked");
+    assertThat(scanner.get("/v1/status").getStatus()).isEqualTo(200);
+
+    service.addRevocation("principal", "ana");
+    assertUnauthorized(scanner.bearerToken(), "revoked");
+  }
+
+  @Test
+  void refusesACachedTokenOnceItsKeyIsReplaced() throws Exception {
+    startSiteNode();
+    assertThat(scanner.get("/v1/status").getStatus()).isEqualTo(200);
+
+    TokenIssuer.generate().writePublicKey(fleet.directory.resolve("tokens.jwks"));
+
+    TestFleet.waitUntil(() -> scanner.get("/v1/status").getStatus() == 401);
+  }
+
+  @Test
+  void scopesSessionsToTheirPrincipal() throws Exception {
+    startSiteNode();
+    scanner.post("/v1/writes", "{\"session\": \"s\", \"sequence\": 1, \"procedure\": \"noop\"}");
+
+    TestClient.Reply own = scanner.get("/v1/sessions/s");
+    TestClient.Reply other = createClient("bo", Role.SCANNER).get("/v1/sessions/s");
+
+    assertThat(own.parseBody(SessionReply.class).nextSequence()).isEqualTo(2);
+    assertThat(other.parseBody(SessionReply.class).nextSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void restrictsInternalPartitionsAndAdminCommands() throws Exception {
+    startSiteNode();
+    fleet.startNode(TestFleet.COMMIT_NODE, null);
+    TestClient admin =
+        scanner.withToken(
+            fleet.issuer.issueToken("root", Role.ADMIN, Credential.ALL_SITES, DAY).bearerToken());
+
+    scanner.get("/v1/records/_system/site/x").assertProblem(ErrorCode.FORBIDDEN);
+    scanner.get("/v1/records/%5Fsystem").assertProblem(ErrorCode.FORBIDDEN);
+    admin.get("/v1/changes?partition=_set.site-001").assertProblem(ErrorCode.FORBIDDEN);
+    assertThat(admin.get("/v1/records/_system/site/x").getStatus()).isEqualTo(200);
+    scanner.post("/v1/admin/backup", "{}").assertProblem(ErrorCode.FORBIDDEN);
+    admin.post("/v1/admin/backup", "{}").assertProblem(ErrorCode.FAILED_PRECONDITION);
+    new TestClient(fleet.topology.getNode(TestFleet.COMMIT_NODE), admin.bearerToken())
+        .post("/v1/admin/backup", "{\"directory\": \"d\"}")
+        .assertJson(200, "{\"backup\": {\"directory\": \"d\"}}");
+  }
+
+  @Test
+  void servesTlsOnlyAndPicksUpARenewedCertificate() throws Exception {
+    FleetAuthority.IssuedCertificate first = fleet.issueCertificate(TestFleet.SITE_NODE);
+    fleet.startNode(TestFleet.SITE_NODE, first.files());
+    Path authority = first.files().caCertificate();
+    Path foreignAuthority = fleet.openAuthority("foreign").getCertificateFile();
+
+    assertThat(readServerCredentialId(authority)).isEqualTo(first.credentialId());
+    assertThatThrownBy(() -> scanner.get("/v1/status")).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> readServerCredentialId(foreignAuthority))
+        .isInstanceOf(SSLHandshakeException.class);
+
+    String renewedId = fleet.issueCertificate(TestFleet.SITE_NODE).credentialId();
+    TestFleet.waitUntil(() -> readServerCredentialId(authority).equals(renewedId));
+  }
+
+  @Test
+  void keepsSecretsPrivate() throws Exception {
+    Path signingKey = fleet.directory.resolve("tokens.key");
+    fleet.issuer.writePrivateKey(signingKey);
+    Path identity = fleet.issueCertificate(TestFleet.SITE_NODE).files().identity();
+    TokenIssuer.IssuedToken token =
+        TokenIssuer.read(signingKey).issueToken("ana", Role.SCANNER, Credential.ALL_SITES, DAY);
+
+    for (Path secret : List.of(signingKey, identity, fleet.directory.resolve("ca/ca.key"))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
+          .isEqualTo("rw-------");
+    }
+    assertThat(token.toString()).doesNotContain(token.bearerToken());
+    assertThat(Files.readString(fleet.directory.resolve("tokens.jwks"))).doesNotContain("\"d\"");
+  }
+
+  private String issueToken(List<String> sites, Duration lifetime) {
+    return fleet.issuer.issueToken("ana", Role.SCANNER, sites, lifetime).bearerToken();
+  }
+
+  private void assertUnauthorized(String token, String expectedDetail) throws Exception {
+    TestClient.Reply reply = scanner.withToken(token).post("/v1/writes", NOOP);
+    assertThat(reply.assertProblem(ErrorCode.UNAUTHORIZED).detail()).contains(expectedDetail);
+    assertThat(reply.getHeader("WWW-Authenticate")).isEqualTo("Bearer");
+  }
+
+  private String readServerCredentialId(Path trustedCertificate) throws Exception {
+    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null, null);
+    try (InputStream input = Files.newInputStream(trustedCertificate)) {
+      trusted.setCertificateEntry(
+          "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    try (HttpClient http = HttpClient.newBuilder().sslContext(context).build()) {
+      TestClient.Reply reply =
+          new TestClient(http, scanner.node(), true, scanner.bearerToken()).get("/v1/status");
+      assertThat(reply.getStatus()).isEqualTo(200);
+      X509Certificate certificate =
+          (X509Certificate) reply.response().sslSession().orElseThrow().getPeerCertificates()[0];
+      return certificate.getSerialNumber().toString(16);
+    }
+  }
+}

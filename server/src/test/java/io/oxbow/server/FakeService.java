@@ -1,0 +1,232 @@
+package io.oxbow.server;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.runtime.Environment;
+import io.oxbow.service.ChangePage;
+import io.oxbow.service.NodeService;
+import io.oxbow.service.NodeStatus;
+import io.oxbow.service.RecordPage;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.ScanRequest;
+import io.oxbow.service.SessionStatus;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.View;
+import io.oxbow.service.Waiters;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+
+/**
+ * A role that records what the server asks of it. A write's result is its arguments, a record's
+ * value is its key, and a test supplies the verdicts.
+ */
+final class FakeService implements NodeService {
+  static final long CSN = 42;
+  static final String ABSENT_KEY = "absent";
+
+  final Environment environment;
+  final List<WriteSubmission> submissions = new CopyOnWriteArrayList<>();
+  final List<Consumer<WriteStatus>> predictionListeners = new CopyOnWriteArrayList<>();
+  final List<ExceptionRecord> exceptions = new CopyOnWriteArrayList<>();
+  volatile RequestContext lastContext;
+  volatile ScanRequest lastScan;
+  volatile boolean isReady = true;
+  volatile boolean isAlone;
+  volatile RuntimeException readFailure;
+  volatile int listedVerdictCount;
+
+  private final Map<SessionKey, Long> lastSequences = new HashMap<>();
+  private final List<WriteStatus> verdicts = new ArrayList<>();
+  private final Waiters<String> waiters;
+  private volatile Catalog catalog = Catalog.EMPTY;
+
+  FakeService(Environment environment) {
+    this.environment = environment;
+    waiters = new Waiters<>(environment.getMainLoop());
+  }
+
+  /** Adds {@code revocation/KIND/NAME} to the catalog, as a frame from the commit group would. */
+  void addRevocation(String kind, String name) {
+    Catalog.Builder builder = catalog.toBuilder();
+    RecordKey key = RecordKey.of(Catalog.SYSTEM_PARTITION, "revocation/" + kind + "/" + name);
+    builder.applyRecord(key, 1, Values.fromJava(Map.of()));
+    catalog = builder.build();
+  }
+
+  void addVerdict(WriteStatus verdict) {
+    environment
+        .getMainLoop()
+        .execute(
+            () -> {
+              verdicts.add(verdict);
+              waiters.retry(verdict.session());
+            });
+  }
+
+  @Override
+  public void submitWrites(
+      RequestContext context,
+      List<WriteSubmission> batch,
+      long waitMillis,
+      Responder<List<WriteResult>> responder) {
+    lastContext = context;
+    List<WriteResult> results = new ArrayList<>();
+    for (WriteSubmission submission : batch) {
+      WriteRequest request = submission.request();
+      SessionKey session = SessionKey.of(context.caller().principal(), request.session());
+      long expected = lastSequences.getOrDefault(session, 0L) + 1;
+      if (request.sequence() > expected) {
+        results.add(Refusal.createSequenceGap(request.sequence(), expected));
+      } else if (request.sequence() < expected) {
+        results.add(Refusal.createSequenceReused(request.sequence()));
+      } else {
+        lastSequences.put(session, expected);
+        submissions.add(submission);
+        results.add(
+            new WriteStatus(
+                request.session(), expected, 0, Outcome.MERGED, request.args(), 0, isAlone));
+      }
+    }
+    environment
+        .getMainLoop()
+        .schedule(waitMillis, () -> responder.respond(results, context.token().advanceCsn(CSN)));
+  }
+
+  @Override
+  public void getRecord(
+      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+    lastContext = context;
+    if (readFailure != null) {
+      throw readFailure;
+    }
+    responder.respond(createRecord(key), context.token().advanceCsn(CSN));
+  }
+
+  @Override
+  public void scanRecords(
+      RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
+    lastScan = request;
+    RecordResult record = createRecord(RecordKey.of(request.partition(), request.prefix() + "1"));
+    responder.respond(new RecordPage(List.of(record), null, CSN), context.token());
+  }
+
+  @Override
+  public void listChanges(
+      RequestContext context,
+      String partition,
+      long afterCsn,
+      int limit,
+      long waitMillis,
+      Responder<ChangePage> responder) {
+    List<RecordResult> changes =
+        List.of(
+            createRecord(RecordKey.of(partition, "live")),
+            createRecord(RecordKey.of(partition, ABSENT_KEY)));
+    responder.respond(new ChangePage(afterCsn, CSN, changes), context.token());
+  }
+
+  @Override
+  public void getWrite(
+      RequestContext context,
+      String session,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    lastContext = context;
+    verdicts.stream()
+        .filter(verdict -> verdict.session().equals(session) && verdict.sequence() == sequence)
+        .findFirst()
+        .ifPresentOrElse(
+            verdict -> responder.respond(verdict, context.token()),
+            () -> responder.refuse(Refusal.createWriteNotFound(sequence)));
+  }
+
+  @Override
+  public void getSession(
+      RequestContext context, String session, Responder<SessionStatus> responder) {
+    long last =
+        lastSequences.getOrDefault(SessionKey.of(context.caller().principal(), session), 0L);
+    responder.respond(new SessionStatus(last + 1, 0, last, List.of()), context.token());
+  }
+
+  @Override
+  public void listVerdicts(
+      RequestContext context,
+      String session,
+      long afterSequence,
+      int limit,
+      long waitMillis,
+      Responder<List<WriteStatus>> responder) {
+    waiters.await(
+        session,
+        waitMillis,
+        () -> {
+          List<WriteStatus> page =
+              verdicts.stream()
+                  .filter(verdict -> verdict.sequence() > afterSequence)
+                  .limit(limit)
+                  .toList();
+          if (!page.isEmpty()) {
+            listedVerdictCount = (int) page.getLast().sequence();
+            responder.respond(page, SessionToken.fromCsn(page.getLast().csn()));
+          }
+          return !page.isEmpty();
+        },
+        () -> responder.respond(List.of(), context.token()));
+  }
+
+  @Override
+  public void resolveToken(RequestContext context, Responder<Long> responder) {
+    responder.respond(CSN, context.token());
+  }
+
+  @Override
+  public Registration watchPredictions(
+      RequestContext context, String session, Consumer<WriteStatus> listener) {
+    predictionListeners.add(listener);
+    return () -> predictionListeners.remove(listener);
+  }
+
+  @Override
+  public void listExceptions(
+      RequestContext context,
+      long afterCsn,
+      int limit,
+      Responder<List<ExceptionRecord>> responder) {
+    responder.respond(exceptions, context.token());
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    return new NodeStatus(isReady, false, CSN, 3, Map.of("peers", List.of(Map.of("lag", 0.5))));
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  @Override
+  public void close() {}
+
+  private static RecordResult createRecord(RecordKey key) {
+    byte[] value =
+        key.getKey().equals(ABSENT_KEY) ? null : Values.fromJava(Map.of("key", key.getKey()));
+    return new RecordResult(key, value, 7, true, CSN);
+  }
+}

@@ -1,0 +1,281 @@
+package io.oxbow.server;
+
+import static io.oxbow.server.TestFleet.COMMIT_NODE;
+import static io.oxbow.server.TestFleet.OTHER_SITE_NODE;
+import static io.oxbow.server.TestFleet.SITE_NODE;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Link;
+import io.oxbow.server.config.TlsFiles;
+import io.oxbow.server.config.Topology;
+import io.oxbow.server.security.FleetAuthority;
+import java.io.BufferedReader;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class LinkTest extends FleetTestBase {
+  private final RecordingListener accepted = new RecordingListener();
+  private final RecordingListener connected = new RecordingListener();
+  private FakeService commitNode;
+  private EventLoop commitLoop;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversMessagesOfAnySizeInOrderAndThenCloses(boolean isTls) throws Exception {
+    startCommitNode(isTls ? issueFiles(COMMIT_NODE) : null);
+    FakeService site = fleet.startNode(SITE_NODE, isTls ? issueFiles(SITE_NODE) : null);
+    Link outgoing = connectLink(site, Channel.FEED);
+    connected.expectOpen();
+    Link incoming = accepted.expectOpen();
+    Random random = new Random(1);
+    List<byte[]> messages = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      byte[] message = new byte[index == 7 ? 5 << 20 : random.nextInt(1 << random.nextInt(17))];
+      random.nextBytes(message);
+      messages.add(message);
+    }
+
+    site.environment.getMainLoop().execute(() -> messages.forEach(outgoing::send));
+    for (byte[] message : messages) {
+      assertThat(Arrays.equals(accepted.expectMessage(), message)).isTrue();
+    }
+    commitLoop.execute(
+        () -> {
+          incoming.send(new byte[] {1});
+          incoming.close();
+          incoming.close();
+        });
+
+    assertThat(connected.expectMessage()).containsExactly(1);
+    connected.expectClose();
+    accepted.expectClose();
+    assertThat(incoming.getPeerName()).isEqualTo(SITE_NODE);
+    assertThat(incoming.getPeerSite()).isEqualTo(TestFleet.SITE);
+    assertThat(outgoing.getPeerSite()).isEqualTo(Topology.COMMIT_SITE);
+    assertThat(outgoing.getQueuedBytes()).isZero();
+    accepted.expectNoEvent();
+  }
+
+  @Test
+  void stopsReadingWhileTheListenersLoopIsBlocked() throws Exception {
+    fleet.settings.put("links.max_undelivered_bytes", "100000");
+    startCommitNode(null);
+    FakeService site = startSiteNode();
+    Link outgoing = connectLink(site, Channel.FEED);
+    accepted.expectOpen();
+    CompletableFuture<Void> unblocked = new CompletableFuture<>();
+    commitLoop.execute(unblocked::join);
+    byte[] message = new byte[1 << 16];
+
+    for (int index = 0; index < 1000; index++) {
+      site.environment.getMainLoop().execute(() -> outgoing.send(message));
+    }
+    Thread.sleep(500);
+    TestFleet.waitUntil(() -> outgoing.getQueuedBytes() > 16 << 20);
+    unblocked.complete(null);
+
+    for (int index = 0; index < 1000; index++) {
+      assertThat(accepted.expectMessage()).hasSize(message.length);
+    }
+  }
+
+  @Test
+  void reportsOnlyACloseForAnUnreachableOrUnknownNode() throws Exception {
+    FakeService site = startSiteNode();
+
+    connectLink(site, Channel.FEED);
+    site.environment
+        .getNetwork()
+        .connect("hq-9", Channel.FEED, site.environment.getMainLoop(), connected);
+
+    connected.expectClose();
+    connected.expectClose();
+  }
+
+  @Test
+  void connectsThroughTheProxy() throws Exception {
+    try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      fleet.linkProxy = "127.0.0.1:" + proxy.getLocalPort();
+      connectLink(startSiteNode(), Channel.FEED);
+      try (Socket tunnel = proxy.accept()) {
+        BufferedReader request =
+            new BufferedReader(new InputStreamReader(tunnel.getInputStream(), US_ASCII));
+        int nodePort = fleet.topology.getNode(COMMIT_NODE).nodePort();
+        assertThat(request.lines().takeWhile(line -> !line.isEmpty()).toList())
+            .startsWith("CONNECT 127.0.0.1:" + nodePort + " HTTP/1.1");
+
+        tunnel.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
+        assertThat(request.read()).as("first byte of the handshake's length").isZero();
+        tunnel.getOutputStream().write(new byte[] {0, 0, 0, 2, 1, 0, 0, 0, 0, 9, 7});
+
+        Link link = connected.expectOpen();
+        TestFleet.waitUntil(() -> link.getPartialMessageBytes() == 5);
+      }
+      connected.expectClose();
+    }
+  }
+
+  @Test
+  void refusesBadHandshakesWithAReason() throws Exception {
+    startCommitNode(null);
+
+    assertThat(sendHello(2, "test", 5, SITE_NODE, COMMIT_NODE)).contains("version 2, expected 1");
+    assertThat(sendHello(1, "other", 5, SITE_NODE, COMMIT_NODE)).contains("cluster id is other");
+    assertThat(sendHello(1, "test", 99, SITE_NODE, COMMIT_NODE)).contains("unknown channel");
+    assertThat(sendHello(1, "test", 3, SITE_NODE, COMMIT_NODE)).contains("does not serve");
+    assertThat(sendHello(1, "test", 1, SITE_NODE, COMMIT_NODE)).contains("may not use channel");
+    assertThat(sendHello(1, "test", 5, "nobody", COMMIT_NODE)).contains("not in the topology");
+    assertThat(sendHello(1, "test", 5, SITE_NODE, "hq-2")).contains("not hq-2");
+    try (Socket socket = openNodeSocket()) {
+      socket.getOutputStream().write("GET ".getBytes(US_ASCII));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+    accepted.expectNoEvent();
+  }
+
+  @Test
+  void acceptsANodeThatWasAddedToTheTopologyOnline() throws Exception {
+    startCommitNode(null);
+    List<Topology.Node> nodes = new ArrayList<>(fleet.topology.nodes());
+    nodes.add(TestFleet.createNode("hq-2", Topology.COMMIT_SITE));
+
+    new Topology("test", nodes, fleet.topology.sites())
+        .write(fleet.directory.resolve("topology.json"));
+
+    TestFleet.waitUntil(() -> sendHello(1, "test", 1, "hq-2", COMMIT_NODE).isEmpty());
+    assertThat(accepted.expectOpen().getPeerName()).isEqualTo("hq-2");
+  }
+
+  @Test
+  void refusesForeignExpiredAndMissingCertificates() throws Exception {
+    TlsFiles commitFiles = issueFiles(COMMIT_NODE);
+    TlsFiles foreign = issueFiles(fleet.openAuthority("foreign"), SITE_NODE, Duration.ofDays(1));
+    TlsFiles expired = issueFiles(fleet.openAuthority("ca"), SITE_NODE, Duration.ofHours(-1));
+
+    for (TlsFiles files :
+        Arrays.asList(
+            new TlsFiles(commitFiles.caCertificate(), foreign.identity()), expired, null)) {
+      startCommitNode(commitFiles);
+      connectLink(fleet.startNode(SITE_NODE, files), Channel.FEED);
+      connected.expectClose();
+      accepted.expectNoEvent();
+      fleet.stopNodes();
+    }
+  }
+
+  @Test
+  void refusesAListenerWithAForeignCertificate() throws Exception {
+    TlsFiles siteFiles = issueFiles(SITE_NODE);
+    TlsFiles foreign = issueFiles(fleet.openAuthority("foreign"), COMMIT_NODE, Duration.ofDays(1));
+    startCommitNode(new TlsFiles(siteFiles.caCertificate(), foreign.identity()));
+
+    connectLink(fleet.startNode(SITE_NODE, siteFiles), Channel.FEED);
+
+    connected.expectClose();
+    accepted.expectNoEvent();
+  }
+
+  @Test
+  void refusesACertificateOfAnotherSite() throws Exception {
+    startCommitNode(issueFiles(COMMIT_NODE));
+    Topology.Node listed = fleet.topology.getNode(OTHER_SITE_NODE);
+    Topology.Node moved =
+        new Topology.Node(
+            listed.name(), TestFleet.SITE, listed.host(), listed.httpPort(), listed.nodePort());
+    Topology ownTopology =
+        new Topology(
+            "test", List.of(fleet.topology.getNode(COMMIT_NODE), moved), fleet.topology.sites());
+    ownTopology.write(fleet.directory.resolve("moved.json"));
+    TlsFiles files =
+        fleet.openAuthority("ca").issueNodeCertificate(moved, Duration.ofDays(1)).files();
+    fleet.topologyFileName = "moved.json";
+
+    connectLink(fleet.startNode(OTHER_SITE_NODE, files), Channel.FEED);
+
+    connected.expectClose();
+    accepted.expectNoEvent();
+  }
+
+  @Test
+  void closesAndRefusesLinksOfARevokedCertificate() throws Exception {
+    startCommitNode(issueFiles(COMMIT_NODE));
+    FleetAuthority.IssuedCertificate certificate = fleet.issueCertificate(SITE_NODE);
+    FakeService site = fleet.startNode(SITE_NODE, certificate.files());
+    connectLink(site, Channel.FEED);
+    connected.expectOpen();
+    accepted.expectOpen();
+
+    commitNode.addRevocation("credential", certificate.credentialId());
+    connected.expectClose();
+    accepted.expectClose();
+    connectLink(site, Channel.FEED);
+
+    connected.expectClose();
+    accepted.expectNoEvent();
+  }
+
+  private void startCommitNode(TlsFiles files) {
+    commitNode = fleet.startNode(COMMIT_NODE, files);
+    commitLoop = commitNode.environment.createLoop("listener");
+    commitNode.environment.getNetwork().listen(Channel.FEED, commitLoop, accepted);
+    commitNode.environment.getNetwork().listen(Channel.CONSENSUS, commitLoop, accepted);
+  }
+
+  private Link connectLink(FakeService source, Channel channel) {
+    EventLoop loop = source.environment.getMainLoop();
+    return source.environment.getNetwork().connect(COMMIT_NODE, channel, loop, connected);
+  }
+
+  private TlsFiles issueFiles(String node) throws IOException {
+    return fleet.issueCertificate(node).files();
+  }
+
+  private TlsFiles issueFiles(FleetAuthority authority, String node, Duration lifetime)
+      throws IOException {
+    return authority.issueNodeCertificate(fleet.topology.getNode(node), lifetime).files();
+  }
+
+  private Socket openNodeSocket() throws IOException {
+    Topology.Node node = fleet.topology.getNode(COMMIT_NODE);
+    Socket socket = new Socket(node.host(), node.nodePort());
+    socket.setSoTimeout((int) TestFleet.TIMEOUT.toMillis());
+    return socket;
+  }
+
+  /** Returns the text of the refusal, or an empty string. */
+  private String sendHello(int version, String clusterId, int channel, String source, String target)
+      throws IOException {
+    ByteWriter hello = new ByteWriter(64);
+    hello.writeByte(version);
+    hello.writeString(clusterId);
+    hello.writeByte(channel);
+    hello.writeString(source);
+    hello.writeString(target);
+    try (Socket socket = openNodeSocket()) {
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.writeInt(hello.getLength());
+      output.write(hello.toByteArray());
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      byte[] reply = input.readNBytes(input.readInt());
+      return new String(reply, 2, reply.length - 2, US_ASCII);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package io.oxbow.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.BatchReply;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Problem;
+import io.oxbow.api.WriteReply;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.service.WriteSubmission;
+import java.net.http.HttpRequest;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class WriteApiTest extends FleetTestBase {
+  private FakeService service;
+
+  @BeforeEach
+  void startNode() {
+    service = startSiteNode();
+  }
+
+  @Test
+  void passesEveryFieldToTheService() throws Exception {
+    TestClient.Reply reply =
+        scanner.post(
+            "/v1/writes",
+            """
+            {"session": "s", "sequence": 1, "procedure": "reserve_stock", "version": 3,
+             "args": {"sku": "Ä😀", "quantity": 5}, "requires": [4, 2], "min_copies": 2,
+             "on_predicted_conflict": "reject", "acknowledged_sequence": 9,
+             "writes_follow_reads": true}
+            """);
+
+    reply.assertJson(
+        201,
+        """
+        {"session": "s", "sequence": 1, "status": "tentative", "durability": "replicated",
+         "outcome": "merged", "result": {"sku": "Ä😀", "quantity": 5}}
+        """);
+    assertThat(reply.getToken().csn()).isEqualTo(FakeService.CSN);
+    byte[] args = Values.fromJson("{\"quantity\": 5, \"sku\": \"Ä😀\"}");
+    WriteRequest expected =
+        new WriteRequest("s", 1, "reserve_stock", 3, args, List.of(4L, 2L), true, 9, null);
+    assertThat(service.submissions.getFirst())
+        .usingRecursiveComparison()
+        .isEqualTo(new WriteSubmission(expected, 2, true));
+  }
+
+  @Test
+  void answers202ForSingleDiskAndNamesOneWriteSessions() throws Exception {
+    service.isAlone = true;
+
+    TestClient.Reply first = scanner.post("/v1/writes", NOOP);
+    WriteReply second = scanner.post("/v1/writes", NOOP).parseBody(WriteReply.class);
+
+    assertThat(first.getStatus()).isEqualTo(202);
+    assertThat(second.durability()).isEqualTo(WriteReply.Durability.SINGLE_DISK);
+    assertThat(second.sequence()).isEqualTo(1);
+    assertThat(second.session()).isNotEqualTo(first.parseBody(WriteReply.class).session());
+  }
+
+  @Test
+  void refusesBadInputByFieldAndChangesNothing() throws Exception {
+    String call = "{\"procedure\": \"noop\", ";
+    String[][] bodiesAndFields = {
+      {"", null},
+      {"[]", null},
+      {"{\"procedure\": ", null},
+      {"{\"procedure\": \"noop\", \"args\": {\"a\": [1, ", null},
+      {NOOP + NOOP, null},
+      {call + "\"args\": {\"a\":" + "[".repeat(100_000) + "}}", null},
+      {call + "\"args\": {\"a\":" + "[".repeat(65) + "]".repeat(65) + "}}", "args"},
+      {"{}", "procedure"},
+      {"{\"procedure\": 7}", "procedure"},
+      {call + "\"procedure\": \"noop\"}", "procedure"},
+      {call + "\"update\": []}", "procedure"},
+      {call + "\"colour\": {\"a\": [1]}}", "colour"},
+      {call + "\"session\": \"s\"}", "sequence"},
+      {call + "\"sequence\": 1}", "session"},
+      {call + "\"session\": \"a\\nb\", \"sequence\": 1}", "session"},
+      {call + "\"session\": \"" + "s".repeat(129) + "\", \"sequence\": 1}", "session"},
+      {call + "\"session\": \"s\", \"sequence\": 0}", "sequence"},
+      {call + "\"session\": \"s\", \"sequence\": \"1\"}", "sequence"},
+      {call + "\"session\": \"s\", \"sequence\": 1.0}", "sequence"},
+      {call + "\"session\": \"s\", \"sequence\": 99999999999999999999}", "sequence"},
+      {call + "\"args\": []}", "args"},
+      {call + "\"args\": {\"quantity\": 9223372036854775808}}", "args"},
+      {call + "\"args\": {\"a\": 1, \"a\": 2}}", "args"},
+      {call + "\"args\": {\"a\": \"\\ud800\"}}", "args"},
+      {call + "\"requires\": [[1]]}", "requires"},
+      {call + "\"min_copies\": 3}", "min_copies"},
+      {call + "\"on_predicted_conflict\": \"ignore\"}", "on_predicted_conflict"},
+      {call + "\"writes_follow_reads\": 1}", "writes_follow_reads"},
+    };
+    for (String[] bodyAndField : bodiesAndFields) {
+      Problem problem =
+          scanner.post("/v1/writes", bodyAndField[0]).assertProblem(ErrorCode.INVALID);
+      assertThat(problem.field()).as(problem.detail()).isEqualTo(bodyAndField[1]);
+    }
+    scanner.post("/v1/writes?wait_ms=60001", NOOP).assertProblem(ErrorCode.INVALID);
+    scanner.post("/v1/writes?wait=1", NOOP).assertProblem(ErrorCode.INVALID);
+
+    assertThat(service.submissions).isEmpty();
+    assertThat(scanner.post("/v1/writes", NOOP).getStatus()).isEqualTo(201);
+  }
+
+  @Test
+  void reportsSequenceGapAndReuse() throws Exception {
+    scanner.post("/v1/writes", formatWrite("s", 1));
+
+    Problem gap =
+        scanner.post("/v1/writes", formatWrite("s", 5)).assertProblem(ErrorCode.SEQUENCE_GAP);
+
+    assertThat(gap.expectedSequence()).isEqualTo(2);
+    scanner.post("/v1/writes", formatWrite("s", 1)).assertProblem(ErrorCode.SEQUENCE_REUSED);
+  }
+
+  @Test
+  void refusesOnlyTheLaterWritesOfTheSessionWithAnError() throws Exception {
+    String badWrite =
+        "{\"args\": {\"a\": [1e99999999999, {}]}, \"session\": \"a\", \"sequence\": 2, \"x\": 1}";
+    List<String> writes =
+        List.of(formatWrite("a", 1), badWrite, "[7]", formatWrite("b", 1), formatWrite("a", 2));
+
+    List<BatchReply.Result> results =
+        scanner.post("/v1/writes/batch", formatBatch(writes)).parseBody(BatchReply.class).results();
+
+    assertThat(results)
+        .extracting(
+            result -> result.error() == null ? result.write().session() : result.error().code())
+        .containsExactly("a", "invalid", "invalid", "b", "predecessor_refused");
+    assertThat(service.submissions).hasSize(2);
+  }
+
+  @Test
+  void limitsTheBatchSize() throws Exception {
+    scanner
+        .post("/v1/writes/batch", formatBatch(Collections.nCopies(1001, NOOP)))
+        .assertProblem(ErrorCode.TOO_LARGE);
+    scanner.post("/v1/writes/batch", "{\"writes\": [], \"x\": 1}").assertProblem(ErrorCode.INVALID);
+    scanner.post("/v1/writes/batch", "{\"writes\": []}").assertJson(200, "{\"results\": []}");
+    assertThat(service.submissions).isEmpty();
+
+    scanner.post("/v1/writes/batch", formatBatch(Collections.nCopies(1000, NOOP)));
+
+    assertThat(service.submissions).hasSize(1000);
+  }
+
+  @Test
+  void refusesInlineWritesWithoutTheAdminRole() throws Exception {
+    scanner.post("/v1/writes", "{\"update\": []}").assertProblem(ErrorCode.FORBIDDEN);
+    assertThat(service.submissions).isEmpty();
+  }
+
+  @Test
+  void clearsAnExceptionByAWrite() throws Exception {
+    TestClient supervisor = createClient("sam", Role.SUPERVISOR);
+    HttpRequest.Builder byScanner = scanner.createRequest("/v1/exceptions/17").DELETE();
+
+    scanner.send(byScanner).assertProblem(ErrorCode.FORBIDDEN);
+    int status =
+        supervisor.send(supervisor.createRequest("/v1/exceptions/17").DELETE()).getStatus();
+
+    assertThat(status).isEqualTo(201);
+    WriteRequest request = service.submissions.getFirst().request();
+    assertThat(request.procedure()).isEqualTo("clear_exception");
+    assertThat(Values.toJson(request.args())).isEqualTo("{\"csn\":17}");
+  }
+
+  private static String formatWrite(String session, long sequence) {
+    return "{\"session\": \"%s\", \"sequence\": %d, \"procedure\": \"noop\"}"
+        .formatted(session, sequence);
+  }
+
+  private static String formatBatch(List<String> writes) {
+    return "{\"writes\": [" + String.join(",", writes) + "]}";
+  }
+}

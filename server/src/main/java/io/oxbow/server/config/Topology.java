@@ -2,6 +2,7 @@ package io.oxbow.server.config;
 
 import static io.oxbow.server.config.ConfigurationFiles.requireField;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -34,11 +35,13 @@ public record Topology(int formatVersion, String clusterId, List<Node> nodes, Li
       checkPort(nodePort, "node_port of node " + name);
     }
 
+    @JsonIgnore
     public boolean isCommitNode() {
       return site.equals(COMMIT_SITE);
     }
 
     /** Returns {@code "commit"} or {@code "site"}. */
+    @JsonIgnore
     public String getRole() {
       return isCommitNode() ? "commit" : "site";
     }

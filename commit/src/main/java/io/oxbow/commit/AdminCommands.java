@@ -1,0 +1,143 @@
+package io.oxbow.commit;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.execution.ExecutionPipeline;
+import io.oxbow.commit.requests.CommitReads;
+import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.runtime.Environment;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.Responder;
+import io.oxbow.service.SessionToken;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.LocalDisk;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/** The operator's commands to a running member. Owned by the main loop. */
+final class AdminCommands {
+  private static final String BACKUP_DIRECTORY = "backup";
+
+  private final Environment environment;
+  private final Disk disk;
+
+  private final ExecutionPipeline pipeline;
+  private final CommitReads reads;
+  private final ReplicatedLog log;
+  private final Executor backupLoop;
+  private boolean backupRunning;
+
+  AdminCommands(
+      Environment environment,
+      Disk disk,
+      ExecutionPipeline pipeline,
+      CommitReads reads,
+      ReplicatedLog log) {
+    this.environment = environment;
+    this.disk = disk;
+
+    this.pipeline = pipeline;
+    this.reads = reads;
+    this.log = log;
+    backupLoop = environment.createLoop("commit-backup");
+    disk.delete(BACKUP_DIRECTORY);
+  }
+
+  void runCommand(
+      String command, Map<String, Object> arguments, Responder<Map<String, Object>> responder) {
+    List<String> names =
+        switch (command) {
+          case "backup" -> List.of("directory");
+          case "replace-member" -> List.of("old", "new");
+          default -> List.of();
+        };
+    for (String name : names) {
+      if (!(arguments.get(name) instanceof String text) || text.isEmpty()) {
+        responder.refuse(
+            new Refusal(ErrorCode.INVALID, name + " must be a non-empty string", name, 0));
+        return;
+      }
+    }
+    List<String> values = names.stream().map(name -> String.valueOf(arguments.get(name))).toList();
+    switch (command) {
+      case "backup" -> startBackup(values.getFirst(), responder);
+      case "replace-member" ->
+          respondWhenDone(
+              log.replaceMember(values.get(0), values.get(1)).thenApply(_ -> Map.of()), responder);
+      case "override-restart-rule" ->
+          respondWhenDone(log.overrideRestartRule().thenApply(_ -> Map.of()), responder);
+      default ->
+          responder.refuse(
+              new Refusal(
+                  ErrorCode.NOT_FOUND,
+                  "unknown command "
+                      + command
+                      + "; expected backup, replace-member or override-restart-rule"));
+    }
+  }
+
+  /** The backup includes every verdict that was reported before the command. */
+  private void startBackup(String directory, Responder<Map<String, Object>> responder) {
+    reads.readLatestCsn(
+        new Responder<>() {
+          @Override
+          public void respond(Long csn, SessionToken token) {
+            if (backupRunning) {
+              refuse(new Refusal(ErrorCode.FAILED_PRECONDITION, "a backup is already running"));
+              return;
+            }
+            backupRunning = true;
+            respondWhenDone(
+                pipeline
+                    .createCheckpoint(BACKUP_DIRECTORY)
+                    .thenApplyAsync(
+                        position -> copyCheckpoint(directory, position.csn()), backupLoop),
+                responder);
+          }
+
+          @Override
+          public void refuse(Refusal refusal) {
+            responder.refuse(refusal);
+          }
+        });
+  }
+
+  /** A failure here concerns the target directory, so it fails the command and not the node. */
+  private Map<String, Object> copyCheckpoint(String directory, long csn) {
+    try (Disk backup = LocalDisk.open(Path.of(directory))) {
+      Backups.writeBackup(disk, BACKUP_DIRECTORY, backup);
+      return Map.of("csn", csn);
+    } finally {
+      disk.delete(BACKUP_DIRECTORY);
+      environment.getMainLoop().execute(() -> backupRunning = false);
+    }
+  }
+
+  private void respondWhenDone(
+      CompletableFuture<Map<String, Object>> future, Responder<Map<String, Object>> responder) {
+    var _ =
+        future.whenComplete(
+            (result, failure) ->
+                environment
+                    .getMainLoop()
+                    .execute(
+                        () -> {
+                          if (failure == null) {
+                            responder.respond(result, SessionToken.EMPTY);
+                          } else {
+                            responder.refuse(createRefusal(failure));
+                          }
+                        }));
+  }
+
+  private static Refusal createRefusal(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    return new Refusal(ErrorCode.FAILED_PRECONDITION, String.valueOf(cause.getMessage()));
+  }
+}

@@ -1,0 +1,350 @@
+package io.oxbow.commit;
+
+import io.oxbow.commit.admission.Admission;
+import io.oxbow.commit.admission.VerdictExpiry;
+import io.oxbow.commit.execution.CommandResult;
+import io.oxbow.commit.execution.ExecutionPipeline;
+import io.oxbow.commit.feed.FeedLog;
+import io.oxbow.commit.feed.FeedServer;
+import io.oxbow.commit.requests.ChangeReads;
+import io.oxbow.commit.requests.CommitReads;
+import io.oxbow.commit.requests.CommitWrites;
+import io.oxbow.commit.requests.ViewReads;
+import io.oxbow.commit.requests.WriteForwarder;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.Readiness;
+import io.oxbow.consensus.CheckpointStore;
+import io.oxbow.consensus.CommittedEntry;
+import io.oxbow.consensus.LogListener;
+import io.oxbow.consensus.RaftGroup;
+import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.service.ChangePage;
+import io.oxbow.service.NodeService;
+import io.oxbow.service.NodeStatus;
+import io.oxbow.service.QueryServer;
+import io.oxbow.service.RecordPage;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.ScanRequest;
+import io.oxbow.service.SessionStatus;
+import io.oxbow.service.View;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.LocalDisk;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member of the commit group. It wires the stages that a write passes: {@link Admission} on the
+ * main loop, the {@link ReplicatedLog}, the {@link ExecutionPipeline} on the executor loop, and the
+ * {@link FeedServer} on the feed loop. Construct and call it on the main loop.
+ */
+public final class CommitNode implements NodeService {
+  private final Environment environment;
+  private final CommitState state;
+  private final FeedLog feedLog;
+  private final FeedServer feed;
+  private final ReplicatedLog log;
+  private final Readiness readiness;
+  private final ExecutionPipeline pipeline;
+  private final Admission admission;
+  private final WriteForwarder forwarder;
+  private final CommitReads reads;
+  private final CommitWrites writes;
+  private final ChangeReads changes;
+  private final AdminCommands adminCommands;
+
+  /** Opens the member's state, and starts to take part in its group. It blocks on the disk. */
+  public CommitNode(
+      Environment environment,
+      Disk disk,
+      String nodeName,
+      Supplier<List<String>> commitNodeNames,
+      CommitSettings settings) {
+    this.environment = environment;
+    EventLoop executorLoop = environment.createLoop("commit-executor");
+    Executor readers =
+        environment.createWorkerPool("commit-reader", settings.feed().readerThreadCount());
+    state = new CommitState(disk, settings.pipeline());
+    AppliedState recovered = state.getApplied();
+    feedLog = new FeedLog(disk, settings.log(), recovered.csn());
+    StateMachine stateMachine = new StateMachine();
+    DeferredLoop listenerLoop = new DeferredLoop(executorLoop);
+    log =
+        RaftGroup.open(
+            environment,
+            disk,
+            settings.consensus(),
+            nodeName,
+            commitNodeNames.get(),
+            recovered.index(),
+            listenerLoop,
+            stateMachine,
+            stateMachine);
+    readiness = new Readiness(log, state);
+    feed =
+        new FeedServer(
+            environment,
+            settings.feed(),
+            settings.snapshot(),
+            new FeedServer.Components(
+                state,
+                feedLog,
+                log,
+                readiness,
+                readers,
+                this::runAfterFlush,
+                new QueryServer(this)));
+    pipeline =
+        new ExecutionPipeline(
+            environment,
+            settings.pipeline(),
+            settings.retention(),
+            new ExecutionPipeline.Components(
+                executorLoop, state, feedLog, feed, log, stateMachine::reportResult));
+    admission =
+        new Admission(
+            environment,
+            settings.admission(),
+            settings.link(),
+            new Admission.Components(
+                state,
+                readers,
+                log,
+                settings.consensus().maxPendingEntries() / 2,
+                pipeline::isStorageLagging));
+    forwarder =
+        new WriteForwarder(environment, settings.requests(), settings.link(), nodeName, admission);
+    ViewReads viewReads =
+        new ViewReads(environment, readers, settings.requests(), state, log, readiness);
+    reads = new CommitReads(viewReads);
+    writes = new CommitWrites(environment.getClock(), state, reads, forwarder, readiness);
+    changes = new ChangeReads(environment, readers, viewReads, feed);
+    adminCommands = new AdminCommands(environment, disk, pipeline, reads, log);
+    new VerdictExpiry(environment, settings.retention(), state, readers, admission).start();
+    feed.start(settings.link());
+    registerGauges(environment.getMetrics());
+    listenerLoop.start();
+  }
+
+  /** Makes {@code disk}, which must be empty, that of a founder of a new group. */
+  public static void createGroup(Disk disk, List<String> members, long historyId) {
+    RaftGroup.create(disk, members, historyId, 0);
+  }
+
+  /** Like {@link #createGroup}, but the group starts from a backup. */
+  public static void restoreGroup(
+      Disk disk, Path backupDirectory, List<String> members, long newHistoryId) {
+    try (Disk backup = LocalDisk.open(backupDirectory)) {
+      Backups.restoreBackup(backup, disk, members, newHistoryId);
+    }
+  }
+
+  /** Runs {@code backup}, {@code replace-member} or {@code override-restart-rule}. */
+  public void runAdminCommand(
+      String command, Map<String, Object> arguments, Responder<Map<String, Object>> responder) {
+    adminCommands.runCommand(command, arguments, responder);
+  }
+
+  /** Calls {@code reader} with the latest applied state. Any thread may; it blocks on the disk. */
+  public <T> T readState(Function<StateView, T> reader) {
+    return state.readView(reader);
+  }
+
+  @Override
+  public void submitWrites(
+      RequestContext context,
+      List<WriteSubmission> submissions,
+      long waitMillis,
+      Responder<List<WriteResult>> responder) {
+    writes.submitWrites(context, submissions, responder);
+  }
+
+  @Override
+  public void getRecord(
+      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+    reads.getRecord(context, key, view, responder);
+  }
+
+  @Override
+  public void scanRecords(
+      RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
+    reads.scanRecords(context, request, responder);
+  }
+
+  @Override
+  public void getWrite(
+      RequestContext context,
+      String session,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    reads.getWrite(context, session, sequence, waitMillis, responder);
+  }
+
+  @Override
+  public void getSession(
+      RequestContext context, String session, Responder<SessionStatus> responder) {
+    reads.getSession(context, session, responder);
+  }
+
+  @Override
+  public void listVerdicts(
+      RequestContext context,
+      String session,
+      long afterSequence,
+      int limit,
+      long waitMillis,
+      Responder<List<WriteStatus>> responder) {
+    reads.listVerdicts(context, session, afterSequence, limit, waitMillis, responder);
+  }
+
+  @Override
+  public void resolveToken(RequestContext context, Responder<Long> responder) {
+    reads.resolveToken(context, responder);
+  }
+
+  /** A commit node makes no predictions, so it never calls {@code listener}. */
+  @Override
+  public Registration watchPredictions(
+      RequestContext context, String session, Consumer<WriteStatus> listener) {
+    return () -> {};
+  }
+
+  @Override
+  public void listExceptions(
+      RequestContext context,
+      long afterCsn,
+      int limit,
+      Responder<List<ExceptionRecord>> responder) {
+    reads.listExceptions(context, afterCsn, limit, responder);
+  }
+
+  @Override
+  public void listChanges(
+      RequestContext context,
+      String partition,
+      long afterCsn,
+      int limit,
+      long waitMillis,
+      Responder<ChangePage> responder) {
+    changes.listChanges(context, partition, afterCsn, limit, waitMillis, responder);
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    AppliedState applied = state.getApplied();
+    Map<String, Object> details = new LinkedHashMap<>();
+    details.put("group", FleetStatus.describeGroup(log.getStatus(), applied.index()));
+    details.put("log_start_csn", feedLog.getStartCsn());
+    details.put("log_bytes", feedLog.getSizeBytes());
+    details.put(
+        "sites",
+        FleetStatus.describeSites(
+            environment.getClock(),
+            applied.catalog(),
+            admission.getReports(),
+            feed.getSiteFeeds()));
+    return new NodeStatus(readiness.isReady(), admission.isLeader(), applied.csn(), 0, details);
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return state.getApplied().catalog();
+  }
+
+  @Override
+  public void close() {
+    var _ = log.close();
+    feedLog.close();
+    state.close();
+  }
+
+  private void runAfterFlush(Runnable action) {
+    pipeline.runAfterFlush(action);
+  }
+
+  private void registerGauges(Metrics metrics) {
+    metrics.registerGauge("commit_csn", "The last executed CSN", () -> state.getApplied().csn());
+    metrics.registerGauge(
+        "commit_unflushed_bytes",
+        "Cached changes that the store lacks",
+        pipeline::getUnflushedBytes);
+    metrics.registerGauge(
+        "commit_compaction_debt_bytes",
+        "Bytes that compaction has to rewrite",
+        pipeline::getCompactionDebtBytes);
+    metrics.registerGauge("commit_feed_log_bytes", "The retained log", feedLog::getSizeBytes);
+    metrics.registerGauge(
+        "commit_pipeline_bytes", "Blocks proposed and not executed", admission::getInFlightBytes);
+    metrics.registerGauge(
+        "commit_pipeline_budget_bytes", "The limit on those blocks", admission::getBudgetBytes);
+    metrics.registerGauge(
+        "commit_backlog_links", "Uploads in the backlog lane", admission::getBacklogLinkCount);
+  }
+
+  /** Receives the log's calls on the executor loop, and passes on what concerns the main loop. */
+  private final class StateMachine implements LogListener, CheckpointStore {
+    @Override
+    public void onCommitted(List<CommittedEntry> entries) {
+      pipeline.addEntries(entries);
+    }
+
+    @Override
+    public void onLeaderChanged(long term, @Nullable String leader) {
+      environment
+          .getMainLoop()
+          .execute(
+              () -> {
+                admission.onLeaderChanged(leader);
+                forwarder.onLeaderChanged();
+              });
+    }
+
+    @Override
+    public void onLeaderReady(long term) {
+      environment.getMainLoop().execute(() -> admission.onLeaderReady(term));
+    }
+
+    @Override
+    public CompletableFuture<Long> createCheckpoint(String directory) {
+      return pipeline
+          .createCheckpoint(directory)
+          .thenApply(ExecutionPipeline.CheckpointPosition::index);
+    }
+
+    @Override
+    public CompletableFuture<Void> installCheckpoint(String directory, long appliedIndex) {
+      return pipeline.installCheckpoint(directory);
+    }
+
+    void reportResult(CommandResult result) {
+      environment
+          .getMainLoop()
+          .execute(
+              () -> {
+                admission.onApplied(result);
+                forwarder.onApplied(result);
+              });
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.oxbow.commit;
+
+import io.oxbow.commit.settings.AdmissionSettings;
+import io.oxbow.commit.settings.FeedSettings;
+import io.oxbow.commit.settings.LogSettings;
+import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.settings.RequestSettings;
+import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.consensus.ConsensusSettings;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.snapshot.SnapshotSettings;
+
+/** The settings of a commit node. None affects a verdict, so members may differ in them. */
+public record CommitSettings(
+    LogSettings log,
+    AdmissionSettings admission,
+    PipelineSettings pipeline,
+    FeedSettings feed,
+    SnapshotSettings snapshot,
+    RetentionSettings retention,
+    RequestSettings requests,
+    ConsensusSettings consensus,
+    MessageLink.Timeouts link) {
+
+  public static final CommitSettings DEFAULTS =
+      new CommitSettings(
+          LogSettings.DEFAULTS,
+          AdmissionSettings.DEFAULTS,
+          PipelineSettings.DEFAULTS,
+          FeedSettings.DEFAULTS,
+          SnapshotSettings.DEFAULTS,
+          RetentionSettings.DEFAULTS,
+          RequestSettings.DEFAULTS,
+          ConsensusSettings.DEFAULTS,
+          MessageLink.Timeouts.DEFAULT);
+}

@@ -1,0 +1,177 @@
+package io.oxbow.commit.admission;
+
+import io.oxbow.commit.admission.SubmissionQueue.Submission;
+import io.oxbow.commit.execution.Command;
+import io.oxbow.commit.settings.AdmissionSettings;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Decides, for one term, which queued submissions enter the log next. The live lane goes first. The
+ * backlog lane takes what the {@link PipelineBudget} leaves, by deficit round robin, so that sites
+ * get equal bytes whatever their block sizes. Owned by the main loop.
+ */
+final class Proposer {
+  /** While commands are in flight, submissions within this interval share one. */
+  private static final long BATCH_DELAY_MILLIS = 1;
+
+  /** How often a backlog that waits for the store looks again. */
+  private static final long STORAGE_POLL_MILLIS = 5;
+
+  /** Stays far below the entries that the replicated log takes before it has committed them. */
+  private final int maxCommandCount;
+
+  private record Proposal(long costBytes, long timeMillis) {}
+
+  private final Clock clock;
+  private final EventLoop loop;
+  private final AdmissionSettings settings;
+  private final BooleanSupplier isStorageLagging;
+  private final Consumer<byte[]> propose;
+  private final PipelineBudget budget;
+  private final Deque<SubmissionQueue> liveLane = new ArrayDeque<>();
+  private final Deque<SubmissionQueue> backlogLane = new ArrayDeque<>();
+  private final Queue<Proposal> proposals = new ArrayDeque<>();
+  private List<Command.Section> sections = new ArrayList<>();
+  private long sectionBytes;
+  private boolean dispatchScheduled;
+
+  Proposer(
+      Clock clock,
+      EventLoop loop,
+      AdmissionSettings settings,
+      int maxCommandCount,
+      BooleanSupplier isStorageLagging,
+      Consumer<byte[]> propose) {
+    this.clock = clock;
+    this.loop = loop;
+    this.settings = settings;
+    this.maxCommandCount = maxCommandCount;
+    this.isStorageLagging = isStorageLagging;
+    this.propose = propose;
+    this.budget = new PipelineBudget(settings);
+  }
+
+  PipelineBudget getBudget() {
+    return budget;
+  }
+
+  void submit(SubmissionQueue queue, Submission submission) {
+    boolean wasEmpty = queue.isEmpty();
+    queue.add(submission);
+    if (wasEmpty) {
+      enterLane(queue);
+      scheduleDispatch(proposals.isEmpty() ? 0 : BATCH_DELAY_MILLIS);
+    }
+  }
+
+  /** Drops what a closed link has queued. Its site resends from the committed vector. */
+  void withdraw(SubmissionQueue queue) {
+    if (!queue.isEmpty()) {
+      (isLive(queue) ? liveLane : backlogLane).remove(queue);
+      queue.clear();
+    }
+  }
+
+  /** Records that the oldest proposal has been executed. */
+  void completeProposal() {
+    Proposal proposal = proposals.remove();
+    budget.recordExecution(
+        proposal.costBytes(), clock.getMonotonicMillis() - proposal.timeMillis());
+    if (!backlogLane.isEmpty()) {
+      dispatchBacklog();
+    }
+    if (!liveLane.isEmpty()) {
+      scheduleDispatch(0);
+    }
+  }
+
+  private void scheduleDispatch(long delayMillis) {
+    if (!dispatchScheduled) {
+      dispatchScheduled = true;
+      loop.schedule(
+          delayMillis,
+          () -> {
+            dispatchScheduled = false;
+            dispatchLive();
+            dispatchBacklog();
+          });
+    }
+  }
+
+  private void dispatchLive() {
+    while (!liveLane.isEmpty()
+        && proposals.size() < maxCommandCount
+        && (budget.hasLiveCapacity() || !settings.enabled())) {
+      takeSubmission(liveLane.remove());
+    }
+    proposeSections();
+  }
+
+  private void dispatchBacklog() {
+    while (!backlogLane.isEmpty()
+        && proposals.size() < maxCommandCount
+        && budget.hasBacklogCapacity()) {
+      if (isStorageLagging.getAsBoolean()) {
+        loop.schedule(STORAGE_POLL_MILLIS, () -> scheduleDispatch(0));
+        break;
+      }
+      SubmissionQueue queue = backlogLane.remove();
+      int costBytes = queue.getFirst().getCostBytes();
+      if (queue.deficitBytes < costBytes) {
+        queue.deficitBytes += settings.commandBytes();
+      }
+      if (queue.deficitBytes < costBytes) {
+        backlogLane.add(queue);
+        continue;
+      }
+      queue.deficitBytes -= costBytes;
+      takeSubmission(queue);
+    }
+    proposeSections();
+    if (!liveLane.isEmpty()) {
+      scheduleDispatch(BATCH_DELAY_MILLIS);
+    }
+  }
+
+  private void takeSubmission(SubmissionQueue queue) {
+    Submission submission = queue.removeFirst();
+    sections.add(submission.section());
+    sectionBytes += submission.getCostBytes();
+    budget.recordProposal(submission.getCostBytes());
+    if (sectionBytes >= settings.commandBytes()) {
+      proposeSections();
+    }
+    if (queue.isEmpty()) {
+      queue.deficitBytes = 0;
+    } else if (!isLive(queue) && queue.deficitBytes >= queue.getFirst().getCostBytes()) {
+      backlogLane.addFirst(queue);
+    } else {
+      enterLane(queue);
+    }
+  }
+
+  private void enterLane(SubmissionQueue queue) {
+    (isLive(queue) ? liveLane : backlogLane).add(queue);
+  }
+
+  private boolean isLive(SubmissionQueue queue) {
+    return queue.getFirst().live() || !settings.enabled();
+  }
+
+  private void proposeSections() {
+    if (!sections.isEmpty()) {
+      proposals.add(new Proposal(sectionBytes, clock.getMonotonicMillis()));
+      propose.accept(new Command(clock.getWallClockMillis(), sections).encode());
+      sections = new ArrayList<>();
+      sectionBytes = 0;
+    }
+  }
+}

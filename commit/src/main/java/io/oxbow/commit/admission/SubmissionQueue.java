@@ -1,0 +1,57 @@
+package io.oxbow.commit.admission;
+
+import io.oxbow.commit.execution.Command;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.IntConsumer;
+
+/** One submitter's sections that wait at the leader, in order. Owned by the main loop. */
+final class SubmissionQueue {
+  /** A section, its size after decompression, and its lane. */
+  record Submission(Command.Section section, int rawBytes, boolean live) {
+    int getCostBytes() {
+      return Math.max(rawBytes, section.payload().length);
+    }
+  }
+
+  private final Queue<Submission> submissions = new ArrayDeque<>();
+  private final IntConsumer onProposed;
+  private long queuedBytes;
+
+  /** What deficit round robin still allows this queue in the backlog lane. */
+  long deficitBytes;
+
+  /** Creates a queue that reports the raw bytes of each submission that leaves it. */
+  SubmissionQueue(IntConsumer onProposed) {
+    this.onProposed = onProposed;
+  }
+
+  boolean isEmpty() {
+    return submissions.isEmpty();
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  Submission getFirst() {
+    return submissions.element();
+  }
+
+  void add(Submission submission) {
+    submissions.add(submission);
+    queuedBytes += submission.getCostBytes();
+  }
+
+  Submission removeFirst() {
+    Submission removed = submissions.remove();
+    queuedBytes -= removed.getCostBytes();
+    onProposed.accept(removed.rawBytes());
+    return removed;
+  }
+
+  void clear() {
+    submissions.clear();
+    queuedBytes = 0;
+  }
+}

@@ -1,0 +1,144 @@
+package io.oxbow.commit.admission;
+
+import io.oxbow.commit.execution.Command;
+import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.StoredVerdicts;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.VerdictRun;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.Environment;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expires verdicts. The leader walks the replica sets in bounded steps, and proposes the runs to
+ * drop as a command, so every member drops the same ones at the same CSN. A step reads only the
+ * oldest runs of each session. Owned by the main loop; the steps run on a reader.
+ */
+public final class VerdictExpiry {
+  private final Environment environment;
+  private final RetentionSettings settings;
+  private final CommitState state;
+  private final Executor readers;
+  private final Admission admission;
+  private String replicaSet = Catalog.HEADQUARTERS;
+  private @Nullable RecordKey lastKey;
+
+  /** The replacements that a step found, and where the next one resumes; null in the next set. */
+  private record Step(byte[] payload, @Nullable RecordKey lastKey) {}
+
+  public VerdictExpiry(
+      Environment environment,
+      RetentionSettings settings,
+      CommitState state,
+      Executor readers,
+      Admission admission) {
+    this.environment = environment;
+    this.settings = settings;
+    this.state = state;
+    this.readers = readers;
+    this.admission = admission;
+  }
+
+  public void start() {
+    scheduleStep(false);
+  }
+
+  private void scheduleStep(boolean hasMore) {
+    environment.getMainLoop().schedule(settings.getSweepDelayMillis(hasMore), this::startStep);
+  }
+
+  private void startStep() {
+    if (!admission.isLeader()) {
+      scheduleStep(false);
+      return;
+    }
+    SetRecords set = new SetRecords(replicaSet);
+    RecordKey afterKey = lastKey;
+    long heldCsn = admission.getReports().getHeldCsn(state.getApplied().catalog(), replicaSet);
+    readers.execute(
+        () -> {
+          Step step = state.readView(view -> findExpiredRuns(view, set, afterKey, heldCsn));
+          environment.getMainLoop().execute(() -> finishStep(step));
+        });
+  }
+
+  private void finishStep(Step step) {
+    boolean proposed =
+        step.payload().length > 0
+            && admission.submitSection(Command.Kind.EXPIRY, 0, step.payload());
+    lastKey = step.lastKey();
+    if (lastKey == null) {
+      NavigableSet<String> sets = new TreeSet<>();
+      sets.add(Catalog.HEADQUARTERS);
+      state.getApplied().catalog().getSites().stream()
+          .map(SiteRecord::replicaSet)
+          .forEach(sets::add);
+      String next = sets.higher(replicaSet);
+      replicaSet = next == null ? sets.first() : next;
+    }
+    scheduleStep(proposed);
+  }
+
+  private Step findExpiredRuns(
+      StateView view, SetRecords set, @Nullable RecordKey afterKey, long heldCsn) {
+    ByteWriter payload = new ByteWriter(256);
+    long nowMillis = environment.getClock().getWallClockMillis();
+    KeyRange allRuns = KeyRange.ofPrefix(set.getVerdictPrefix());
+    RecordKey position = afterKey;
+    for (int budget = settings.sweepRecordCount(); budget > 0; ) {
+      try (StateCursor cursor =
+          view.openCursor(
+              position == null ? allRuns : allRuns.startAfter(position),
+              StateCursor.Direction.ASCENDING)) {
+        Effect record = cursor.readNextLive();
+        while (true) {
+          if (record == null) {
+            return new Step(payload.toByteArray(), null);
+          }
+          SessionKey session = SetRecords.getKeySession(record.key());
+          Effect next = cursor.readNextLive();
+          boolean isLast = next == null || !SetRecords.getKeySession(next.key()).equals(session);
+          VerdictRun run = StoredVerdicts.decodeRun(record);
+          boolean due = record.version() <= heldCsn && isDue(view, session, run, nowMillis);
+          if (due && !(isLast && run.isExpired())) {
+            // The last run stays as a stub, from which the site knows the session's sequence.
+            payload.writeBytes(record.key().getEncoded());
+            payload.writeBytes(
+                isLast
+                    ? new VerdictRun.Builder(run.firstSequence(), run.commitTimeMillis()).build()
+                    : new byte[0]);
+          }
+          // The session's later runs are younger, so one that stays ends the session's turn.
+          boolean skipSession = !due && !isLast && !run.isExpired();
+          position = skipSession ? set.createVerdictRunKey(session, Long.MAX_VALUE) : record.key();
+          if (--budget == 0 || skipSession) {
+            break;
+          }
+          record = next;
+        }
+      }
+    }
+    return new Step(payload.toByteArray(), position);
+  }
+
+  private boolean isDue(StateView view, SessionKey session, VerdictRun run, long nowMillis) {
+    long ageMillis = nowMillis - run.commitTimeMillis();
+    return ageMillis >= settings.verdictMillis()
+        || (ageMillis >= settings.acknowledgedVerdictMillis()
+            && (run.isExpired()
+                || run.lastSequence()
+                    <= StoredVerdicts.readSession(view, session).getAcknowledgedSequence()));
+  }
+}

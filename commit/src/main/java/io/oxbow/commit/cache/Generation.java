@@ -1,0 +1,87 @@
+package io.oxbow.commit.cache;
+
+import io.oxbow.engine.RecordKey;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of consecutive commands that are flushed together, indexed by partition. The executor
+ * loop adds to it; any thread may call {@link #findPartition}.
+ */
+public final class Generation {
+  private static final int RECENT_PARTITION_SLOTS = 4096;
+
+  private final Map<String, PartitionChanges> partitions = new ConcurrentHashMap<>();
+
+  /** A direct-mapped cache of {@code partitions}, which saves decoding each key's partition. */
+  private final @Nullable PartitionChanges[] recentPartitions =
+      new PartitionChanges[RECENT_PARTITION_SLOTS];
+
+  private List<PartitionChanges> epochPartitions = new ArrayList<>();
+  private long epochStartAddress = 1;
+  private long sizeBytes;
+  private long largestPartitionBytes;
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public long getLargestPartitionBytes() {
+    return largestPartitionBytes;
+  }
+
+  public @Nullable PartitionChanges findPartition(String partition) {
+    return partitions.get(partition);
+  }
+
+  /** Returns the changed partitions in the order of their encoded keys. */
+  public List<PartitionChanges> listPartitions() {
+    List<PartitionChanges> sorted = new ArrayList<>(partitions.values());
+    sorted.sort(Comparator.comparing(changes -> RecordKey.of(changes.getPartition(), "")));
+    return sorted;
+  }
+
+  /** Records that the cache entry at {@code address} is a change that the store lacks. */
+  public void addChange(RecordKey key, long address, int entryBytes) {
+    PartitionChanges changes = getOrCreatePartition(key);
+    if (changes.getLastAddress() < epochStartAddress) {
+      epochPartitions.add(changes);
+    }
+    changes.addAddress(address, entryBytes);
+    sizeBytes += entryBytes;
+    largestPartitionBytes = Math.max(largestPartitionBytes, changes.getSizeBytes());
+  }
+
+  /** Counts a clean entry, which cannot be evicted before the changes that precede it. */
+  public void addCleanBytes(int entryBytes) {
+    sizeBytes += entryBytes;
+  }
+
+  /** Returns the partitions that changed since the last call, and starts again at that address. */
+  public List<PartitionChanges> takeEpochPartitions(long endAddress) {
+    List<PartitionChanges> taken = epochPartitions;
+    epochPartitions = new ArrayList<>();
+    epochStartAddress = endAddress;
+    return taken;
+  }
+
+  private PartitionChanges getOrCreatePartition(RecordKey key) {
+    byte[] encoded = key.getEncoded();
+    int length = key.getPartitionLength();
+    int hash = 0;
+    for (int index = 0; index < length; index++) {
+      hash = 31 * hash + encoded[index];
+    }
+    int slot = hash & (RECENT_PARTITION_SLOTS - 1);
+    PartitionChanges changes = recentPartitions[slot];
+    if (changes == null || !changes.hasPartition(encoded, length)) {
+      changes = partitions.computeIfAbsent(key.getPartition(), PartitionChanges::new);
+      recentPartitions[slot] = changes;
+    }
+    return changes;
+  }
+}

@@ -1,0 +1,182 @@
+package io.oxbow.commit.cache;
+
+import io.oxbow.engine.RecordKey;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recent record versions in an append-only ring of byte arrays, with a chained hash index in the
+ * manner of FASTER (Chandramouli et al., SIGMOD 2018). A chain runs from newer to older addresses
+ * and ends where the ring starts, so evicting a segment needs no index work, and "has this key
+ * changed since address A" is usually answered by the bucket alone.
+ *
+ * <p>The executor loop is the only writer. Any thread may look keys up, without a lock.
+ */
+public final class RecordCache {
+  /** The address that no entry has. */
+  public static final long NOT_FOUND = 0;
+
+  /** A lookup's window lacks segments that were added since, so the lookup must be repeated. */
+  public static final long STALE_WINDOW = -1;
+
+  private static final int BYTES_PER_BUCKET = 64;
+  private static final int SEGMENTS_PER_CAPACITY = 64;
+  private static final int MIN_SEGMENT_BYTES = 256;
+
+  /** Keeps an array with its header within a power of two, the unit of the garbage collector. */
+  private static final int ARRAY_HEADER_BYTES = 64;
+
+  /** A bucket is an address, and in its low bits a one-bit-per-key filter over the chain. */
+  private static final int FILTER_BITS = 8;
+
+  private static final long FILTER_MASK = (1 << FILTER_BITS) - 1;
+  private static final VarHandle BUCKET = MethodHandles.arrayElementVarHandle(long[].class);
+
+  private final long[] buckets;
+  private final long capacityBytes;
+  private final int segmentBytes;
+  private volatile CacheWindow window = new CacheWindow(1, new byte[0][]);
+  private byte[] tailSegment = new byte[0];
+  private long tailSegmentAddress;
+  private int tailOffset;
+  private long sizeBytes;
+  private long flushedAddress;
+
+  /** Creates a cache that exceeds {@code memoryBytes} only by changes that are not flushed. */
+  public RecordCache(long memoryBytes) {
+    long bucketCount = Long.highestOneBit(Math.clamp(memoryBytes / BYTES_PER_BUCKET, 16, 1 << 28));
+    buckets = new long[(int) bucketCount];
+    capacityBytes = memoryBytes - bucketCount * Long.BYTES;
+    segmentBytes =
+        Integer.highestOneBit(
+                Math.clamp(
+                    memoryBytes / SEGMENTS_PER_CAPACITY,
+                    MIN_SEGMENT_BYTES,
+                    CacheWindow.MAX_SEGMENT_BYTES))
+            - ARRAY_HEADER_BYTES;
+    startSegment(0);
+  }
+
+  /** Returns the current segments. Call it before {@link #find}, whose result it then holds. */
+  public CacheWindow getWindow() {
+    return window;
+  }
+
+  /** Returns an address above every entry, and at most that of the next. Executor loop only. */
+  public long getEndAddress() {
+    return tailSegmentAddress + Math.min(tailOffset, CacheWindow.MAX_SEGMENT_BYTES);
+  }
+
+  /** Allows the eviction of entries below {@code address}, since the store has their changes. */
+  public void markFlushed(long address) {
+    flushedAddress = address;
+  }
+
+  /**
+   * Returns the address of the newest entry of {@code key}, or {@link #NOT_FOUND} if that is below
+   * {@code minAddress} or evicted from {@code readWindow}, or {@link #STALE_WINDOW}.
+   */
+  public long find(CacheWindow readWindow, RecordKey key, long minAddress) {
+    int hash = key.hashCode();
+    int bucketIndex = hash & (buckets.length - 1);
+    long floorAddress = Math.max(minAddress, readWindow.getStartAddress());
+    while (true) {
+      long bucket = (long) BUCKET.getAcquire(buckets, bucketIndex);
+      long address = bucket >>> FILTER_BITS;
+      if (address < floorAddress || (bucket & getFilterBit(hash)) == 0) {
+        return NOT_FOUND;
+      }
+      if (address >= readWindow.getEndAddress()) {
+        return STALE_WINDOW;
+      }
+      for (; address >= floorAddress; address = readWindow.getLink(address)) {
+        if (readWindow.hasKey(address, key.getEncoded())) {
+          return address;
+        }
+      }
+      // A concurrent put may have unlinked the key's old entry after this walk missed its new one.
+      VarHandle.acquireFence();
+      if ((long) BUCKET.getAcquire(buckets, bucketIndex) == bucket) {
+        return NOT_FOUND;
+      }
+    }
+  }
+
+  /**
+   * Appends a version of {@code key}, and returns its address.
+   *
+   * @param value null for a deletion
+   * @param mayBeCached false if the caller knows that the cache has no entry of {@code key}
+   */
+  public long put(RecordKey key, long version, byte @Nullable [] value, boolean mayBeCached) {
+    byte[] encodedKey = key.getEncoded();
+    int entryBytes = getEntryBytes(key, value);
+    if (entryBytes > tailSegment.length - tailOffset) {
+      startSegment(entryBytes);
+    }
+    CacheWindow current = window;
+    int hash = key.hashCode();
+    int bucketIndex = hash & (buckets.length - 1);
+    long bucket = buckets[bucketIndex];
+    long head = bucket >>> FILTER_BITS;
+    long filter = head < current.getStartAddress() ? 0 : bucket & FILTER_MASK;
+    long address = tailSegmentAddress + tailOffset;
+    CacheWindow.writeEntry(tailSegment, tailOffset, head, version, encodedKey, value);
+    tailOffset += entryBytes;
+    BUCKET.setRelease(buckets, bucketIndex, address << FILTER_BITS | filter | getFilterBit(hash));
+    if (mayBeCached && (filter & getFilterBit(hash)) != 0) {
+      unlinkOlderEntry(current, address, encodedKey);
+    }
+    return address;
+  }
+
+  /** Returns the cache space that one version of a record takes. */
+  public static int getEntryBytes(RecordKey key, byte @Nullable [] value) {
+    int length = CacheWindow.HEADER_BYTES + key.getEncoded().length;
+    return (length + (value == null ? 0 : value.length) + Long.BYTES - 1) & -Long.BYTES;
+  }
+
+  /** Returns the address below which an entry is in the quarter of the cache to be evicted next. */
+  public long getAgingAddress() {
+    long startAddress = window.getStartAddress();
+    return sizeBytes + segmentBytes <= capacityBytes
+        ? startAddress
+        : startAddress + (tailSegmentAddress - startAddress) / 4;
+  }
+
+  /** Keeps a hot key's versions from lengthening the chain that other keys share. */
+  private static void unlinkOlderEntry(CacheWindow current, long newAddress, byte[] encodedKey) {
+    long previous = newAddress;
+    for (long address = current.getLink(previous);
+        address >= current.getStartAddress();
+        previous = address, address = current.getLink(address)) {
+      if (current.hasKey(address, encodedKey)) {
+        VarHandle.releaseFence();
+        current.setLink(previous, current.getLink(address));
+        return;
+      }
+    }
+  }
+
+  /** An entry that exceeds the segment size gets a segment of its own. */
+  private void startSegment(int entryBytes) {
+    tailSegment = new byte[Math.max(segmentBytes, entryBytes)];
+    sizeBytes += tailSegment.length;
+    CacheWindow current = window;
+    int evictedCount = 0;
+    for (long address = current.getStartAddress();
+        sizeBytes > capacityBytes && address + CacheWindow.MAX_SEGMENT_BYTES <= flushedAddress;
+        address += CacheWindow.MAX_SEGMENT_BYTES) {
+      sizeBytes -= current.getSegment(address).length;
+      evictedCount++;
+    }
+    tailSegmentAddress = current.getEndAddress();
+    tailOffset = 0;
+    window = current.advance(evictedCount, tailSegment);
+  }
+
+  private static long getFilterBit(int hash) {
+    return 1L << (hash >>> (Integer.SIZE - 3));
+  }
+}

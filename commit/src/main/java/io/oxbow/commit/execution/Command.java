@@ -1,0 +1,66 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One entry of the replicated log.
+ *
+ * @param timeMillis the leader's wall clock, which dates the verdicts for retention
+ */
+public record Command(long timeMillis, List<Section> sections) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** What a section's payload is. The index of each constant is its stored code. */
+  public enum Kind {
+    /** A {@code Block} as a site sent it. The submitter id names the leader's upload link. */
+    UPLOAD,
+    /** Unstamped writes, each after its length. The submitter id names the batch. */
+    DIRECT,
+    /** Keys of verdict runs, each with its empty stub, or with no bytes to delete it. */
+    EXPIRY;
+
+    private static final List<Kind> BY_CODE = List.of(values());
+  }
+
+  /** One submission. The leader derives {@code replicaSet} from the authenticated site. */
+  public record Section(Kind kind, String replicaSet, long submitterId, byte[] payload) {}
+
+  public byte[] encode() {
+    ByteWriter output =
+        new ByteWriter(sections.stream().mapToInt(section -> section.payload().length + 48).sum());
+    output.writeByte(FORMAT_VERSION);
+    output.writeVarint(timeMillis);
+    for (Section section : sections) {
+      output.writeByte(Kind.BY_CODE.indexOf(section.kind()));
+      output.writeString(section.replicaSet());
+      output.writeVarint(section.submitterId());
+      output.writeBytes(section.payload());
+    }
+    return output.toByteArray();
+  }
+
+  /** Decodes a log entry. An empty one, which is Raft's own, has no sections. */
+  static Command decode(byte[] bytes) {
+    List<Section> sections = new ArrayList<>();
+    if (bytes.length == 0) {
+      return new Command(0, sections);
+    }
+    ByteReader input = new ByteReader(bytes);
+    input.expectVersion(FORMAT_VERSION, "command");
+    long timeMillis = input.readVarint();
+    while (input.hasRemaining()) {
+      int code = input.readByte();
+      if (code >= Kind.BY_CODE.size()) {
+        throw new MalformedDataException("command has the unknown section kind " + code);
+      }
+      sections.add(
+          new Section(
+              Kind.BY_CODE.get(code), input.readString(), input.readVarint(), input.readBytes()));
+    }
+    return new Command(timeMillis, sections);
+  }
+}

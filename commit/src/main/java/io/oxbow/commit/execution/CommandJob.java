@@ -1,0 +1,80 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteExecutor;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The execution of one command. A worker constructs it, which decodes the command and runs it
+ * against a recent state; the executor loop then calls {@link #commit} in log order.
+ */
+final class CommandJob {
+  /** A key may depend on an earlier read, so each batch of reads can uncover another. */
+  private static final int MAX_SPECULATIVE_PASSES = 4;
+
+  /** For sizing only. */
+  private static final int COMPRESSED_BYTES_PER_WRITE = 32;
+
+  private static final int KEYS_PER_WRITE = 2;
+  private static final int MAX_EXPECTED_WRITES = 8192;
+
+  private final CommitState state;
+  private final long timeMillis;
+  private final WorkingSet records;
+  private final WriteRunner runner;
+  private final List<DecodedSection> sections = new ArrayList<>();
+  private final Map<SessionKey, SessionProgress> sessions = new HashMap<>();
+  private final int speculativeExecutionCount;
+
+  CommandJob(CommitState state, Command command, WriteExecutor executor) {
+    this.state = state;
+    this.timeMillis = command.timeMillis();
+    int payloadBytes = command.sections().stream().mapToInt(each -> each.payload().length).sum();
+    int expectedWrites = Math.min(MAX_EXPECTED_WRITES, payloadBytes / COMPRESSED_BYTES_PER_WRITE);
+    records = new WorkingSet(state, KEYS_PER_WRITE * expectedWrites);
+    runner = new WriteRunner(records, executor, expectedWrites);
+    for (Command.Section section : command.sections()) {
+      sections.add(DecodedSection.decode(section, this::prepareWrite));
+    }
+    AppliedState applied = state.getApplied();
+    int passCount = 0;
+    do {
+      new CommandPass(records, runner, null, applied.catalog(), applied.csn()).run(sections);
+    } while (records.loadAssumedSlots() && ++passCount < MAX_SPECULATIVE_PASSES);
+    speculativeExecutionCount = runner.getExecutionCount();
+  }
+
+  /** Runs the final pass after the applied state, and adds its changes to {@code generation}. */
+  CommandPass commit(Generation generation, ExecutionMetrics metrics) {
+    AppliedState applied = state.getApplied();
+    records.endSpeculation();
+    VerdictWriter verdicts = new VerdictWriter(state, records, timeMillis);
+    CommandPass pass = new CommandPass(records, runner, verdicts, applied.catalog(), applied.csn());
+    pass.run(sections);
+    records.install(generation);
+    metrics.verdicts().add(pass.getVerdictCount());
+    metrics.duplicates().add(pass.getDuplicateCount());
+    metrics.executions().add(runner.getExecutionCount());
+    metrics.serialExecutions().add(runner.getExecutionCount() - speculativeExecutionCount);
+    metrics.storeReads().add(records.getStoreReadCount());
+    return pass;
+  }
+
+  private PendingWrite prepareWrite(Write write) {
+    SessionKey key = write.getSessionKey();
+    SessionProgress session = sessions.get(key);
+    if (session == null) {
+      session = new SessionProgress(key, records.getSlot(SessionRecord.createKey(key)));
+      sessions.put(key, session);
+    }
+    return new PendingWrite(write, session);
+  }
+}

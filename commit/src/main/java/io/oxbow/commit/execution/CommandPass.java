@@ -1,0 +1,263 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.execution.CommandResult.DirectResult;
+import io.oxbow.commit.execution.DecodedSection.Source;
+import io.oxbow.commit.execution.DecodedSection.StampedWrites;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.Dependencies;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One sequential run of a command: the rules of the commit order. A speculative pass only discovers
+ * keys and executions for later passes; the final pass also writes the verdicts.
+ */
+final class CommandPass {
+  private static final Logger LOG = LoggerFactory.getLogger(CommandPass.class);
+
+  private final WorkingSet records;
+  private final WriteRunner runner;
+
+  /** Null in a speculative pass. */
+  private final @Nullable VerdictWriter verdicts;
+
+  private final List<SessionProgress> readSessions = new ArrayList<>();
+  private final List<Long> skippedLinkIds = new ArrayList<>();
+  private final List<DirectResult> directResults = new ArrayList<>();
+  private Catalog catalog;
+  private long csn;
+  private int verdictCount;
+  private int duplicateCount;
+
+  CommandPass(
+      WorkingSet records,
+      WriteRunner runner,
+      @Nullable VerdictWriter verdicts,
+      Catalog catalog,
+      long csn) {
+    this.records = records;
+    this.runner = runner;
+    this.verdicts = verdicts;
+    this.catalog = catalog;
+    this.csn = csn;
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  long getCsn() {
+    return csn;
+  }
+
+  int getVerdictCount() {
+    return verdictCount;
+  }
+
+  int getDuplicateCount() {
+    return duplicateCount;
+  }
+
+  CommandResult createResult(long term) {
+    return new CommandResult(term, skippedLinkIds, directResults);
+  }
+
+  void run(List<DecodedSection> sections) {
+    records.startPass();
+    for (DecodedSection section : sections) {
+      switch (section) {
+        case DecodedSection.Upload upload -> runUpload(upload);
+        case DecodedSection.Direct direct -> runDirect(direct);
+        case DecodedSection.Expiry expiry -> runExpiry(expiry);
+        case DecodedSection.Malformed malformed -> skipMalformed(malformed);
+      }
+    }
+    for (SessionProgress session : readSessions) {
+      if (verdicts != null && session.lastCsn != 0) {
+        records.write(session.slot, session.lastCsn, getRecord(session).encode());
+      }
+      session.record = null;
+      session.lastCsn = 0;
+    }
+    if (verdicts != null) {
+      verdicts.finishRuns();
+    }
+  }
+
+  private void runUpload(DecodedSection.Upload upload) {
+    Source source = upload.source();
+    VersionVector base = upload.base();
+    for (int index = 0; index < base.size(); index++) {
+      if (readTimestamp(source, base.getOriginIdAt(index)) < base.getTimestampAt(index)) {
+        // A predecessor was lost in a leader change; these writes must not commit ahead of it.
+        skippedLinkIds.add(source.submitterId());
+        return;
+      }
+    }
+    Map<Long, Long> committed = new LinkedHashMap<>();
+    long startCsn = csn;
+    for (StampedWrites entry : upload.entries()) {
+      long timestamp =
+          committed.computeIfAbsent(entry.originId(), origin -> readTimestamp(source, origin));
+      if (entry.timestamp() <= timestamp) {
+        continue;
+      }
+      committed.put(entry.originId(), entry.timestamp());
+      if (entry.writes().isEmpty()) {
+        csn++;
+      }
+      for (PendingWrite pending : entry.writes()) {
+        runStampedWrite(source, pending);
+      }
+    }
+    if (csn > startCsn) {
+      committed.forEach((originId, timestamp) -> writeTimestamp(source, originId, timestamp));
+    }
+  }
+
+  private void runStampedWrite(Source source, PendingWrite pending) {
+    SessionRecord record = getRecord(pending.session);
+    if (pending.sequence > record.getHighWaterMark()) {
+      executeWrite(source, pending, record);
+      return;
+    }
+    csn++;
+    duplicateCount++;
+    if (verdicts != null) {
+      verdicts.addDuplicate(source, pending, record, csn);
+    }
+  }
+
+  private void runDirect(DecodedSection.Direct direct) {
+    List<WriteResult> results = new ArrayList<>(direct.writes().size());
+    Set<SessionProgress> refusedSessions = new HashSet<>();
+    for (PendingWrite pending : direct.writes()) {
+      WriteResult result =
+          refusedSessions.contains(pending.session)
+              ? Refusal.createPredecessorRefused()
+              : runDirectWrite(direct.source(), pending);
+      if (result instanceof Refusal) {
+        refusedSessions.add(pending.session);
+      }
+      if (result != null) {
+        results.add(result);
+      }
+    }
+    directResults.add(new DirectResult(direct.source().submitterId(), results));
+  }
+
+  /** Returns the write's result, which a speculative pass may not know. */
+  private @Nullable WriteResult runDirectWrite(Source source, PendingWrite pending) {
+    SessionRecord record = getRecord(pending.session);
+    long nextSequence = record.getHighWaterMark() + 1;
+    if (pending.sequence > nextSequence) {
+      return Refusal.createSequenceGap(pending.sequence, nextSequence);
+    }
+    Verdict verdict = null;
+    if (pending.sequence == nextSequence) {
+      verdict = executeWrite(source, pending, record);
+    } else if (verdicts != null) {
+      duplicateCount++;
+      verdict = verdicts.findFirstVerdict(pending, record);
+      if (verdict == null) {
+        return Refusal.createVerdictExpired(pending.sequence);
+      }
+      if (verdict.contentHash() != pending.contentHash) {
+        return Refusal.createSequenceReused(pending.sequence);
+      }
+    }
+    return verdict == null
+        ? null
+        : WriteStatus.fromVerdict(pending.session.key.getSession(), verdict);
+  }
+
+  /** Gives the write the next CSN, and returns its verdict in the final pass. */
+  private @Nullable Verdict executeWrite(
+      Source source, PendingWrite pending, SessionRecord record) {
+    csn++;
+    verdictCount++;
+    Execution execution = checkDependencies(pending, record);
+    boolean mispredicted;
+    if (execution == null) {
+      execution = runner.run(pending, catalog, source.replicaSet(), csn);
+      mispredicted = pending.mispredicted;
+      catalog = catalog.withEffects(execution, csn);
+    } else {
+      mispredicted = WriteRunner.isMispredicted(pending.write, execution);
+    }
+    record.recordVerdict(pending.write, execution.getOutcome() == Outcome.CONFLICT);
+    pending.session.lastCsn = csn;
+    if (verdicts == null) {
+      return null;
+    }
+    Verdict verdict = verdicts.addVerdict(source, pending, record, execution, csn);
+    if (mispredicted) {
+      verdicts.addException(source, pending, verdict);
+    }
+    return verdict;
+  }
+
+  private static @Nullable Execution checkDependencies(PendingWrite pending, SessionRecord record) {
+    for (long required : pending.requires) {
+      if (record.isRejected(required)) {
+        return Dependencies.createRejection(required);
+      }
+    }
+    return null;
+  }
+
+  private void runExpiry(DecodedSection.Expiry expiry) {
+    csn++;
+    for (Effect replacement : expiry.replacements()) {
+      records.write(records.getSlot(replacement.key()), csn, replacement.value());
+    }
+  }
+
+  private void skipMalformed(DecodedSection.Malformed malformed) {
+    skippedLinkIds.add(malformed.source().submitterId());
+    if (verdicts != null) {
+      LOG.warn(
+          "skipped a malformed submission of replica set {}: {}",
+          malformed.source().replicaSet(),
+          malformed.problem());
+    }
+  }
+
+  private SessionRecord getRecord(SessionProgress session) {
+    SessionRecord record = session.record;
+    if (record == null) {
+      record = SessionRecord.decode(records.read(session.slot));
+      session.record = record;
+      readSessions.add(session);
+    }
+    return record;
+  }
+
+  private long readTimestamp(Source source, long originId) {
+    byte[] value = records.readNow(records.getSlot(source.setRecords().createOriginKey(originId)));
+    return value == null ? 0 : SetRecords.decodeTimestamp(value);
+  }
+
+  private void writeTimestamp(Source source, long originId, long timestamp) {
+    byte[] value = SetRecords.encodeTimestamp(timestamp);
+    records.write(records.getSlot(source.setRecords().createOriginKey(originId)), csn, value);
+    records.write(records.getSlot(SessionRecord.createOriginKey(originId)), csn, value);
+  }
+}

@@ -1,0 +1,26 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.runtime.Metrics;
+import io.oxbow.runtime.Metrics.Counter;
+
+/** The counters of the execution pipeline. */
+record ExecutionMetrics(
+    Counter verdicts,
+    Counter duplicates,
+    Counter executions,
+    Counter serialExecutions,
+    Counter storeReads,
+    Counter skippedBlocks,
+    Counter stalls) {
+
+  ExecutionMetrics(Metrics metrics) {
+    this(
+        metrics.getCounter("commit_verdicts", "Writes that got their verdict"),
+        metrics.getCounter("commit_duplicates", "Writes whose sequence already had a verdict"),
+        metrics.getCounter("commit_executions", "Runs of a write, speculative ones included"),
+        metrics.getCounter("commit_serial_executions", "Runs of a write on the executor loop"),
+        metrics.getCounter("commit_store_reads", "Reads that missed the write-back cache"),
+        metrics.getCounter("commit_skipped_blocks", "Blocks that were out of order or malformed"),
+        metrics.getCounter("commit_flush_stalls", "Times that execution waited for a flush"));
+  }
+}

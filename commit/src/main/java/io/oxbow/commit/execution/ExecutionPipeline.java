@@ -1,0 +1,278 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.RecordCache;
+import io.oxbow.commit.execution.SpeculationQueue.QueuedCommand;
+import io.oxbow.commit.feed.Epoch;
+import io.oxbow.commit.feed.FeedLog;
+import io.oxbow.commit.feed.FeedServer;
+import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.StoreMetadata;
+import io.oxbow.consensus.CommittedEntry;
+import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.engine.Catalog;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Invariants;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The serial stage: it commits speculated commands in log order into the cache, and hands the
+ * changes on, as epochs to the feed and as generations to the flusher. Where epochs and generations
+ * end depends on timing; the state after each command does not. Owned by the executor loop.
+ */
+public final class ExecutionPipeline {
+  /** What the pipeline works with. {@code onApplied} is called on the executor loop. */
+  public record Components(
+      EventLoop loop,
+      CommitState state,
+      FeedLog feedLog,
+      FeedServer feed,
+      ReplicatedLog log,
+      Consumer<CommandResult> onApplied) {}
+
+  /** Where a checkpoint stands in the log and in the commit order. */
+  public record CheckpointPosition(long index, long csn) {}
+
+  private final Clock clock;
+  private final PipelineSettings settings;
+  private final Components components;
+  private final EventLoop loop;
+  private final CommitState state;
+  private final Executor workers;
+  private final GenerationFlusher flusher;
+  private final ExecutionMetrics metrics;
+  private SpeculationQueue queue;
+
+  /** The unflushed generations, oldest first. The last one is open. */
+  private List<Generation> generations = List.of(new Generation());
+
+  private long generationStartIndex;
+  private long unflushedAddress;
+  private long epochStartCsn;
+  private long epochStartAddress;
+  private long epochStartMillis;
+  private boolean epochTimerSet;
+  private boolean installing;
+  private volatile long unflushedBytes;
+
+  public ExecutionPipeline(
+      Environment environment,
+      PipelineSettings settings,
+      RetentionSettings retention,
+      Components components) {
+    this.clock = environment.getClock();
+    this.settings = settings;
+    this.components = components;
+    this.loop = components.loop();
+    this.state = components.state();
+    workers = environment.createWorkerPool("commit-worker", settings.workerThreadCount());
+    flusher =
+        new GenerationFlusher(
+            environment, settings, retention, state, components.feedLog(), components.log());
+    metrics = new ExecutionMetrics(environment.getMetrics());
+    queue = createQueue();
+    startFromApplied();
+    loop.schedule(settings.generationMillis(), this::closeAgedGeneration);
+  }
+
+  /** Returns whether flushing or compaction lags, so that backlog should wait. Any thread. */
+  public boolean isStorageLagging() {
+    return unflushedBytes >= getMaxUnflushedBytes() - settings.getGenerationLimitBytes() / 4
+        || flusher.getCompactionDebtBytes() > settings.maxCompactionDebtBytes();
+  }
+
+  /** Any thread may call this. */
+  public long getUnflushedBytes() {
+    return unflushedBytes;
+  }
+
+  /** Any thread may call this. */
+  public long getCompactionDebtBytes() {
+    return flusher.getCompactionDebtBytes();
+  }
+
+  public void addEntries(List<CommittedEntry> entries) {
+    entries.forEach(queue::add);
+  }
+
+  /** Flushes what has been applied, and then runs {@code action} on the flush loop. Any thread. */
+  public void runAfterFlush(Runnable action) {
+    loop.execute(
+        () -> {
+          closeGeneration();
+          flusher.runInOrder(action);
+        });
+  }
+
+  /**
+   * Completes with the position of a checkpoint in {@code directory} that includes everything
+   * applied so far. Any thread may call this.
+   */
+  public CompletableFuture<CheckpointPosition> createCheckpoint(String directory) {
+    CompletableFuture<CheckpointPosition> created = new CompletableFuture<>();
+    runAfterFlush(
+        () -> {
+          CommittedStore store = state.getStore();
+          var _ = store.getKeyValueStore().createCheckpoint(directory);
+          long index = StoreMetadata.decode(store.getMetadata()).appliedIndex();
+          created.complete(new CheckpointPosition(index, store.getPosition().getCsn()));
+        });
+    return created;
+  }
+
+  /** Drops the queued commands, and replaces the state by the checkpoint in {@code directory}. */
+  public CompletableFuture<Void> installCheckpoint(String directory) {
+    CompletableFuture<Void> installed = new CompletableFuture<>();
+    queue = createQueue();
+    closeGeneration();
+    installing = true;
+    Runnable resume =
+        () -> {
+          startFromApplied();
+          components.feed().resume(state.getApplied());
+          installed.complete(null);
+        };
+    Runnable replaceState =
+        () -> {
+          state.installCheckpoint(directory);
+          components.feedLog().reset(state.getApplied().csn());
+          loop.execute(resume);
+        };
+    // The second pass through this loop follows the last flush's callback, so after it nothing
+    // here refers to the old state.
+    components.feed().suspend(() -> runAfterFlush(() -> runAfterFlush(replaceState)));
+    return installed;
+  }
+
+  private SpeculationQueue createQueue() {
+    return new SpeculationQueue(
+        loop, workers, settings.workerThreadCount(), state, this::applyPreparedCommands);
+  }
+
+  private void startFromApplied() {
+    AppliedState applied = state.getApplied();
+    generations = List.of(new Generation());
+    installing = false;
+    generationStartIndex = applied.index();
+    unflushedAddress = applied.endAddress();
+    epochStartCsn = applied.csn();
+    epochStartAddress = applied.endAddress();
+  }
+
+  private void applyPreparedCommands() {
+    for (QueuedCommand next; (next = queue.peek()) != null && next.job != null; ) {
+      if (unflushedBytes >= getMaxUnflushedBytes() && generations.size() > 1) {
+        metrics.stalls().increment();
+        return;
+      }
+      long appliedIndex = state.getApplied().index();
+      Invariants.check(
+          next.index == appliedIndex + 1, "entry %s follows entry %s", next.index, appliedIndex);
+      Generation generation = generations.getLast();
+      CommandPass pass = next.job.commit(generation, metrics);
+      publishState(next.index, pass.getCsn(), pass.getCatalog());
+      queue.removeApplied();
+      components.log().acknowledgeDelivery(next.index);
+      CommandResult result = pass.createResult(next.command.sections().isEmpty() ? 0 : next.term);
+      metrics.skippedBlocks().add(result.skippedLinkIds().size());
+      components.onApplied().accept(result);
+      if (generation.getSizeBytes() >= settings.getGenerationLimitBytes()
+          || generation.getLargestPartitionBytes() >= settings.generationPartitionBytes()) {
+        closeGeneration();
+      }
+      closeEpochIfDue();
+    }
+  }
+
+  private long getMaxUnflushedBytes() {
+    return settings.cacheBytes() / 4 * 3;
+  }
+
+  private void publishState(long index, long csn, Catalog catalog) {
+    RecordCache cache = state.getCache();
+    long totalBytes = 0;
+    for (Generation generation : generations) {
+      totalBytes += generation.getSizeBytes();
+    }
+    unflushedBytes = totalBytes;
+    state.publishApplied(
+        new AppliedState(
+            index,
+            csn,
+            catalog,
+            cache.getWindow(),
+            unflushedAddress,
+            cache.getEndAddress(),
+            generations));
+  }
+
+  private void closeEpochIfDue() {
+    if (installing || state.getApplied().csn() == epochStartCsn) {
+      return;
+    }
+    long ageMillis = clock.getMonotonicMillis() - epochStartMillis;
+    if (ageMillis >= (queue.isEmpty() ? settings.minEpochMillis() : settings.maxEpochMillis())) {
+      closeEpoch();
+    } else if (!epochTimerSet) {
+      epochTimerSet = true;
+      loop.schedule(
+          Math.max(1, settings.minEpochMillis()),
+          () -> {
+            epochTimerSet = false;
+            closeEpochIfDue();
+          });
+    }
+  }
+
+  private void closeEpoch() {
+    AppliedState applied = state.getApplied();
+    if (applied.csn() > epochStartCsn) {
+      components
+          .feed()
+          .addEpoch(
+              new Epoch(
+                  epochStartAddress,
+                  applied,
+                  generations.getLast().takeEpochPartitions(applied.endAddress())));
+      epochStartCsn = applied.csn();
+      epochStartMillis = clock.getMonotonicMillis();
+    }
+    epochStartAddress = applied.endAddress();
+  }
+
+  private void closeAgedGeneration() {
+    closeGeneration();
+    loop.schedule(settings.generationMillis(), this::closeAgedGeneration);
+  }
+
+  private void closeGeneration() {
+    AppliedState end = state.getApplied();
+    if (installing || end.index() == generationStartIndex) {
+      return;
+    }
+    closeEpoch();
+    flusher.flushGeneration(
+        generations.getLast(), end, () -> loop.execute(() -> releaseGeneration(end)));
+    generations = Stream.concat(generations.stream(), Stream.of(new Generation())).toList();
+    generationStartIndex = end.index();
+  }
+
+  private void releaseGeneration(AppliedState end) {
+    generations = List.copyOf(generations.subList(1, generations.size()));
+    unflushedAddress = end.endAddress();
+    state.getCache().markFlushed(unflushedAddress);
+    AppliedState applied = state.getApplied();
+    publishState(applied.index(), applied.csn(), applied.catalog());
+    applyPreparedCommands();
+  }
+}

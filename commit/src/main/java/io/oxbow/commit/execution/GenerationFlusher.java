@@ -1,0 +1,228 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.cache.CacheWindow;
+import io.oxbow.commit.cache.EntrySorter;
+import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.PartitionChanges;
+import io.oxbow.commit.feed.ChunkEncoder;
+import io.oxbow.commit.feed.FeedLog;
+import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.commit.state.StoreMetadata;
+import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.EffectBatch;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes closed generations to the feed log and the store. Workers sort and encode ranges of
+ * partitions in parallel; the flush loop, which makes every change to the store, completes the
+ * generations in order. Its methods may be called from any thread.
+ */
+final class GenerationFlusher {
+  private final Clock clock;
+  private final EventLoop loop;
+  private final Executor workers;
+  private final PipelineSettings settings;
+  private final RetentionSettings retention;
+  private final CommitState state;
+  private final FeedLog feedLog;
+  private final ReplicatedLog log;
+  private final Queue<Step> steps = new ArrayDeque<>();
+  private long lastDurableMillis;
+  private volatile long compactionDebtBytes;
+
+  /** An action that runs once its parts, and all earlier steps, are complete. */
+  private static final class Step {
+    final Runnable action;
+    int pendingPartCount;
+
+    Step(int pendingPartCount, Runnable action) {
+      this.pendingPartCount = pendingPartCount;
+      this.action = action;
+    }
+  }
+
+  /** Adjacent partitions of a generation. A worker fills it, and the flush loop then reads it. */
+  private static final class Part {
+    final List<PartitionChanges> partitions = new ArrayList<>();
+    final SequencedMap<String, List<byte[]>> chunks = new LinkedHashMap<>();
+    long sizeBytes;
+    @Nullable EffectBatch batch;
+    CommittedStore.@Nullable SortedRun run;
+  }
+
+  GenerationFlusher(
+      Environment environment,
+      PipelineSettings settings,
+      RetentionSettings retention,
+      CommitState state,
+      FeedLog feedLog,
+      ReplicatedLog log) {
+    this.clock = environment.getClock();
+    this.loop = environment.createLoop("commit-flush");
+    this.workers = environment.createWorkerPool("commit-sort", settings.flushThreadCount());
+    this.settings = settings;
+    this.retention = retention;
+    this.state = state;
+    this.feedLog = feedLog;
+    this.log = log;
+    this.lastDurableMillis = clock.getMonotonicMillis();
+    loop.execute(this::runUpkeep);
+  }
+
+  long getCompactionDebtBytes() {
+    return compactionDebtBytes;
+  }
+
+  /** Runs {@code action} on the flush loop, after the generations submitted so far. */
+  void runInOrder(Runnable action) {
+    loop.execute(
+        () -> {
+          steps.add(new Step(0, action));
+          runReadySteps();
+        });
+  }
+
+  /** Flushes {@code generation}, which ends at {@code end}, and calls back on the flush loop. */
+  void flushGeneration(Generation generation, AppliedState end, Runnable onFlushed) {
+    loop.execute(
+        () -> {
+          boolean ingest = generation.getSizeBytes() >= settings.ingestBytes();
+          List<Part> parts = splitPartitions(generation, ingest ? settings.flushThreadCount() : 1);
+          Step step =
+              new Step(
+                  parts.size(),
+                  () -> {
+                    storeParts(parts, end);
+                    onFlushed.run();
+                  });
+          steps.add(step);
+          for (Part part : parts) {
+            workers.execute(
+                () -> {
+                  preparePart(part, end.window(), ingest);
+                  loop.execute(
+                      () -> {
+                        step.pendingPartCount--;
+                        runReadySteps();
+                      });
+                });
+          }
+          runReadySteps();
+        });
+  }
+
+  private void runReadySteps() {
+    while (!steps.isEmpty() && steps.peek().pendingPartCount == 0) {
+      steps.remove().action.run();
+    }
+  }
+
+  private static List<Part> splitPartitions(Generation generation, int maxPartCount) {
+    List<PartitionChanges> partitions = generation.listPartitions();
+    long partBytes =
+        Math.ceilDiv(
+            partitions.stream().mapToLong(PartitionChanges::getSizeBytes).sum(), maxPartCount);
+    List<Part> parts = new ArrayList<>();
+    for (PartitionChanges changes : partitions) {
+      if (parts.isEmpty() || parts.getLast().sizeBytes >= partBytes) {
+        parts.add(new Part());
+      }
+      parts.getLast().partitions.add(changes);
+      parts.getLast().sizeBytes += changes.getSizeBytes();
+    }
+    return parts;
+  }
+
+  private void preparePart(Part part, CacheWindow window, boolean ingest) {
+    EffectBatch batch = new EffectBatch(Math.toIntExact(part.sizeBytes));
+    for (PartitionChanges changes : part.partitions) {
+      long[] sorted = EntrySorter.sortLatest(window, changes.copyAddresses(0, Long.MAX_VALUE - 1));
+      for (long address : sorted) {
+        window.copyTo(address, batch);
+      }
+      String partition = changes.getPartition();
+      if (!partition.equals(SessionRecord.PARTITION)) {
+        part.chunks.put(partition, ChunkEncoder.encodeChunks(partition, window, sorted));
+      }
+    }
+    if (ingest) {
+      part.run = state.getStore().prepareRun(batch);
+    } else {
+      part.batch = batch;
+    }
+  }
+
+  private void storeParts(List<Part> parts, AppliedState end) {
+    long nowMillis = clock.getWallClockMillis();
+    SequencedMap<String, List<byte[]>> chunks = new LinkedHashMap<>();
+    List<CommittedStore.SortedRun> runs = new ArrayList<>();
+    EffectBatch batch = new EffectBatch(256);
+    for (Part part : parts) {
+      chunks.putAll(part.chunks);
+      if (part.run != null) {
+        runs.add(part.run);
+      } else if (part.batch != null) {
+        batch = part.batch;
+      }
+    }
+    if (end.csn() > feedLog.getEndCsn()) {
+      feedLog.append(end.csn(), nowMillis, chunks);
+    }
+    CommittedStore store = state.getStore();
+    Position position =
+        Position.newBuilder().setHistoryId(log.getStatus().historyId()).setCsn(end.csn()).build();
+    byte[] metadata =
+        StoreMetadata.decode(store.getMetadata())
+            .advance(
+                end.index(),
+                new StoreMetadata.Sample(nowMillis, end.csn()),
+                retention.tombstoneMillis())
+            .encode();
+    if (runs.isEmpty()) {
+      store.apply(batch, position, metadata);
+    } else {
+      store.ingest(runs, position, metadata);
+      reportDurable(end.index());
+    }
+    feedLog.truncate(nowMillis);
+    compactionDebtBytes = store.getKeyValueStore().getCompactionDebtBytes();
+  }
+
+  private void reportDurable(long index) {
+    lastDurableMillis = clock.getMonotonicMillis();
+    log.markStateDurable(index);
+  }
+
+  private void runUpkeep() {
+    CommittedStore store = state.getStore();
+    StoreMetadata metadata = StoreMetadata.decode(store.getMetadata());
+    if (clock.getMonotonicMillis() - lastDurableMillis >= settings.durableMillis()) {
+      store.flush();
+      reportDurable(metadata.appliedIndex());
+    }
+    long nowMillis = clock.getWallClockMillis();
+    feedLog.truncate(nowMillis);
+    compactionDebtBytes = store.getKeyValueStore().getCompactionDebtBytes();
+    boolean hasMore =
+        store.sweepTombstones(
+            metadata.findCsnOlderThan(nowMillis, retention.tombstoneMillis()),
+            retention.sweepRecordCount());
+    loop.schedule(retention.getSweepDelayMillis(hasMore), this::runUpkeep);
+  }
+}

@@ -1,0 +1,34 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Write;
+import org.jspecify.annotations.Nullable;
+
+/** A write of a command, with its latest execution, which {@link WriteRunner} may reuse. */
+final class PendingWrite {
+  final Write write;
+  final SessionProgress session;
+  final long sequence;
+  final long contentHash;
+  final long[] requires;
+
+  @Nullable Execution execution;
+
+  /** The catalog that {@code execution} ran with. */
+  @Nullable Catalog catalog;
+
+  /** The runner's log has the execution's reads from this index, and then its effects. */
+  int accessIndex;
+
+  int readCount;
+  boolean mispredicted;
+
+  PendingWrite(Write write, SessionProgress session) {
+    this.write = write;
+    this.session = session;
+    this.sequence = write.getSequence();
+    this.contentHash = write.getContentHash();
+    this.requires = write.getRequires();
+  }
+}

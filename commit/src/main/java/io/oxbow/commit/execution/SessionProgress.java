@@ -1,0 +1,33 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.VerdictRun;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One session within one command. */
+final class SessionProgress {
+  final SessionKey key;
+  final Slot slot;
+
+  /** The record as of the current pass, or null before the pass has read it. */
+  @Nullable SessionRecord record;
+
+  /** The CSN of the session's last executed write in the current pass; 0 without one. */
+  long lastCsn;
+
+  /** The runs that the final pass has started, oldest first. */
+  final List<VerdictWriter.OpenRun> runs = new ArrayList<>(1);
+
+  /** The last stored run that a duplicate needed, since duplicates come in sequence. */
+  @Nullable VerdictRun storedRun;
+
+  String storedRunSet = "";
+
+  SessionProgress(SessionKey key, Slot slot) {
+    this.key = key;
+    this.slot = slot;
+  }
+}

@@ -1,0 +1,35 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.engine.RecordKey;
+import org.jspecify.annotations.Nullable;
+
+/** One key of a {@link WorkingSet}: its value before the command, and in the current pass. */
+final class Slot {
+  /** Where {@code baseValue} came from. */
+  enum Source {
+    /** Nothing has read the key. */
+    UNREAD,
+    /** It missed the cache, and counts as absent until the next batched read of the store. */
+    ASSUMED_ABSENT,
+    CACHE,
+    STORE
+  }
+
+  final RecordKey key;
+  Source source = Source.UNREAD;
+  byte @Nullable [] baseValue;
+  long baseVersion;
+
+  /** The cache entry that {@code baseValue} was copied from. */
+  long baseAddress;
+
+  /** The pass that last wrote the key. The next two fields belong to it. */
+  int writtenPass;
+
+  byte @Nullable [] writtenValue;
+  long writtenVersion;
+
+  Slot(RecordKey key) {
+    this.key = key;
+  }
+}

@@ -1,0 +1,176 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.execution.DecodedSection.Source;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.SetReader;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the verdict runs and exceptions of a command's final pass, on the executor loop. */
+final class VerdictWriter {
+  /** Bounds what a look-up of one verdict decodes. */
+  private static final int MAX_RUN_VERDICTS = 256;
+
+  private final CommitState state;
+  private final WorkingSet records;
+  private final long timeMillis;
+  private final List<OpenRun> runs = new ArrayList<>();
+
+  /** Consecutive verdicts of a session in one replica set; all expired if the builder has none. */
+  static final class OpenRun {
+    private final Source source;
+    private final SessionProgress session;
+    private final VerdictRun.Builder builder;
+    private final long firstSequence;
+    private final boolean expired;
+    private long lastSequence;
+    private long version;
+
+    private OpenRun(
+        Source source, SessionProgress session, long sequence, boolean expired, long timeMillis) {
+      this.source = source;
+      this.session = session;
+      this.builder = new VerdictRun.Builder(sequence, timeMillis);
+      this.firstSequence = sequence;
+      this.expired = expired;
+    }
+  }
+
+  VerdictWriter(CommitState state, WorkingSet records, long timeMillis) {
+    this.state = state;
+    this.records = records;
+    this.timeMillis = timeMillis;
+  }
+
+  /** Records the verdict of an executed write. */
+  Verdict addVerdict(
+      Source source, PendingWrite pending, SessionRecord record, Execution execution, long csn) {
+    Verdict verdict = createVerdict(pending, execution, csn);
+    OpenRun run = extendRun(source, pending, false, csn);
+    run.builder.addVerdict(verdict);
+    record.addReplicaSet(source.replicaSet());
+    return verdict;
+  }
+
+  void addException(Source source, PendingWrite pending, Verdict verdict) {
+    writeRecord(
+        source.setRecords().createExceptionKey(verdict.csn()),
+        verdict.csn(),
+        new ExceptionRecord(pending.write, verdict).encode());
+  }
+
+  /**
+   * Makes sure that the replica set of a duplicate holds its first verdict, which it lacks if the
+   * scanner made the first attempt at another site.
+   */
+  void addDuplicate(Source source, PendingWrite pending, SessionRecord record, long csn) {
+    VerdictRun ownRun = findRun(source.replicaSet(), pending);
+    Verdict first =
+        ownRun == null || ownRun.isExpired()
+            ? findFirstVerdict(pending, record)
+            : ownRun.findVerdict(pending.sequence);
+    if (ownRun == null) {
+      OpenRun run = extendRun(source, pending, first == null, csn);
+      if (first != null) {
+        run.builder.addVerdict(first);
+      }
+    }
+    if (first != null && first.contentHash() != pending.contentHash) {
+      Execution rejection =
+          Execution.createConflict(
+              "sequence_reused",
+              "sequence " + pending.sequence + " already belongs to a write with different content",
+              Map.of("csn", first.csn()));
+      addException(source, pending, createVerdict(pending, rejection, csn));
+    }
+  }
+
+  /** Returns the verdict of the write that first used the sequence, or null if it has expired. */
+  @Nullable Verdict findFirstVerdict(PendingWrite pending, SessionRecord record) {
+    for (String replicaSet : record.getReplicaSets()) {
+      VerdictRun run = findRun(replicaSet, pending);
+      if (run != null && !run.isExpired()) {
+        return run.findVerdict(pending.sequence);
+      }
+    }
+    return null;
+  }
+
+  void finishRuns() {
+    for (OpenRun run : runs) {
+      writeRecord(
+          run.source.setRecords().createVerdictRunKey(run.session.key, run.lastSequence),
+          run.version,
+          run.builder.build());
+    }
+  }
+
+  private static Verdict createVerdict(PendingWrite pending, Execution execution, long csn) {
+    Outcome outcome = execution.getOutcome();
+    byte[] detail = outcome == Outcome.CONFLICT ? execution.getReason() : execution.getResult();
+    return new Verdict(pending.sequence, csn, outcome, detail, pending.contentHash);
+  }
+
+  private OpenRun extendRun(Source source, PendingWrite pending, boolean expired, long csn) {
+    List<OpenRun> sessionRuns = pending.session.runs;
+    OpenRun run = sessionRuns.isEmpty() ? null : sessionRuns.getLast();
+    if (run == null
+        || run.lastSequence + 1 != pending.sequence
+        || run.expired != expired
+        || pending.sequence - run.firstSequence >= MAX_RUN_VERDICTS
+        || !run.source.replicaSet().equals(source.replicaSet())) {
+      run = new OpenRun(source, pending.session, pending.sequence, expired, timeMillis);
+      sessionRuns.add(run);
+      runs.add(run);
+    }
+    run.lastSequence = pending.sequence;
+    run.version = csn;
+    return run;
+  }
+
+  /** Returns the run of {@code replicaSet} that holds the write's sequence, in this command too. */
+  private @Nullable VerdictRun findRun(String replicaSet, PendingWrite pending) {
+    SessionProgress session = pending.session;
+    long sequence = pending.sequence;
+    VerdictRun known = session.storedRun;
+    if (known != null
+        && session.storedRunSet.equals(replicaSet)
+        && known.firstSequence() <= sequence
+        && sequence <= known.lastSequence()) {
+      return known;
+    }
+    VerdictRun found = null;
+    for (OpenRun run : session.runs) {
+      if (run.firstSequence <= sequence
+          && sequence <= run.lastSequence
+          && run.source.replicaSet().equals(replicaSet)) {
+        found = VerdictRun.decode(run.lastSequence, run.builder.build());
+      }
+    }
+    if (found == null) {
+      SetRecords set = new SetRecords(replicaSet);
+      found =
+          state.<@Nullable VerdictRun>readView(
+              view -> new SetReader(view, set).findRun(session.key, sequence));
+    }
+    if (found != null) {
+      session.storedRun = found;
+      session.storedRunSet = replicaSet;
+    }
+    return found;
+  }
+
+  private void writeRecord(RecordKey key, long version, byte[] value) {
+    records.write(records.getSlot(key), version, value);
+  }
+}

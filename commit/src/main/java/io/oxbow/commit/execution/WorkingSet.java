@@ -1,0 +1,190 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.cache.CacheWindow;
+import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.RecordCache;
+import io.oxbow.commit.execution.Slot.Source;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.Effect;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records that one command touches. The command runs over them in passes, each of which starts
+ * again from the base values. A worker owns it first, and then the executor loop.
+ */
+final class WorkingSet {
+  private final CommitState state;
+  private final RecordCache cache;
+  private final List<Slot> slots;
+  private final List<Slot> assumedSlots = new ArrayList<>();
+
+  /** A change that the base values may lack has at least this cache address. */
+  private final long startAddress;
+
+  private @Nullable Slot[] table;
+  private int pass;
+  private boolean speculative = true;
+  private int storeReadCount;
+
+  WorkingSet(CommitState state, int expectedKeyCount) {
+    this.state = state;
+    this.cache = state.getCache();
+    this.startAddress = state.getApplied().endAddress();
+    this.slots = new ArrayList<>(expectedKeyCount);
+    this.table = new Slot[Integer.highestOneBit(Math.max(8, expectedKeyCount)) * 4];
+  }
+
+  int getStoreReadCount() {
+    return storeReadCount;
+  }
+
+  /** Forgets the previous pass's writes. */
+  void startPass() {
+    pass++;
+  }
+
+  Slot getSlot(RecordKey key) {
+    int mask = table.length - 1;
+    int index = key.hashCode() & mask;
+    for (Slot slot; (slot = table[index]) != null; index = (index + 1) & mask) {
+      if (slot.key.equals(key)) {
+        return slot;
+      }
+    }
+    Slot added = new Slot(key);
+    table[index] = added;
+    slots.add(added);
+    if (2 * slots.size() > table.length) {
+      growTable();
+    }
+    return added;
+  }
+
+  byte @Nullable [] read(Slot slot) {
+    if (slot.writtenPass == pass) {
+      return slot.writtenValue;
+    }
+    if (slot.source == Source.UNREAD) {
+      loadBase(slot, speculative);
+    }
+    return slot.baseValue;
+  }
+
+  /** Reads a key whose absence would make the rest of a speculative pass useless. */
+  byte @Nullable [] readNow(Slot slot) {
+    if (slot.source == Source.UNREAD) {
+      loadBase(slot, false);
+    }
+    return read(slot);
+  }
+
+  void write(Slot slot, long version, byte @Nullable [] value) {
+    slot.writtenPass = pass;
+    slot.writtenValue = value;
+    slot.writtenVersion = version;
+  }
+
+  /** Reads the keys that were assumed absent in one batch, and returns whether any is present. */
+  boolean loadAssumedSlots() {
+    if (assumedSlots.isEmpty()) {
+      return false;
+    }
+    List<RecordKey> keys = new ArrayList<>(assumedSlots.size());
+    assumedSlots.forEach(slot -> keys.add(slot.key));
+    List<@Nullable Effect> records = state.useStore(store -> store.multiGet(keys));
+    boolean anyPresent = false;
+    for (int index = 0; index < keys.size(); index++) {
+      Effect record = records.get(index);
+      setStoredBase(assumedSlots.get(index), record);
+      anyPresent |= record != null;
+    }
+    assumedSlots.clear();
+    return anyPresent;
+  }
+
+  /** Brings the base values up to date, once every earlier command has been applied. */
+  void endSpeculation() {
+    speculative = false;
+    CacheWindow window = cache.getWindow();
+    if (window.getStartAddress() > startAddress) {
+      // Changes made during the speculation have been evicted already.
+      slots.forEach(slot -> slot.source = Source.UNREAD);
+      return;
+    }
+    if (cache.getEndAddress() == startAddress) {
+      return;
+    }
+    for (Slot slot : slots) {
+      if (slot.source != Source.UNREAD) {
+        long address = cache.find(window, slot.key, startAddress);
+        if (address != RecordCache.NOT_FOUND) {
+          setCachedBase(slot, window, address);
+        }
+      }
+    }
+  }
+
+  /** Puts the last pass's writes in the cache, and the records that it only read as clean ones. */
+  void install(Generation generation) {
+    long agingAddress = cache.getAgingAddress();
+    for (Slot slot : slots) {
+      boolean mayBeCached = slot.source != Source.STORE;
+      if (slot.writtenPass == pass) {
+        long address = cache.put(slot.key, slot.writtenVersion, slot.writtenValue, mayBeCached);
+        generation.addChange(
+            slot.key, address, RecordCache.getEntryBytes(slot.key, slot.writtenValue));
+      } else if (slot.baseValue != null
+          && (slot.source == Source.STORE
+              || (slot.source == Source.CACHE && slot.baseAddress < agingAddress))) {
+        cache.put(slot.key, slot.baseVersion, slot.baseValue, mayBeCached);
+        generation.addCleanBytes(RecordCache.getEntryBytes(slot.key, slot.baseValue));
+      }
+    }
+  }
+
+  private void loadBase(Slot slot, boolean mayAssumeAbsent) {
+    CacheWindow window;
+    long address;
+    do {
+      window = cache.getWindow();
+      address = cache.find(window, slot.key, 0);
+    } while (address == RecordCache.STALE_WINDOW);
+    if (address != RecordCache.NOT_FOUND) {
+      setCachedBase(slot, window, address);
+    } else if (mayAssumeAbsent) {
+      slot.source = Source.ASSUMED_ABSENT;
+      assumedSlots.add(slot);
+    } else {
+      setStoredBase(slot, state.<@Nullable Effect>useStore(store -> store.get(slot.key)));
+    }
+  }
+
+  private static void setCachedBase(Slot slot, CacheWindow window, long address) {
+    slot.source = Source.CACHE;
+    slot.baseAddress = address;
+    slot.baseVersion = window.getVersion(address);
+    slot.baseValue = window.copyValue(address);
+  }
+
+  private void setStoredBase(Slot slot, @Nullable Effect record) {
+    storeReadCount++;
+    slot.source = Source.STORE;
+    slot.baseVersion = record == null ? 0 : record.version();
+    slot.baseValue = record == null ? null : record.value();
+  }
+
+  private void growTable() {
+    table = new Slot[table.length * 2];
+    int mask = table.length - 1;
+    for (Slot slot : slots) {
+      int index = slot.key.hashCode() & mask;
+      while (table[index] != null) {
+        index = (index + 1) & mask;
+      }
+      table[index] = slot;
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteExecutor;
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a command's writes over its {@link WorkingSet}. Execution is a function of the catalog and
+ * the values read, so a later pass reuses an execution unless one of those differs. That is why the
+ * results do not depend on what speculation happened to see.
+ */
+final class WriteRunner implements RecordReader {
+  private static final int ACCESSES_PER_WRITE = 5;
+
+  private final WorkingSet records;
+  private final WriteExecutor executor;
+
+  /** The reads and effects of all executions, as parallel arrays. */
+  private Slot[] accessedSlots;
+
+  private byte[] @Nullable [] accessedValues;
+  private int accessCount;
+  private int executionCount;
+
+  WriteRunner(WorkingSet records, WriteExecutor executor, int writeCount) {
+    this.records = records;
+    this.executor = executor;
+    accessedSlots = new Slot[ACCESSES_PER_WRITE * (writeCount + 1)];
+    accessedValues = new byte[accessedSlots.length][];
+  }
+
+  static boolean isMispredicted(Write write, Execution execution) {
+    return write.getPredictedOutcome() == Outcome.DEFERRED
+        ? execution.getOutcome() == Outcome.CONFLICT
+        : write.differsFromPrediction(execution);
+  }
+
+  int getExecutionCount() {
+    return executionCount;
+  }
+
+  /** Applies the write's effects at {@code csn}, and returns its execution. */
+  Execution run(PendingWrite pending, Catalog catalog, String replicaSet, long csn) {
+    Execution execution = pending.execution;
+    if (execution == null || !catalog.equals(pending.catalog) || hasChangedRead(pending)) {
+      execution = execute(pending, catalog, replicaSet);
+    }
+    int effectIndex = pending.accessIndex + pending.readCount;
+    for (int end = effectIndex + execution.getEffectCount(); effectIndex < end; effectIndex++) {
+      records.write(accessedSlots[effectIndex], csn, accessedValues[effectIndex]);
+    }
+    return execution;
+  }
+
+  @Override
+  public byte @Nullable [] read(RecordKey key) {
+    Slot slot = records.getSlot(key);
+    byte[] value = records.read(slot);
+    recordAccess(slot, value);
+    return value;
+  }
+
+  private boolean hasChangedRead(PendingWrite pending) {
+    for (int index = pending.accessIndex, end = index + pending.readCount; index < end; index++) {
+      if (!Arrays.equals(accessedValues[index], records.read(accessedSlots[index]))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Execution execute(PendingWrite pending, Catalog catalog, String replicaSet) {
+    executionCount++;
+    Write write = pending.write;
+    pending.accessIndex = accessCount;
+    Execution execution =
+        isAcceptedBy(catalog, write, replicaSet)
+            ? executor.execute(catalog, write, this)
+            : Execution.createConflict(
+                Execution.FORBIDDEN,
+                "site " + write.getSite() + " is not in replica set " + replicaSet,
+                Map.of("site", write.getSite()));
+    pending.readCount = accessCount - pending.accessIndex;
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      recordAccess(records.getSlot(execution.getEffectKey(index)), execution.getEffectValue(index));
+    }
+    pending.execution = execution;
+    pending.catalog = catalog;
+    pending.mispredicted = isMispredicted(write, execution);
+    return execution;
+  }
+
+  /** A node may submit only the writes that its own replica set accepted. */
+  private static boolean isAcceptedBy(Catalog catalog, Write write, String replicaSet) {
+    SiteRecord site = catalog.getAcceptingSite(write);
+    return site != null
+        ? site.replicaSet().equals(replicaSet)
+        : replicaSet.equals(Catalog.HEADQUARTERS) && write.getSite().equals(replicaSet);
+  }
+
+  private void recordAccess(Slot slot, byte @Nullable [] value) {
+    if (accessCount == accessedSlots.length) {
+      accessedSlots = Arrays.copyOf(accessedSlots, 2 * accessCount);
+      accessedValues = Arrays.copyOf(accessedValues, 2 * accessCount);
+    }
+    accessedSlots[accessCount] = slot;
+    accessedValues[accessCount++] = value;
+  }
+}

@@ -1,0 +1,44 @@
+package io.oxbow.commit.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The encoded changes of some partitions over contiguous CSNs. One thread at a time uses it. */
+public final class ChangeRange {
+  private final long fromCsn;
+  private final List<byte[]> chunks = new ArrayList<>();
+  private long toCsn;
+  private long sizeBytes;
+
+  ChangeRange(long fromCsn) {
+    this.fromCsn = fromCsn;
+    this.toCsn = fromCsn;
+  }
+
+  /** Returns the exclusive start, which may precede the CSN that the reader asked for. */
+  public long getFromCsn() {
+    return fromCsn;
+  }
+
+  public long getToCsn() {
+    return toCsn;
+  }
+
+  /** Returns the chunks in the order in which they apply. */
+  public List<byte[]> getChunks() {
+    return chunks;
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  void addChunk(byte[] chunk) {
+    chunks.add(chunk);
+    sizeBytes += chunk.length;
+  }
+
+  void extendTo(long csn) {
+    toCsn = csn;
+  }
+}

@@ -1,0 +1,76 @@
+package io.oxbow.commit.feed;
+
+import io.oxbow.commit.settings.FeedSettings;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads changes from memory if they are recent, and else from the log. Owned by the feed loop. */
+final class ChangeSource {
+  /** Bounds the disk reads of one frame for partitions that rarely change. */
+  private static final int MAX_GENERATIONS_PER_READ = 256;
+
+  private final Clock clock;
+  private final EventLoop loop;
+  private final Executor readers;
+  private final FeedSettings settings;
+  private final FeedLog log;
+  private RecentChanges recent;
+
+  ChangeSource(
+      Clock clock,
+      EventLoop loop,
+      Executor readers,
+      FeedSettings settings,
+      FeedLog log,
+      AppliedState state) {
+    this.clock = clock;
+    this.loop = loop;
+    this.readers = readers;
+    this.settings = settings;
+    this.log = log;
+    this.recent = new RecentChanges(state);
+  }
+
+  /** Returns the latest state whose changes can be read. */
+  AppliedState getState() {
+    return recent.getState();
+  }
+
+  void addEpoch(Epoch epoch) {
+    recent.addEpoch(epoch, clock.getMonotonicMillis());
+  }
+
+  void dropOldEpochs() {
+    recent.dropEpochs(log.getEndCsn(), clock.getMonotonicMillis() - settings.recentMillis());
+  }
+
+  /** Starts again from {@code state}, which a checkpoint installed. */
+  void reset(AppliedState state) {
+    recent = new RecentChanges(state);
+  }
+
+  /**
+   * Calls {@code onRead} on the feed loop, possibly before returning, with the changes after {@code
+   * afterCsn}, or with null if they have been truncated.
+   */
+  void readChanges(
+      List<String> partitions,
+      long afterCsn,
+      int maxBytes,
+      Consumer<@Nullable ChangeRange> onRead) {
+    if (afterCsn >= recent.getStartCsn()) {
+      onRead.accept(recent.read(partitions, afterCsn, maxBytes));
+      return;
+    }
+    readers.execute(
+        () -> {
+          ChangeRange range = log.read(partitions, afterCsn, maxBytes, MAX_GENERATIONS_PER_READ);
+          loop.execute(() -> onRead.accept(range));
+        });
+  }
+}

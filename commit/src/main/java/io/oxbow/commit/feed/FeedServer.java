@@ -1,0 +1,290 @@
+package io.oxbow.commit.feed;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.commit.cache.PartitionChanges;
+import io.oxbow.commit.settings.FeedSettings;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.Readiness;
+import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.snapshot.SnapshotSender;
+import io.oxbow.replication.snapshot.SnapshotSettings;
+import io.oxbow.replication.snapshot.SnapshotSource;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.Query;
+import io.oxbow.replication.wire.QueryReply;
+import io.oxbow.replication.wire.SnapshotRequest;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.service.QueryServer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the FEED links of one member: frames, snapshots and queries. It runs on its own loop, and
+ * its public methods may be called from any thread.
+ */
+public final class FeedServer {
+  /** Replies that a site does not read must not accumulate here. */
+  private static final long MAX_QUEUED_BYTES = 128 << 20;
+
+  /**
+   * What the feed works with.
+   *
+   * @param runAfterFlush runs its argument once the store has everything that has been applied
+   * @param queries used on the main loop
+   */
+  public record Components(
+      CommitState state,
+      FeedLog feedLog,
+      ReplicatedLog log,
+      Readiness readiness,
+      Executor readers,
+      Consumer<Runnable> runAfterFlush,
+      QueryServer queries) {}
+
+  /**
+   * A site's feed from this member.
+   *
+   * @param snapshotBytes what its current snapshot transfer has sent; -1 without one
+   */
+  public record SiteFeed(long acknowledgedCsn, long snapshotBytes) {}
+
+  private final Environment environment;
+  private final EventLoop loop;
+  private final FeedSettings settings;
+  private final Components components;
+  private final ChangeSource source;
+  private final Subscription.Context context;
+  private final SnapshotViews snapshotViews;
+  private final SnapshotSource snapshots;
+  private final Set<FeedLink> links = new LinkedHashSet<>();
+  private final Map<String, List<FeedLink>> linksBySetPartition = new HashMap<>();
+  private boolean suspended;
+  private volatile Map<String, SiteFeed> siteFeeds = Map.of();
+
+  public FeedServer(
+      Environment environment,
+      FeedSettings settings,
+      SnapshotSettings snapshotSettings,
+      Components components) {
+    this.environment = environment;
+    this.loop = environment.createLoop("commit-feed");
+    this.settings = settings;
+    this.components = components;
+    source =
+        new ChangeSource(
+            environment.getClock(),
+            loop,
+            components.readers(),
+            settings,
+            components.feedLog(),
+            components.state().getApplied());
+    context =
+        new Subscription.Context(
+            environment.getClock(),
+            settings,
+            source,
+            environment.getMetrics().getCounter("commit_feed_bytes", "Chunk bytes in frames"));
+    snapshotViews =
+        new SnapshotViews(
+            loop,
+            components.state(),
+            components.runAfterFlush(),
+            snapshotSettings.viewTimeoutMillis());
+    snapshots =
+        new SnapshotSource(
+            environment,
+            loop,
+            components.readers(),
+            snapshotSettings,
+            snapshotViews::openViewAtLeast);
+  }
+
+  public void start(MessageLink.Timeouts timeouts) {
+    MessageLink.listen(environment, loop, timeouts, Channel.FEED, _ -> new FeedLink());
+    loop.execute(this::runTick);
+  }
+
+  public Map<String, SiteFeed> getSiteFeeds() {
+    return siteFeeds;
+  }
+
+  public void addEpoch(Epoch epoch) {
+    loop.execute(
+        () -> {
+          source.addEpoch(epoch);
+          for (PartitionChanges changes : epoch.partitions()) {
+            for (FeedLink link :
+                linksBySetPartition.getOrDefault(changes.getPartition(), List.of())) {
+              if (link.subscription != null) {
+                link.subscription.sendUrgently();
+              }
+            }
+          }
+        });
+  }
+
+  /** Closes all links, and calls back once nothing here uses the store. */
+  public void suspend(Runnable onSuspended) {
+    loop.execute(
+        () -> {
+          suspended = true;
+          links.forEach(FeedLink::close);
+          snapshots.releaseViews();
+          snapshotViews.runWhenUnused(onSuspended);
+        });
+  }
+
+  /** Continues from {@code state}, which a checkpoint installed. */
+  public void resume(AppliedState state) {
+    loop.execute(
+        () -> {
+          suspended = false;
+          source.reset(state);
+        });
+  }
+
+  /** Calls {@code onRead} on the feed loop, with null if the changes have been truncated. */
+  public void readChanges(
+      String partition, long afterCsn, int maxBytes, Consumer<@Nullable ChangeRange> onRead) {
+    loop.execute(() -> source.readChanges(List.of(partition), afterCsn, maxBytes, onRead));
+  }
+
+  private void runTick() {
+    source.dropOldEpochs();
+    boolean hasLeader = components.log().getStatus().leader() != null;
+    Map<String, SiteFeed> feeds = new HashMap<>();
+    for (FeedLink link : links) {
+      if (link.subscription != null) {
+        link.subscription.sendPaced(hasLeader);
+        feeds.put(link.site, new SiteFeed(link.acknowledgedCsn, link.snapshotBytes));
+      }
+    }
+    siteFeeds = feeds;
+    loop.schedule(Math.ceilDiv(settings.pacingMillis(), 2), this::runTick);
+  }
+
+  private final class FeedLink implements MessageLink.Handler {
+    private @Nullable MessageLink link;
+    private @Nullable Subscription subscription;
+    private @Nullable SnapshotSender snapshotSender;
+    private String site = "";
+    private String setPartition = "";
+    private long acknowledgedCsn;
+    private long snapshotBytes = -1;
+
+    @Override
+    public void onOpen(MessageLink opened) {
+      SiteRecord record = source.getState().catalog().getSite(opened.getPeerSite());
+      if (record == null || suspended || !components.readiness().isReady()) {
+        opened.close();
+        return;
+      }
+      link = opened;
+      site = record.name();
+      setPartition = Catalog.getSetPartition(record.replicaSet());
+      links.add(this);
+      linksBySetPartition.computeIfAbsent(setPartition, _ -> new ArrayList<>()).add(this);
+    }
+
+    @Override
+    public void onMessage(MessageLink from, Envelope message) {
+      switch (message.getBodyCase()) {
+        case SUBSCRIBE -> subscribe(from, message.getSubscribe().getPosition());
+        case FEED_ACK -> {
+          acknowledgedCsn = message.getFeedAck().getCsn();
+          if (subscription != null) {
+            subscription.acknowledge(acknowledgedCsn);
+          }
+        }
+        case SNAPSHOT_REQUEST -> sendSnapshot(from, message.getSnapshotRequest());
+        case QUERY -> answerQuery(from, message.getQuery());
+        default -> throw new MalformedDataException(message.getBodyCase() + " on a feed link");
+      }
+      if (from.getQueuedBytes() > MAX_QUEUED_BYTES) {
+        close();
+      }
+    }
+
+    @Override
+    public void onClose(MessageLink closed) {
+      close();
+      if (links.remove(this)) {
+        linksBySetPartition.computeIfPresent(
+            setPartition, (_, peers) -> peers.remove(this) && peers.isEmpty() ? null : peers);
+      }
+    }
+
+    void close() {
+      if (subscription != null) {
+        subscription.end();
+      }
+      if (snapshotSender != null) {
+        snapshotSender.close();
+      }
+      if (link != null) {
+        link.close();
+      }
+    }
+
+    private void subscribe(MessageLink from, Position position) {
+      if (subscription != null) {
+        subscription.end();
+      }
+      acknowledgedCsn = position.getCsn();
+      snapshotBytes = -1;
+      subscription =
+          new Subscription(context, from, position, components.log().getStatus().historyId());
+      subscription.sendUrgently();
+    }
+
+    private void sendSnapshot(MessageLink from, SnapshotRequest request) {
+      if (snapshotSender == null) {
+        snapshotSender =
+            snapshots.openSender(
+                partition ->
+                    source.getState().catalog().getHeldPartitions(site).contains(partition),
+                chunk -> {
+                  snapshotBytes = Math.max(0, snapshotBytes) + chunk.getSerializedSize();
+                  from.send(Envelope.newBuilder().setSnapshotChunk(chunk));
+                });
+      }
+      snapshotSender.onRequest(request);
+    }
+
+    private void answerQuery(MessageLink from, Query query) {
+      Consumer<byte[]> onReply =
+          payload -> {
+            QueryReply.Builder reply =
+                QueryReply.newBuilder()
+                    .setQueryId(query.getQueryId())
+                    .setPayload(UnsafeByteOperations.unsafeWrap(payload));
+            loop.execute(() -> from.send(Envelope.newBuilder().setQueryReply(reply)));
+          };
+      environment
+          .getMainLoop()
+          .execute(
+              () -> {
+                try {
+                  components.queries().answerQuery(site, query.getPayload().toByteArray(), onReply);
+                } catch (MalformedDataException e) {
+                  loop.execute(() -> from.closeMalformed(e));
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.oxbow.commit.feed;
+
+import io.oxbow.commit.cache.CacheWindow;
+import io.oxbow.commit.cache.EntrySorter;
+import io.oxbow.commit.cache.PartitionChanges;
+import io.oxbow.commit.state.AppliedState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest epochs, for subscribers that keep up. A partition's chunks of an epoch are encoded
+ * from the cache when the first subscriber needs them, and then shared. Owned by the feed loop.
+ */
+final class RecentChanges {
+  private final NavigableMap<Long, RetainedEpoch> epochsByToCsn = new TreeMap<>();
+  private AppliedState state;
+  private long startCsn;
+
+  private record RetainedEpoch(
+      long fromAddress, long toAddress, long timeMillis, Map<String, PartitionChunks> partitions) {}
+
+  private static final class PartitionChunks {
+    final PartitionChanges changes;
+    @Nullable List<byte[]> chunks;
+
+    PartitionChunks(PartitionChanges changes) {
+      this.changes = changes;
+    }
+  }
+
+  RecentChanges(AppliedState state) {
+    this.state = state;
+    this.startCsn = state.csn();
+  }
+
+  /** Returns the state at the end of the last epoch. */
+  AppliedState getState() {
+    return state;
+  }
+
+  /** Returns the lowest CSN after which every change is here. */
+  long getStartCsn() {
+    return startCsn;
+  }
+
+  void addEpoch(Epoch epoch, long nowMillis) {
+    Map<String, PartitionChunks> partitions = HashMap.newHashMap(epoch.partitions().size());
+    for (PartitionChanges changes : epoch.partitions()) {
+      partitions.put(changes.getPartition(), new PartitionChunks(changes));
+    }
+    state = epoch.state();
+    epochsByToCsn.put(
+        state.csn(),
+        new RetainedEpoch(epoch.fromAddress(), state.endAddress(), nowMillis, partitions));
+    // What the cache has evicted was flushed, so the feed log has it.
+    long startAddress = state.window().getStartAddress();
+    while (!epochsByToCsn.isEmpty()
+        && epochsByToCsn.firstEntry().getValue().fromAddress() < startAddress) {
+      startCsn = epochsByToCsn.pollFirstEntry().getKey();
+    }
+  }
+
+  /** Drops the epochs through {@code loggedCsn} that were added before {@code timeMillis}. */
+  void dropEpochs(long loggedCsn, long timeMillis) {
+    while (!epochsByToCsn.isEmpty()
+        && epochsByToCsn.firstKey() <= loggedCsn
+        && epochsByToCsn.firstEntry().getValue().timeMillis() < timeMillis) {
+      startCsn = epochsByToCsn.pollFirstEntry().getKey();
+    }
+  }
+
+  /** Returns the changes after {@code afterCsn}, to the first boundary past {@code maxBytes}. */
+  ChangeRange read(List<String> partitions, long afterCsn, int maxBytes) {
+    ChangeRange range = new ChangeRange(afterCsn);
+    for (Map.Entry<Long, RetainedEpoch> entry : epochsByToCsn.tailMap(afterCsn, false).entrySet()) {
+      for (String partition : partitions) {
+        PartitionChunks changed = entry.getValue().partitions().get(partition);
+        if (changed != null) {
+          getChunks(entry.getValue(), changed).forEach(range::addChunk);
+        }
+      }
+      range.extendTo(entry.getKey());
+      if (range.getSizeBytes() >= maxBytes) {
+        break;
+      }
+    }
+    return range;
+  }
+
+  private List<byte[]> getChunks(RetainedEpoch epoch, PartitionChunks partition) {
+    List<byte[]> chunks = partition.chunks;
+    if (chunks == null) {
+      CacheWindow window = state.window();
+      long[] addresses = partition.changes.copyAddresses(epoch.fromAddress(), epoch.toAddress());
+      chunks =
+          ChunkEncoder.encodeChunks(
+              partition.changes.getPartition(), window, EntrySorter.sortLatest(window, addresses));
+      partition.chunks = chunks;
+    }
+    return chunks;
+  }
+}

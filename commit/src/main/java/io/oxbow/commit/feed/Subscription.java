@@ -1,0 +1,167 @@
+package io.oxbow.commit.feed;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.commit.settings.FeedSettings;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.Frame;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.SnapshotRequired;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Metrics;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one link its frames, within a window of unacknowledged bytes. Owned by the feed loop. */
+final class Subscription {
+  /** A frame that only advances the CSN is sent after this many pacing intervals. */
+  private static final int EMPTY_FRAME_PACING_FACTOR = 3;
+
+  /** What a frame costs in the window besides its chunks, which bounds the number in flight. */
+  private static final int FRAME_OVERHEAD_BYTES = 64;
+
+  /** What all subscriptions share. */
+  record Context(Clock clock, FeedSettings settings, ChangeSource source, Metrics.Counter bytes) {}
+
+  private record SentFrame(long toCsn, long sizeBytes) {}
+
+  private final Context context;
+  private final MessageLink link;
+  private final Position position;
+  private final long historyId;
+  private final Queue<SentFrame> unacknowledged = new ArrayDeque<>();
+  private long unacknowledgedBytes;
+  private long sentCsn;
+  private long lastFrameMillis;
+
+  /** Whether the next frame is sent without waiting for the pacing interval, even if empty. */
+  private boolean urgent = true;
+
+  private boolean started;
+  private boolean reading;
+  private boolean ended;
+
+  Subscription(Context context, MessageLink link, Position position, long historyId) {
+    this.context = context;
+    this.link = link;
+    this.position = position;
+    this.historyId = historyId;
+    this.sentCsn = position.getCsn();
+  }
+
+  void end() {
+    ended = true;
+  }
+
+  void acknowledge(long csn) {
+    while (!unacknowledged.isEmpty() && unacknowledged.peek().toCsn() <= csn) {
+      unacknowledgedBytes -= unacknowledged.remove().sizeBytes();
+    }
+    if (urgent) {
+      sendFrames();
+    }
+  }
+
+  /** Sends at once what there is, because it includes verdicts of the subscriber's own writes. */
+  void sendUrgently() {
+    urgent = true;
+    sendFrames();
+  }
+
+  /** Sends other sites' changes. An empty frame tells the site that this member has a leader. */
+  void sendPaced(boolean hasLeader) {
+    long idleMillis = context.clock().getMonotonicMillis() - lastFrameMillis;
+    FeedSettings settings = context.settings();
+    urgent |= hasLeader && idleMillis >= settings.idleMillis();
+    if (urgent || (idleMillis >= settings.pacingMillis() && sentCsn < getSourceCsn())) {
+      sendFrames();
+    }
+  }
+
+  private void sendFrames() {
+    if (ended || reading || unacknowledgedBytes >= context.settings().windowBytes()) {
+      return;
+    }
+    boolean sameHistory = position.getHistoryId() == historyId;
+    if (sameHistory && sentCsn > getSourceCsn()) {
+      return;
+    }
+    SiteRecord site = context.source().getState().catalog().getSite(link.getPeerSite());
+    if (site == null) {
+      ended = true;
+      link.close();
+    } else if (!sameHistory
+        || position.getSubscriptionVersion() != site.version()
+        || (!started && !position.getPartitionsList().equals(site.getHeldPartitions()))) {
+      requireSnapshot();
+    } else {
+      reading = true;
+      context
+          .source()
+          .readChanges(
+              position.getPartitionsList(),
+              sentCsn,
+              context.settings().frameBytes(),
+              this::sendRange);
+    }
+  }
+
+  private void sendRange(@Nullable ChangeRange range) {
+    reading = false;
+    if (ended) {
+      return;
+    }
+    if (range == null) {
+      requireSnapshot();
+      return;
+    }
+    long nowMillis = context.clock().getMonotonicMillis();
+    long sourceCsn = Math.max(getSourceCsn(), range.getToCsn());
+    if (!urgent
+        && range.getChunks().isEmpty()
+        && nowMillis - lastFrameMillis
+            < (long) EMPTY_FRAME_PACING_FACTOR * context.settings().pacingMillis()) {
+      return;
+    }
+    Frame.Builder frame =
+        Frame.newBuilder().setFromCsn(sentCsn).setToCsn(range.getToCsn()).setSenderCsn(sourceCsn);
+    range.getChunks().forEach(chunk -> frame.addChunks(UnsafeByteOperations.unsafeWrap(chunk)));
+    link.send(Envelope.newBuilder().setFrame(frame));
+    context.bytes().add(range.getSizeBytes());
+    if (range.getToCsn() > sentCsn) {
+      long sizeBytes = range.getSizeBytes() + FRAME_OVERHEAD_BYTES;
+      unacknowledged.add(new SentFrame(range.getToCsn(), sizeBytes));
+      unacknowledgedBytes += sizeBytes;
+    }
+    sentCsn = range.getToCsn();
+    started = true;
+    lastFrameMillis = nowMillis;
+    urgent = sentCsn < sourceCsn;
+    if (urgent) {
+      sendFrames();
+    }
+  }
+
+  private void requireSnapshot() {
+    ended = true;
+    SiteRecord site = context.source().getState().catalog().getSite(link.getPeerSite());
+    if (site == null) {
+      link.close();
+      return;
+    }
+    Position.Builder target =
+        Position.newBuilder()
+            .setHistoryId(historyId)
+            .setCsn(getSourceCsn())
+            .setSubscriptionVersion(site.version())
+            .addAllPartitions(site.getHeldPartitions());
+    link.send(
+        Envelope.newBuilder().setSnapshotRequired(SnapshotRequired.newBuilder().setTarget(target)));
+  }
+
+  private long getSourceCsn() {
+    return context.source().getState().csn();
+  }
+}

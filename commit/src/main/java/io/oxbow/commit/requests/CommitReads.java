@@ -1,0 +1,182 @@
+package io.oxbow.commit.requests;
+
+import io.oxbow.commit.requests.ViewReads.Answer;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.commit.state.StoredVerdicts;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.SetReader;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.Verdict;
+import io.oxbow.service.CommittedReads;
+import io.oxbow.service.ReadService;
+import io.oxbow.service.RecordPage;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.ScanRequest;
+import io.oxbow.service.SessionStatus;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.View;
+import io.oxbow.service.WriteStatus;
+import java.util.List;
+
+/**
+ * The reads of a commit node, which has no tentative writes. A look-up of a session's verdicts does
+ * not wait for the token's uncommitted writes, since it may be what asks about them. Main loop.
+ */
+public final class CommitReads implements ReadService {
+  private static final SetRecords HEADQUARTERS_RECORDS = new SetRecords(Catalog.HEADQUARTERS);
+
+  private final ViewReads reads;
+
+  public CommitReads(ViewReads reads) {
+    this.reads = reads;
+  }
+
+  @Override
+  public void getRecord(
+      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+    reads.read(
+        context.token(),
+        view == View.LATEST,
+        0,
+        responder,
+        (state, token, mayWait) ->
+            Answer.createResponse(CommittedReads.getRecord(state, key), token));
+  }
+
+  @Override
+  public void scanRecords(
+      RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
+    reads.read(
+        context.token(),
+        request.view() == View.LATEST,
+        0,
+        responder,
+        (state, token, mayWait) ->
+            Answer.createResponse(CommittedReads.scanRecords(state, request), token));
+  }
+
+  @Override
+  public void getWrite(
+      RequestContext context,
+      String session,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    SessionKey key = SessionKey.of(context.caller().principal(), session);
+    reads.read(
+        SessionToken.fromCsn(context.token().csn()),
+        false,
+        waitMillis,
+        responder,
+        (state, token, mayWait) -> {
+          SessionRecord record = StoredVerdicts.readSession(state, key);
+          if (sequence < 1 || sequence > record.getHighWaterMark()) {
+            return mayWait ? null : Answer.createRefusal(Refusal.createWriteNotFound(sequence));
+          }
+          for (String replicaSet : record.getReplicaSets()) {
+            Verdict verdict =
+                new SetReader(state, new SetRecords(replicaSet)).findVerdict(key, sequence);
+            if (verdict != null) {
+              return Answer.createResponse(
+                  WriteStatus.fromVerdict(session, verdict),
+                  advanceToken(context, token, key, record));
+            }
+          }
+          return Answer.createRefusal(Refusal.createVerdictExpired(sequence));
+        });
+  }
+
+  @Override
+  public void getSession(
+      RequestContext context, String session, Responder<SessionStatus> responder) {
+    SessionKey key = SessionKey.of(context.caller().principal(), session);
+    reads.read(
+        SessionToken.fromCsn(context.token().csn()),
+        false,
+        0,
+        responder,
+        (state, token, mayWait) -> {
+          SessionRecord record = StoredVerdicts.readSession(state, key);
+          long mark = record.getHighWaterMark();
+          return Answer.createResponse(
+              new SessionStatus(mark + 1, mark, 0, List.of()),
+              advanceToken(context, token, key, record));
+        });
+  }
+
+  @Override
+  public void listVerdicts(
+      RequestContext context,
+      String session,
+      long afterSequence,
+      int limit,
+      long waitMillis,
+      Responder<List<WriteStatus>> responder) {
+    SessionKey key = SessionKey.of(context.caller().principal(), session);
+    reads.read(
+        SessionToken.fromCsn(context.token().csn()),
+        false,
+        waitMillis,
+        responder,
+        (state, token, mayWait) -> {
+          SessionRecord record = StoredVerdicts.readSession(state, key);
+          List<Verdict> verdicts =
+              afterSequence >= record.getHighWaterMark()
+                  ? List.of()
+                  : StoredVerdicts.listVerdicts(state, key, record, afterSequence, limit);
+          return verdicts.isEmpty() && mayWait
+              ? null
+              : Answer.createResponse(
+                  verdicts.stream().map(each -> WriteStatus.fromVerdict(session, each)).toList(),
+                  advanceToken(context, token, key, record));
+        });
+  }
+
+  @Override
+  public void resolveToken(RequestContext context, Responder<Long> responder) {
+    reads.read(
+        context.token(),
+        false,
+        0,
+        responder,
+        (state, token, mayWait) -> Answer.createResponse(token.csn(), token));
+  }
+
+  /** Responds with a CSN that covers everything that had committed when it was called. */
+  public void readLatestCsn(Responder<Long> responder) {
+    reads.read(
+        SessionToken.EMPTY,
+        true,
+        0,
+        responder,
+        (state, token, mayWait) -> Answer.createResponse(token.csn(), token));
+  }
+
+  public void listExceptions(
+      RequestContext context,
+      long afterCsn,
+      int limit,
+      Responder<List<ExceptionRecord>> responder) {
+    reads.read(
+        context.token(),
+        false,
+        0,
+        responder,
+        (state, token, mayWait) ->
+            Answer.createResponse(
+                new SetReader(state, HEADQUARTERS_RECORDS).listExceptions(afterCsn, limit), token));
+  }
+
+  private static SessionToken advanceToken(
+      RequestContext context, SessionToken viewToken, SessionKey key, SessionRecord record) {
+    long mark = record.getHighWaterMark();
+    SessionToken token = context.token().advanceCsn(viewToken.csn());
+    return mark == 0 ? token : token.withMark(new SessionToken.Mark(key, mark, mark));
+  }
+}

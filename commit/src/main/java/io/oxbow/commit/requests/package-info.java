@@ -1,0 +1,2 @@
+/** The client requests that a commit node answers. */
+package io.oxbow.commit.requests;

@@ -1,0 +1,46 @@
+package io.oxbow.commit.settings;
+
+import static io.oxbow.commit.settings.SettingRanges.checkRange;
+
+/**
+ * The limits of admission control. Bytes are those of blocks after decompression.
+ *
+ * @param enabled false grants unlimited credit and proposes blocks in arrival order. That gains no
+ *     throughput, and lets a backlog delay live writes and exhaust the leader's memory, so it
+ *     serves only as a comparison (journal/admission.md).
+ * @param liveWindowBytes the standing credit of a link in the live lane
+ * @param liveMaxUnsentWrites a link that reports more unsent writes is in the backlog lane
+ * @param backlogWindowBytes the most credit of a link in the backlog lane
+ * @param backlogTotalBytes the credit that all backlog links share; each gets at least the live
+ *     window
+ * @param commandBytes small blocks are combined into commands of up to this size
+ * @param minPipelineBytes the lower bound of the budget for proposed and not yet executed blocks
+ * @param maxPipelineBytes the upper bound of that budget
+ * @param targetLatencyMillis the budget shrinks while proposals take longer than this to execute
+ */
+public record AdmissionSettings(
+    boolean enabled,
+    int liveWindowBytes,
+    int liveMaxUnsentWrites,
+    int backlogWindowBytes,
+    long backlogTotalBytes,
+    int commandBytes,
+    long minPipelineBytes,
+    long maxPipelineBytes,
+    int targetLatencyMillis) {
+
+  public static final AdmissionSettings DEFAULTS =
+      new AdmissionSettings(
+          true, 256 << 10, 2_000, 2 << 20, 96 << 20, 128 << 10, 1 << 20, 16 << 20, 40);
+
+  public AdmissionSettings {
+    checkRange("liveWindowBytes", liveWindowBytes, 1, 64 << 20);
+    checkRange("liveMaxUnsentWrites", liveMaxUnsentWrites, 0, Integer.MAX_VALUE);
+    checkRange("backlogWindowBytes", backlogWindowBytes, liveWindowBytes, 1 << 30);
+    checkRange("backlogTotalBytes", backlogTotalBytes, 1, Long.MAX_VALUE);
+    checkRange("commandBytes", commandBytes, 1, 4 << 20);
+    checkRange("minPipelineBytes", minPipelineBytes, 1, 1L << 32);
+    checkRange("maxPipelineBytes", maxPipelineBytes, minPipelineBytes, 1L << 32);
+    checkRange("targetLatencyMillis", targetLatencyMillis, 1, 600_000);
+  }
+}

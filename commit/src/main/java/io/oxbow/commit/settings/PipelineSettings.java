@@ -1,0 +1,61 @@
+package io.oxbow.commit.settings;
+
+import static io.oxbow.commit.settings.SettingRanges.checkRange;
+
+/**
+ * The resources of execution and flushing.
+ *
+ * @param workerThreadCount threads that decode and speculatively execute commands; also the depth
+ *     of the disk queue for cold reads
+ * @param flushThreadCount threads that sort and write a generation; as many again compact
+ * @param cacheBytes the write-back cache, on the heap; at most three quarters are unflushed
+ * @param storeMemoryBytes the store's block cache and memtables, outside the heap
+ * @param generationBytes changes that are flushed together
+ * @param generationPartitionBytes a generation also ends once one partition has this many bytes in
+ *     it, which bounds a frame from the retained log
+ * @param generationMillis the age at which a smaller generation is flushed
+ * @param ingestBytes a generation of this size bypasses the memtable, as table files
+ * @param durableMillis the interval at which the memtable is made durable, which lets the Raft log
+ *     be truncated
+ * @param maxCompactionDebtBytes backlog is not admitted while compaction lags by more than this
+ * @param minEpochMillis the least interval at which changes are handed to the feed
+ * @param maxEpochMillis that interval while commands are queued, when coalescing pays
+ */
+public record PipelineSettings(
+    int workerThreadCount,
+    int flushThreadCount,
+    long cacheBytes,
+    long storeMemoryBytes,
+    long generationBytes,
+    long generationPartitionBytes,
+    int generationMillis,
+    long ingestBytes,
+    int durableMillis,
+    long maxCompactionDebtBytes,
+    int minEpochMillis,
+    int maxEpochMillis) {
+
+  public static final PipelineSettings DEFAULTS =
+      new PipelineSettings(
+          8, 4, 256 << 20, 512 << 20, 64 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 2, 20);
+
+  public PipelineSettings {
+    checkRange("workerThreadCount", workerThreadCount, 1, 1024);
+    checkRange("flushThreadCount", flushThreadCount, 1, 256);
+    checkRange("cacheBytes", cacheBytes, 1 << 10, 1L << 38);
+    checkRange("storeMemoryBytes", storeMemoryBytes, 0, Long.MAX_VALUE);
+    checkRange("generationBytes", generationBytes, 1, 1 << 30);
+    checkRange("generationPartitionBytes", generationPartitionBytes, 1, 32 << 20);
+    checkRange("generationMillis", generationMillis, 1, 3_600_000);
+    checkRange("ingestBytes", ingestBytes, 1, Long.MAX_VALUE);
+    checkRange("durableMillis", durableMillis, 1, Integer.MAX_VALUE);
+    checkRange("maxCompactionDebtBytes", maxCompactionDebtBytes, 1, Long.MAX_VALUE);
+    checkRange("minEpochMillis", minEpochMillis, 0, 10_000);
+    checkRange("maxEpochMillis", maxEpochMillis, minEpochMillis, 10_000);
+  }
+
+  /** Returns the size at which a generation ends, so that three fit in the unflushed share. */
+  public long getGenerationLimitBytes() {
+    return Math.min(generationBytes, cacheBytes / 4);
+  }
+}

@@ -1,0 +1,23 @@
+package io.oxbow.commit.state;
+
+import io.oxbow.commit.cache.CacheWindow;
+import io.oxbow.commit.cache.Generation;
+import io.oxbow.engine.Catalog;
+import java.util.List;
+
+/**
+ * The state after one log entry: the store, overlaid by the cache entries of {@code generations}
+ * below {@code endAddress}.
+ *
+ * @param index the last applied entry of the replicated log
+ * @param unflushedAddress the store has every change below this address
+ * @param generations those that are not known to be flushed, oldest first
+ */
+public record AppliedState(
+    long index,
+    long csn,
+    Catalog catalog,
+    CacheWindow window,
+    long unflushedAddress,
+    long endAddress,
+    List<Generation> generations) {}

@@ -1,0 +1,126 @@
+package io.oxbow.commit.state;
+
+import io.oxbow.commit.cache.RecordCache;
+import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.engine.Catalog;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.service.CommittedReads;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.StoreOptions;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The store and the cache of one member. The executor loop publishes each applied state, the flush
+ * loop changes the store, and any thread may read through {@link #useStore} or {@link #readView}.
+ */
+public final class CommitState implements AutoCloseable {
+  /** The store's directory. */
+  public static final String STORE_NAME = "state";
+
+  private final Disk disk;
+  private final PipelineSettings settings;
+
+  /** Keeps a checkpoint from replacing the store while another thread uses it. */
+  private final ReadWriteLock replacementLock = new ReentrantReadWriteLock();
+
+  private volatile CommittedStore store;
+  private volatile RecordCache cache;
+  private volatile AppliedState applied;
+
+  public CommitState(Disk disk, PipelineSettings settings) {
+    this.disk = disk;
+    this.settings = settings;
+    store = openStore(disk, settings);
+    cache = new RecordCache(settings.cacheBytes());
+    applied = loadAppliedState(store, cache);
+  }
+
+  public static CommittedStore openStore(Disk disk, PipelineSettings settings) {
+    return new CommittedStore(
+        disk.openStore(
+            STORE_NAME,
+            StoreOptions.forCommitNode(settings.storeMemoryBytes(), settings.flushThreadCount())));
+  }
+
+  public AppliedState getApplied() {
+    return applied;
+  }
+
+  public void publishApplied(AppliedState state) {
+    applied = state;
+  }
+
+  public RecordCache getCache() {
+    return cache;
+  }
+
+  /** Returns the current store. Only the flush loop and its workers may use it without a lock. */
+  public CommittedStore getStore() {
+    return store;
+  }
+
+  public <T extends @Nullable Object> T useStore(Function<CommittedStore, T> action) {
+    replacementLock.readLock().lock();
+    try {
+      return action.apply(store);
+    } finally {
+      replacementLock.readLock().unlock();
+    }
+  }
+
+  /** Calls {@code reader} with a view of the latest applied state. It may block on the disk. */
+  public <T extends @Nullable Object> T readView(Function<StateView, T> reader) {
+    return useStore(
+        current -> {
+          while (true) {
+            AppliedState state = applied;
+            StateView stored = current.openView();
+            try (StateView view = new OverlayView(cache, state, stored)) {
+              // Otherwise a later state was published and flushed between the two reads above.
+              if (stored.getPosition().getCsn() <= state.csn()) {
+                return reader.apply(view);
+              }
+            }
+          }
+        });
+  }
+
+  /** Replaces everything by a checkpoint. The executor and the flusher must be idle. */
+  public void installCheckpoint(String directory) {
+    replacementLock.writeLock().lock();
+    try {
+      store.close();
+      disk.installCheckpoint(directory, STORE_NAME);
+      store = openStore(disk, settings);
+      cache = new RecordCache(settings.cacheBytes());
+      applied = loadAppliedState(store, cache);
+    } finally {
+      replacementLock.writeLock().unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  private static AppliedState loadAppliedState(CommittedStore store, RecordCache cache) {
+    Catalog catalog;
+    try (StateView view = store.openView()) {
+      catalog = CommittedReads.loadCatalog(view);
+    }
+    return new AppliedState(
+        StoreMetadata.decode(store.getMetadata()).appliedIndex(),
+        store.getPosition().getCsn(),
+        catalog,
+        cache.getWindow(),
+        cache.getEndAddress(),
+        cache.getEndAddress(),
+        List.of());
+  }
+}

@@ -1,0 +1,125 @@
+package io.oxbow.commit.state;
+
+import io.oxbow.commit.cache.CacheWindow;
+import io.oxbow.commit.cache.EntrySorter;
+import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.PartitionChanges;
+import io.oxbow.commit.cache.RecordCache;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
+import io.oxbow.replication.state.StateCursor.Direction;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.Position;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link AppliedState} as a view: unflushed changes over a snapshot of the store. A cursor stays
+ * within one partition, and costs a pass over that partition's unflushed changes.
+ */
+final class OverlayView implements StateView {
+  private final RecordCache cache;
+  private final AppliedState state;
+  private final StateView stored;
+
+  /** Takes ownership of {@code stored}, which lies between the flushed state and {@code state}. */
+  OverlayView(RecordCache cache, AppliedState state, StateView stored) {
+    this.cache = cache;
+    this.state = state;
+    this.stored = stored;
+  }
+
+  @Override
+  public Position getPosition() {
+    return stored.getPosition().toBuilder().setCsn(state.csn()).build();
+  }
+
+  @Override
+  public long getTombstoneHorizon() {
+    return stored.getTombstoneHorizon();
+  }
+
+  @Override
+  public @Nullable Effect get(RecordKey key) {
+    CacheWindow window = cache.getWindow();
+    long address = cache.find(window, key, 0);
+    if (address > RecordCache.NOT_FOUND && address < state.endAddress()) {
+      Effect effect = window.copyEffect(address);
+      return effect.isDeletion() ? null : effect;
+    }
+    if (address == RecordCache.NOT_FOUND
+        && cache.getWindow().getStartAddress() <= state.unflushedAddress()) {
+      return stored.get(key);
+    }
+    // The hash index has moved on since this view, so search the view's own changes.
+    try (StateCursor cursor = openCursor(KeyRange.ofPrefix(key).endAt(key), Direction.ASCENDING)) {
+      return cursor.readNextLive();
+    }
+  }
+
+  @Override
+  public StateCursor openCursor(KeyRange range, Direction direction) {
+    String partition = RecordKey.wrap(range.startKey()).getPartition();
+    CacheWindow window = state.window();
+    LongStream.Builder matches = LongStream.builder();
+    for (Generation generation : state.generations()) {
+      PartitionChanges changes = generation.findPartition(partition);
+      if (changes == null) {
+        continue;
+      }
+      for (long address : changes.copyAddresses(0, state.endAddress())) {
+        if (window.compareKey(address, range.startKey()) >= 0
+            && window.compareKey(address, range.endKey()) < 0) {
+          matches.add(address);
+        }
+      }
+    }
+    long[] sorted = EntrySorter.sortLatest(window, matches.build().toArray());
+    return new MergeCursor(sorted, stored.openCursor(range, direction), direction);
+  }
+
+  @Override
+  public void close() {
+    stored.close();
+  }
+
+  private final class MergeCursor implements StateCursor {
+    private final long[] addresses;
+    private final StateCursor storedCursor;
+    private final int step;
+    private int index;
+    private @Nullable Effect storedHead;
+
+    MergeCursor(long[] addresses, StateCursor storedCursor, Direction direction) {
+      this.addresses = addresses;
+      this.storedCursor = storedCursor;
+      this.step = direction == Direction.ASCENDING ? 1 : -1;
+      this.index = step > 0 ? 0 : addresses.length - 1;
+    }
+
+    @Override
+    public @Nullable Effect readNext() {
+      Effect head = storedHead == null ? storedCursor.readNext() : storedHead;
+      storedHead = null;
+      if (index < 0 || index >= addresses.length) {
+        return head;
+      }
+      long address = addresses[index];
+      int order =
+          head == null ? -1 : step * state.window().compareKey(address, head.key().getEncoded());
+      if (order > 0) {
+        return head;
+      }
+      storedHead = order < 0 ? head : null;
+      index += step;
+      return state.window().copyEffect(address);
+    }
+
+    @Override
+    public void close() {
+      storedCursor.close();
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.oxbow.server;
+
+import io.oxbow.commit.CommitNode;
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.runtime.Environment;
+import io.oxbow.server.config.SettingsBinder;
+import io.oxbow.server.config.Topology;
+import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.SiteNode;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.storage.Disk;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Creates the role that the topology gives a node. */
+record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
+    implements NodeServer.RoleFactory {
+
+  /** Binds both roles' settings, so that one list of settings is valid for every node. */
+  static Roles bindSettings(SettingsBinder binder) {
+    return new Roles(
+        binder.bind(SiteSettings.class, SiteSettings.DEFAULTS),
+        binder.bind(CommitSettings.class, CommitSettings.DEFAULTS));
+  }
+
+  @Override
+  public NodeServer.RunningRole createRole(
+      Environment environment, Disk disk, Topology.Node self, Supplier<Topology> topology) {
+    Supplier<List<String>> commitNodeNames =
+        () -> topology.get().listCommitNodes().stream().map(Topology.Node::name).toList();
+    if (self.isCommitNode()) {
+      CommitNode node =
+          new CommitNode(environment, disk, self.name(), commitNodeNames, commitSettings);
+      return new NodeServer.RunningRole(node, node::runAdminCommand);
+    }
+    Topology current = topology.get();
+    List<SiteIdentity.Peer> peers =
+        current.listReplicaSetNodes(current.getSite(self.site()).replicaSet()).stream()
+            .filter(node -> !node.name().equals(self.name()))
+            .map(node -> new SiteIdentity.Peer(node.name(), node.site()))
+            .toList();
+    SiteIdentity identity = new SiteIdentity(self.name(), self.site(), peers, commitNodeNames);
+    return new NodeServer.RunningRole(
+        new SiteNode(environment, disk, identity, siteSettings), null);
+  }
+}

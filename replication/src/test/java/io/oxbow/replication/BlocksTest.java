@@ -21,8 +21,7 @@ class BlocksTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsStampsAndWrites(boolean compressed) {
-    Block block =
-        buildBlock(compressed, createEntry(7, 3, 1, 40), createEntry(9, 3, 41, 41));
+    Block block = buildBlock(compressed, createEntry(7, 3, 1, 40), createEntry(9, 3, 41, 41));
 
     List<Entry> entries = Blocks.decodeEntries(block);
 

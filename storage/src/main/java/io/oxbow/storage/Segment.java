@@ -78,7 +78,12 @@ final class Segment implements AutoCloseable {
           "has an invalid record at position %d, but was synced to %d"
               .formatted(position, markPosition));
     }
-    // After a process crash, the records may be in the page cache only.
+    // Records above the mark may be in the page cache only. After a failed sync their pages count
+    // as clean, so syncing them takes a second write.
+    for (long start = markPosition; start < position; start += readAheadBytes) {
+      int length = (int) Math.min(readAheadBytes, position - start);
+      file.write(getOffset(start), file.read(getOffset(start), length));
+    }
     file.sync();
     truncate(position);
   }

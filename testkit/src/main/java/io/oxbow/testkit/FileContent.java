@@ -11,6 +11,14 @@ final class FileContent {
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private Image cached = new Image();
   private Image durable = new Image();
+  private boolean scratch;
+
+  /** Returns a file that no crash can reach, so that it need not record its changes. */
+  static FileContent createScratch() {
+    FileContent content = new FileContent();
+    content.scratch = true;
+    return content;
+  }
 
   int getSize() {
     return cached.size;
@@ -64,7 +72,9 @@ final class FileContent {
 
   private void addChange(Change change) {
     change.accept(cached);
-    unsyncedChanges.add(change);
+    if (!scratch) {
+      unsyncedChanges.add(change);
+    }
   }
 
   private sealed interface Change extends Consumer<Image> {}

@@ -155,7 +155,7 @@ public final class SimulatedDisk implements Disk {
   @Override
   public DiskFile createScratchFile() {
     checkPowered();
-    return new OpenFile("a scratch file", new FileContent());
+    return new OpenFile("a scratch file", FileContent.createScratch());
   }
 
   @Override

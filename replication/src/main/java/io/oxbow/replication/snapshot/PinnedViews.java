@@ -44,8 +44,9 @@ final class PinnedViews {
     return null;
   }
 
-  /** Keeps later rounds from using the present views. */
-  void forgetViews() {
+  /** Revokes the present views, because their store is about to close. */
+  void revokeViews() {
+    pins.forEach(Pin::revoke);
     List.copyOf(pins).forEach(Pin::endRetention);
     pins.clear();
   }
@@ -54,6 +55,7 @@ final class PinnedViews {
   final class Pin {
     private final StateView view;
     private int userCount = 1;
+    private volatile boolean revoked;
     private EventLoop.@Nullable Timer retentionTimer;
 
     private Pin(StateView view) {
@@ -62,6 +64,15 @@ final class PinnedViews {
 
     StateView getView() {
       return view;
+    }
+
+    /** Any thread may call it. */
+    boolean isRevoked() {
+      return revoked;
+    }
+
+    void revoke() {
+      revoked = true;
     }
 
     void retain() {

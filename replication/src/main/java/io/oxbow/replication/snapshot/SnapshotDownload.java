@@ -67,12 +67,10 @@ final class SnapshotDownload {
     return progress;
   }
 
-  /** Loads what an earlier process staged, so that it is dropped if frames supersede it. */
-  void adoptLeftovers() {
-    Position base = store.getPosition();
-    if (staged == null && base.getHistoryId() != 0 && disk.exists(StagingLog.DIRECTORY)) {
-      staged = StagedSnapshot.open(disk, base, base.getHistoryId());
-      stopAttempt();
+  /** Watches what an earlier process staged, if no attempt resumes it soon. */
+  void scheduleAdoption() {
+    if (disk.exists(StagingLog.DIRECTORY)) {
+      cleanupTimer = storeLoop.schedule(settings.idleTimeoutMillis(), this::adoptLeftovers);
     }
   }
 
@@ -95,6 +93,7 @@ final class SnapshotDownload {
     }
   }
 
+  /** Keeps the staged chunks, and checks now and then whether frames have superseded them. */
   void stopAttempt() {
     round = null;
     cancelCleanup();
@@ -137,6 +136,14 @@ final class SnapshotDownload {
     staged = null;
     SnapshotInstaller.installSnapshot(disk, store, log, position);
     progress = SnapshotProgress.NONE;
+  }
+
+  private void adoptLeftovers() {
+    Position base = store.getPosition();
+    if (base.getHistoryId() != 0) {
+      staged = StagedSnapshot.open(disk, base, base.getHistoryId());
+      stopAttempt();
+    }
   }
 
   private void startRound(Attempt attempt, StagedSnapshot snapshot) {

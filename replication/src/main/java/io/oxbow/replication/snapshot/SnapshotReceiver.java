@@ -57,7 +57,7 @@ public final class SnapshotReceiver {
     this.storeLoop = storeLoop;
     this.listener = listener;
     download = new SnapshotDownload(environment, disk, store, storeLoop, settings);
-    storeLoop.execute(download::adoptLeftovers);
+    storeLoop.execute(download::scheduleAdoption);
   }
 
   /**

@@ -153,9 +153,13 @@ public final class SnapshotSender implements AutoCloseable {
       source.scanChunk(pin, remainingRanges.getFirst(), this::handleChunk);
     }
 
-    private void handleChunk(SnapshotChunk.Builder scanned) {
+    private void handleChunk(SnapshotChunk.@Nullable Builder scanned) {
       scanning = false;
       if (ended) {
+        return;
+      }
+      if (scanned == null) {
+        refuseRound(Refusal.UNAVAILABLE, "the sender is replacing its state");
         return;
       }
       SnapshotChunk chunk = scanned.setRequestId(request.getRequestId()).build();

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a node's snapshots. Its senders take turns, a chunk each, within one budget of threads and
@@ -32,6 +33,7 @@ public final class SnapshotSource {
   private final Metrics.Counter sentBytes;
   private final Queue<Runnable> waitingScans = new ArrayDeque<>();
   private int runningScanCount;
+  private int releaseCount;
   private long paidUntilNanos;
   private boolean throttled;
 
@@ -71,11 +73,10 @@ public final class SnapshotSource {
         });
   }
 
-  /**
-   * Drops the views kept for resumption. Close the senders and call it before closing the store.
-   */
+  /** Call it before closing the store. Rounds that are in progress end with a refusal. */
   public void releaseViews() {
-    pinnedViews.forgetViews();
+    releaseCount++;
+    pinnedViews.revokeViews();
   }
 
   EventLoop getLoop() {
@@ -93,28 +94,49 @@ public final class SnapshotSource {
       onPinned.accept(retained);
       return;
     }
-    // A failed future yields no view, so the round ends by its timeout.
+    int releaseCountAtRequest = releaseCount;
+    Consumer<StateView> pinOpenedView =
+        view -> {
+          if (releaseCount == releaseCountAtRequest) {
+            onPinned.accept(pinnedViews.addView(view));
+          } else {
+            view.close();
+          }
+        };
+    // Without a view, for whatever reason, the round ends by its timeout.
     var _ =
         openViewAtLeast
             .apply(minimumCsn)
-            .thenAccept(view -> loop.execute(() -> onPinned.accept(pinnedViews.addView(view))));
+            .thenAccept(view -> loop.execute(() -> pinOpenedView.accept(view)));
   }
 
-  /** Queues one scan, and passes its chunk to {@code onChunk} on the loop. */
-  void scanChunk(PinnedViews.Pin pin, Range range, Consumer<SnapshotChunk.Builder> onChunk) {
+  /** Queues one scan. {@code onChunk} gets its chunk on the loop, or null if the pin is revoked. */
+  void scanChunk(
+      PinnedViews.Pin pin, Range range, Consumer<SnapshotChunk.@Nullable Builder> onChunk) {
     pin.retain();
     waitingScans.add(
         () -> {
-          ChunkScan scan = ChunkScan.scanRange(pin.getView(), range, settings);
+          ChunkScan scan = scanUnlessRevoked(pin, range);
           loop.execute(
               () -> {
                 pin.release();
-                chargeScan(scan.scannedBytes());
-                onChunk.accept(scan.chunk());
+                chargeScan(scan == null ? 0 : scan.scannedBytes());
+                onChunk.accept(scan == null ? null : scan.chunk());
                 startScans();
               });
         });
     startScans();
+  }
+
+  private @Nullable ChunkScan scanUnlessRevoked(PinnedViews.Pin pin, Range range) {
+    try {
+      return pin.isRevoked() ? null : ChunkScan.scanRange(pin.getView(), range, settings);
+    } catch (IllegalStateException e) {
+      if (pin.isRevoked()) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   private void chargeScan(long scannedBytes) {

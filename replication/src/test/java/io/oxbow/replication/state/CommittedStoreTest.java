@@ -1,0 +1,219 @@
+package io.oxbow.replication.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.LocalDisk;
+import io.oxbow.storage.StoreOptions;
+import io.oxbow.testkit.SimulatedDisk;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
+final class CommittedStoreTest {
+  private static final RecordKey PARTITION = RecordKey.of("p", "");
+
+  @Parameter boolean simulated;
+  private Disk disk;
+  private CommittedStore store;
+
+  @BeforeEach
+  void openDisk(@TempDir Path directory) {
+    disk = simulated ? new SimulatedDisk(1) : LocalDisk.open(directory);
+    store = new CommittedStore(disk.openStore("state", StoreOptions.forSiteNode()));
+  }
+
+  @AfterEach
+  void closeDisk() {
+    store.close();
+    disk.close();
+  }
+
+  @Test
+  void keepsAViewAtItsPosition() {
+    store.apply(List.of(createPut("a", 1)), createPosition(1));
+    try (StateView view = store.openView()) {
+      store.apply(List.of(createDeletion("a", 2)), createPosition(2));
+      assertThat(view.getPosition()).isEqualTo(createPosition(1));
+      assertThat(view.get(createKey("a"))).isEqualTo(createPut("a", 1));
+      assertThat(store.get(createKey("a"))).isNull();
+    }
+  }
+
+  @Test
+  void scansAndSeeksLiveRecordsWithinAPrefix() {
+    store.apply(
+        List.of(
+            createPut("a", 1),
+            createPut("b/1", 2),
+            createDeletion("b/2", 3),
+            createPut("b/3", 4),
+            createPut("c", 5),
+            new Effect(RecordKey.of("pp", "b/2"), 6, new byte[0])),
+        createPosition(6));
+    RecordKey prefix = createKey("b/");
+    try (StateView view = store.openView()) {
+      assertThat(view.scan(PARTITION, null, 10)).hasSize(4);
+      assertThat(view.scan(prefix, null, 1)).containsExactly(createPut("b/1", 2));
+      assertThat(view.scan(prefix, createKey("b/1"), 10)).containsExactly(createPut("b/3", 4));
+      assertThat(view.scan(prefix, createKey("z"), 10)).isEmpty();
+      assertThat(view.findCeiling(prefix, createKey("b/2"))).isEqualTo(createPut("b/3", 4));
+      assertThat(view.findCeiling(prefix, createKey("b/4"))).isNull();
+      assertThat(view.findFloor(prefix, createKey("b/2"))).isEqualTo(createPut("b/1", 2));
+      assertThat(view.findFloor(prefix, createKey("b/3"))).isEqualTo(createPut("b/3", 4));
+      assertThat(view.findFloor(prefix, createKey("b/0"))).isNull();
+      assertThat(view.scan(RecordKey.of("", ""), null, 10)).isEmpty();
+    }
+  }
+
+  @Test
+  void scansAPrefixThatEndsInTheHighestByte() {
+    Effect record = new Effect(RecordKey.of("p", new byte[] {-1, -1}), 1, new byte[1]);
+    store.apply(List.of(record, createPut("a", 1)), createPosition(1));
+    try (StateView view = store.openView()) {
+      assertThat(view.scan(RecordKey.of("p", new byte[] {-1}), null, 10)).containsExactly(record);
+    }
+  }
+
+  @Test
+  void ingestsRunsWithTheirPositionAndMetadata() {
+    store.apply(List.of(createPut("a", 1)), createPosition(1), new byte[] {1});
+    store.ingest(
+        List.of(
+            prepareRun(createDeletion("a", 2), createPut("c", 3)), prepareRun(createPut("b", 4))),
+        createPosition(4),
+        new byte[] {2});
+    assertThat(store.getDurablePosition()).isEqualTo(createPosition(4));
+    reopenStore();
+    assertThat(store.getPosition()).isEqualTo(createPosition(4));
+    assertThat(store.getMetadata()).containsExactly(2);
+    assertThat(store.multiGet(List.of(createKey("a"), createKey("b"))))
+        .containsExactly(null, createPut("b", 4));
+    store.sweepTombstones(4, 10);
+    assertThat(listTombstones()).isEmpty();
+  }
+
+  @Test
+  void sweepsOnlyTombstonesThatAreOldAndStillCurrent() {
+    store.apply(
+        List.of(createDeletion("a", 1), createDeletion("b", 2), createDeletion("c", 3)),
+        createPosition(3));
+    store.apply(List.of(createPut("a", 4), createDeletion("c", 5)), createPosition(5));
+
+    assertThat(store.sweepTombstones(4, 100)).isFalse();
+    store.flush();
+    reopenStore();
+
+    assertThat(store.get(createKey("a"))).isEqualTo(createPut("a", 4));
+    assertThat(listTombstones()).containsExactly(createDeletion("c", 5));
+    try (StateView view = store.openView()) {
+      assertThat(view.getTombstoneHorizon()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void sweepsInBoundedSteps() {
+    for (int csn = 1; csn <= 10; csn++) {
+      store.apply(List.of(createDeletion("key" + csn, csn)), createPosition(csn));
+    }
+    assertThat(store.sweepTombstones(Long.MAX_VALUE, 4)).isTrue();
+    assertThat(listTombstones()).hasSize(6);
+    assertThat(store.sweepTombstones(Long.MAX_VALUE, 6)).isFalse();
+    assertThat(listTombstones()).isEmpty();
+  }
+
+  @Test
+  void digestsLiveRecordsOnly() {
+    store.apply(List.of(createPut("a", 1)), createPosition(1));
+    long digest = computeDigest();
+    store.apply(List.of(createDeletion("b", 2)), createPosition(2));
+    assertThat(computeDigest()).isEqualTo(digest);
+    store.apply(List.of(createPut("a", 3)), createPosition(3));
+    assertThat(computeDigest()).isNotEqualTo(digest);
+  }
+
+  @Test
+  void hidesAnInstallationUntilItFinishes() {
+    store.apply(List.of(createPut("a", 1)), createPosition(1));
+    CommittedStore.Installation installation = store.startInstallation(new byte[] {9});
+    installation.deleteRange(KeyRange.ofPartition("p"));
+    installation.putEffects(List.of(createPut("b", 5)));
+    try (StateView view = store.openView()) {
+      assertThat(view.scan(PARTITION, null, 10)).containsExactly(createPut("a", 1));
+    }
+    store.flush();
+    reopenStore();
+    assertThat(store.getUnfinishedInstallation()).containsExactly(9);
+    assertThatThrownBy(store::openView).isInstanceOf(IllegalStateException.class);
+
+    store.startInstallation(new byte[] {9}).finish(createPosition(5), 5);
+    try (StateView view = store.openView()) {
+      assertThat(view.scan(PARTITION, null, 10)).containsExactly(createPut("b", 5));
+    }
+  }
+
+  @Test
+  void refusesToMoveBackwards() {
+    store.apply(List.of(), createPosition(2));
+    assertThatThrownBy(() -> store.apply(List.of(createPut("a", 1)), createPosition(1)))
+        .hasMessageContaining("from CSN 2 to 1");
+    assertThat(store.get(createKey("a"))).isNull();
+  }
+
+  private void reopenStore() {
+    store.close();
+    store = new CommittedStore(disk.openStore("state", StoreOptions.forSiteNode()));
+  }
+
+  private CommittedStore.SortedRun prepareRun(Effect... effects) {
+    EffectBatch batch = new EffectBatch(64);
+    List.of(effects).forEach(batch::add);
+    return store.prepareRun(batch);
+  }
+
+  private long computeDigest() {
+    try (StateView view = store.openView()) {
+      return PartitionDigests.computeDigest(view, "p");
+    }
+  }
+
+  private List<Effect> listTombstones() {
+    List<Effect> effects = new ArrayList<>();
+    try (StateView view = store.openView();
+        StateCursor cursor =
+            view.openCursor(KeyRange.ofPartition("p"), StateCursor.Direction.ASCENDING)) {
+      for (Effect effect; (effect = cursor.readNext()) != null; ) {
+        effects.add(effect);
+      }
+    }
+    return effects.stream().filter(Effect::isDeletion).toList();
+  }
+
+  private static RecordKey createKey(String key) {
+    return RecordKey.of("p", key);
+  }
+
+  private static Effect createPut(String key, long version) {
+    return new Effect(createKey(key), version, new byte[] {42});
+  }
+
+  private static Effect createDeletion(String key, long version) {
+    return new Effect(createKey(key), version, null);
+  }
+
+  private static Position createPosition(long csn) {
+    return Position.newBuilder().setHistoryId(1).setCsn(csn).addPartitions("p").build();
+  }
+}

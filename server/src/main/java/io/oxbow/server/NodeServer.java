@@ -135,7 +135,7 @@ public final class NodeServer {
         new HttpServer(
             new ApiContext(
                 self,
-                clusterId,
+                topology,
                 role.service(),
                 role.commands(),
                 tokenVerifier,

@@ -51,6 +51,7 @@ final class ClientSecurityTest extends FleetTestBase {
             "a.b.c",
             "bnVsbA.bnVsbA.bnVsbA",
             "W10.W10.W10",
+            "eyJhIjog" + "W1tb".repeat(4000) + ".W10.W10",
             new PlainJWT(claims).serialize(),
             keyedWithPublicKey.serialize(),
             otherFleet.issueToken("ana", Role.ADMIN, Credential.ALL_SITES, DAY).bearerToken())) {

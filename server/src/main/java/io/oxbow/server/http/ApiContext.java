@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ApiContext(
     Topology.Node self,
-    String clusterId,
+    Supplier<Topology> topology,
     NodeService service,
     @Nullable AdminCommands adminCommands,
     Supplier<TokenVerifier> tokenVerifier,

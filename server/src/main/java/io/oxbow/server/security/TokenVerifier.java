@@ -64,7 +64,8 @@ public final class TokenVerifier {
         }
       }
       return null;
-    } catch (ParseException | JOSEException | IllegalArgumentException e) {
+    } catch (ParseException | JOSEException | RuntimeException e) {
+      // The library throws unchecked exceptions for some input, such as a header that is null.
       return null;
     }
   }

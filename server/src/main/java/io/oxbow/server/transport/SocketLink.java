@@ -132,7 +132,7 @@ final class SocketLink implements Link {
       notifyListener(() -> listener.onMessage(this, message));
       return;
     }
-    long cost = MESSAGE_OVERHEAD_BYTES + message.length;
+    long cost = (long) MESSAGE_OVERHEAD_BYTES + message.length;
     long resumeBytes = resources.settings().maxUndeliveredBytes() / 2;
     if (undeliveredBytes.addAndGet(cost) > resources.settings().maxUndeliveredBytes()) {
       channel.config().setAutoRead(false);

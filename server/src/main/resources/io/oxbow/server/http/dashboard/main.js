@@ -1,0 +1,84 @@
+// Signs in, polls the node's status, and hands it to the view of the node's role.
+import { FleetView } from "./fleet.js";
+import { SiteView } from "./site.js";
+
+const POLL_INTERVAL_MILLIS = 2000;
+const REQUEST_TIMEOUT_MILLIS = 8000;
+const TOKEN_KEY = "oxbow-access-token";
+
+const viewElement = document.getElementById("view");
+const errorElement = document.getElementById("error");
+const signInForm = document.getElementById("sign-in");
+const signOutButton = document.getElementById("sign-out");
+const tokenInput = document.getElementById("token");
+
+let view = null;
+let pollTimer = null;
+
+/** Returns the response's JSON, or throws an Error that has the problem's `code`. */
+async function callApi(path, method = "GET") {
+  const response = await fetch(path, {
+    method,
+    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+  });
+  const body = await response.json();
+  if (!response.ok) {
+    throw Object.assign(new Error(body.detail), { code: body.code });
+  }
+  return body;
+}
+
+function showError(message) {
+  errorElement.textContent = message;
+  errorElement.hidden = message === "";
+  viewElement.classList.toggle("stale", message !== "");
+}
+
+function signOut() {
+  sessionStorage.removeItem(TOKEN_KEY);
+  view = null;
+  viewElement.replaceChildren();
+  signInForm.hidden = false;
+  signOutButton.hidden = true;
+  tokenInput.focus();
+}
+
+async function pollStatus() {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  if (token === null) return;
+  signInForm.hidden = true;
+  signOutButton.hidden = false;
+  try {
+    const status = await callApi("/v1/status");
+    if (sessionStorage.getItem(TOKEN_KEY) !== token) return;
+    document.title = `${status.name} · Oxbow`;
+    document.getElementById("node-name").textContent = `${status.name} · cluster ${status.cluster_id}`;
+    view ??= status.role === "commit" ? new FleetView(viewElement) : new SiteView(viewElement, callApi);
+    await view.renderStatus(status);
+    showError("");
+  } catch (error) {
+    if (error.code === "unauthorized") {
+      signOut();
+      showError(`The token was refused: ${error.message}.`);
+    } else {
+      showError(`The node does not answer (${error.message}). What is shown is out of date.`);
+    }
+  }
+  clearTimeout(pollTimer);
+  pollTimer = setTimeout(pollStatus, POLL_INTERVAL_MILLIS);
+}
+
+signInForm.addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem(TOKEN_KEY, tokenInput.value.trim());
+  tokenInput.value = "";
+  pollStatus();
+});
+signOutButton.addEventListener("click", signOut);
+
+if (sessionStorage.getItem(TOKEN_KEY) === null) {
+  signOut();
+} else {
+  pollStatus();
+}

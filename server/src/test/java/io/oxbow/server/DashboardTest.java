@@ -1,0 +1,41 @@
+package io.oxbow.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+final class DashboardTest extends FleetTestBase {
+  private static final Pattern REFERENCE = Pattern.compile("(?:src=|href=|from )\"([^\"]+)\"");
+
+  @Test
+  void servesEveryReferencedFileItselfUnderAStrictPolicy() throws Exception {
+    startSiteNode();
+    TestClient anonymous = scanner.withToken(null);
+    Set<String> visited = new HashSet<>();
+
+    for (Queue<String> paths = new ArrayDeque<>(List.of("/")); !paths.isEmpty(); ) {
+      TestClient.Reply reply = anonymous.get(paths.remove());
+      assertThat(reply.getStatus()).isEqualTo(200);
+      assertThat(reply.getHeader("Content-Security-Policy"))
+          .contains("default-src 'none'", "require-trusted-types-for 'script'")
+          .doesNotContain("unsafe");
+      REFERENCE
+          .matcher(reply.response().body())
+          .results()
+          .map(match -> match.group(1).replace("./", "/dashboard/"))
+          .filter(visited::add)
+          .forEach(paths::add);
+    }
+
+    assertThat(visited).hasSize(6).allMatch(path -> path.startsWith("/dashboard/"));
+    anonymous.get("/dashboard/..%2FRoute.class").assertProblem(ErrorCode.NOT_FOUND);
+    assertThat(anonymous.get("/openapi.json").getStatus()).isEqualTo(200);
+  }
+}

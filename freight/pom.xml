@@ -9,4 +9,11 @@
   </parent>
   <artifactId>oxbow-freight</artifactId>
   <description>The freight rules, as a procedure pack.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.oxbow</groupId>
+      <artifactId>oxbow-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
 </project>

@@ -2,6 +2,7 @@ package io.oxbow.engine;
 
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class Catalog {
   private final Builder records;
   private final List<SiteRecord> sites;
   private final NameIndex<SiteRecord> sitesByName;
+  private final NameIndex<NavigableMap<Integer, ProcedureRecord>> procedureVersions;
   private final NameIndex<Boolean> revokedCredentials;
   private final NameIndex<Boolean> revokedPrincipals;
 
@@ -35,6 +37,13 @@ public final class Catalog {
     this.records = records;
     sites = List.copyOf(records.sites.values());
     sitesByName = new NameIndex<>(records.sites);
+    Map<String, NavigableMap<Integer, ProcedureRecord>> versions = new TreeMap<>();
+    for (ProcedureRecord procedure : records.procedures.values()) {
+      versions
+          .computeIfAbsent(procedure.name(), name -> new TreeMap<>())
+          .put(procedure.version(), procedure);
+    }
+    procedureVersions = new NameIndex<>(versions);
     revokedCredentials = new NameIndex<>(records.revokedCredentials);
     revokedPrincipals = new NameIndex<>(records.revokedPrincipals);
   }
@@ -96,6 +105,26 @@ public final class Catalog {
     return record != null && record.canRead(partition);
   }
 
+  /** Returns every version of every stored procedure. */
+  public List<ProcedureRecord> getProcedures() {
+    return List.copyOf(records.procedures.values());
+  }
+
+  /** Returns one version, the latest for {@link WriteRequest#LATEST_VERSION}, or null. */
+  public @Nullable ProcedureRecord getProcedure(String name, int version) {
+    NavigableMap<Integer, ProcedureRecord> versions = procedureVersions.get(name);
+    if (versions == null) {
+      return null;
+    }
+    return versions.get(version == WriteRequest.LATEST_VERSION ? versions.lastKey() : version);
+  }
+
+  @Nullable ProcedureRecord getProcedure(Write write) {
+    NavigableMap<Integer, ProcedureRecord> versions =
+        procedureVersions.get(write.getBuffer(), write.procedureStart, write.procedureEnd);
+    return versions == null ? null : versions.get(write.getProcedureVersion());
+  }
+
   public boolean isRevoked(Caller caller) {
     return records.revokedCredentials.containsKey(caller.credentialId())
         || records.revokedPrincipals.containsKey(caller.principal());
@@ -116,6 +145,7 @@ public final class Catalog {
   /** Collects {@code _system} records in any order. Owned by one thread. */
   public static final class Builder {
     private final Map<String, SiteRecord> sites = new TreeMap<>();
+    private final Map<String, ProcedureRecord> procedures = new TreeMap<>();
     private final Map<String, Boolean> revokedCredentials = new TreeMap<>();
     private final Map<String, Boolean> revokedPrincipals = new TreeMap<>();
 
@@ -129,6 +159,12 @@ public final class Catalog {
       String name = key.getKey();
       if (name.startsWith(SITE_PREFIX)) {
         update(sites, name, SITE_PREFIX, value == null ? null : SiteRecord.decode(value, version));
+      } else if (name.startsWith(PROCEDURE_PREFIX)) {
+        update(
+            procedures,
+            name,
+            PROCEDURE_PREFIX,
+            value == null ? null : ProcedureRecord.decode(value));
       } else if (name.startsWith(REVOKED_CREDENTIAL_PREFIX)) {
         update(revokedCredentials, name, REVOKED_CREDENTIAL_PREFIX, value == null ? null : true);
       } else if (name.startsWith(REVOKED_PRINCIPAL_PREFIX)) {
@@ -143,6 +179,7 @@ public final class Catalog {
     private Builder copy() {
       Builder copy = new Builder();
       copy.sites.putAll(sites);
+      copy.procedures.putAll(procedures);
       copy.revokedCredentials.putAll(revokedCredentials);
       copy.revokedPrincipals.putAll(revokedPrincipals);
       return copy;

@@ -19,16 +19,14 @@ public final class Execution {
   public static final Execution DEFERRED =
       new Execution(Outcome.DEFERRED, null, NO_KEYS, NO_VALUES);
 
+  static final Execution NO_CHANGE = new Execution(Outcome.APPLIED, null, NO_KEYS, NO_VALUES);
+
   private final Outcome outcome;
   private final byte @Nullable [] resultOrReason;
   private final RecordKey[] keys;
-  private final byte[] @Nullable [] values;
+  private final byte[][] values;
 
-  Execution(
-      Outcome outcome,
-      byte @Nullable [] resultOrReason,
-      RecordKey[] keys,
-      byte[] @Nullable [] values) {
+  Execution(Outcome outcome, byte @Nullable [] resultOrReason, RecordKey[] keys, byte[][] values) {
     this.outcome = outcome;
     this.resultOrReason = resultOrReason;
     this.keys = keys;
@@ -42,6 +40,10 @@ public final class Execution {
       SequencedMap<RecordKey, byte @Nullable []> effects) {
     return new Execution(
         outcome, result, effects.keySet().toArray(NO_KEYS), effects.values().toArray(NO_VALUES));
+  }
+
+  static Execution createApplied(byte @Nullable [] result, RecordKey key, byte @Nullable [] value) {
+    return new Execution(Outcome.APPLIED, result, new RecordKey[] {key}, new byte[][] {value});
   }
 
   /** Creates a conflict whose reason is the canonical map {@code {code, details, message}}. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable hash table that is searched by a slice of UTF-8 bytes, without allocation. */
 final class NameIndex<V> {
-  private final byte[] @Nullable [] names;
+  private final byte[][] names;
   private final List<@Nullable V> values;
   private final boolean isEmpty;
 

@@ -9,7 +9,6 @@ import java.util.Arrays;
  * Immutable: arrays are shared, not copied, and nobody may modify them.
  */
 public final class RecordKey implements Comparable<RecordKey> {
-  public static final int MAX_PARTITION_BYTES = 64;
 
   /** The longest key that a write may use, without its partition. */
   public static final int MAX_KEY_BYTES = 512;
@@ -18,7 +17,7 @@ public final class RecordKey implements Comparable<RecordKey> {
   private final int partitionLength;
   private final int hash;
 
-  RecordKey(byte[] encoded, int partitionLength) {
+  private RecordKey(byte[] encoded, int partitionLength) {
     this.encoded = encoded;
     this.partitionLength = partitionLength;
     this.hash = (int) ByteHashing.computeHash(encoded, 0, encoded.length);
@@ -36,6 +35,16 @@ public final class RecordKey implements Comparable<RecordKey> {
     byte[] encoded = Arrays.copyOf(partitionBytes, partitionBytes.length + 1 + key.length);
     System.arraycopy(key, 0, encoded, partitionBytes.length + 1, key.length);
     return new RecordKey(encoded, partitionBytes.length);
+  }
+
+  /** Creates a key from two ranges of {@code buffer}, of which the first has no zero byte. */
+  static RecordKey copyOf(
+      byte[] buffer, int partitionStart, int partitionEnd, int keyStart, int keyEnd) {
+    int partitionLength = partitionEnd - partitionStart;
+    byte[] encoded = new byte[partitionLength + 1 + keyEnd - keyStart];
+    System.arraycopy(buffer, partitionStart, encoded, 0, partitionLength);
+    System.arraycopy(buffer, keyStart, encoded, partitionLength + 1, keyEnd - keyStart);
+    return new RecordKey(encoded, partitionLength);
   }
 
   /** Takes ownership of the result of {@link #getEncoded}. */

@@ -1,5 +1,7 @@
 package io.oxbow.engine;
 
+import java.util.Locale;
+
 /** What a credential may do. Each role includes the ones before it. */
 public enum Role {
   /** Calls stored procedures. */
@@ -17,6 +19,10 @@ public enum Role {
 
   public boolean includes(Role other) {
     return rank >= other.rank;
+  }
+
+  String describeRequirement() {
+    return "this write needs the role " + name().toLowerCase(Locale.ROOT);
   }
 
   /** Returns the number that stands for this role in an encoded {@link Write}. */

@@ -12,6 +12,9 @@ public final class SessionKey implements Comparable<SessionKey> {
   /** The limit on a principal and on a session id, each. */
   public static final int MAX_NAME_BYTES = 128;
 
+  static final String NAME_DESCRIPTION =
+      "1 to " + MAX_NAME_BYTES + " bytes without control characters";
+
   private final byte[] encoded;
   private final int principalLength;
   private final int hash;
@@ -71,10 +74,7 @@ public final class SessionKey implements Comparable<SessionKey> {
   }
 
   private static MalformedDataException createNameError() {
-    return new MalformedDataException(
-        "principal and session must each be 1 to "
-            + MAX_NAME_BYTES
-            + " bytes without control characters");
+    return new MalformedDataException("principal and session must each be " + NAME_DESCRIPTION);
   }
 
   static SessionKey copyOf(byte[] buffer, int start, int separator, int end) {

@@ -94,6 +94,8 @@ public final class Write {
     checkRange("sequence - 1", sequence - 1, Long.MAX_VALUE - 1);
     checkRange("acknowledged sequence", acknowledgedSequence, sequence - 1);
     checkRange("requires distance", requiresDistance, sequence - 1);
+    checkRange("site length", siteEnd - siteStart, SessionKey.MAX_NAME_BYTES);
+    checkRange("procedure name length", procedureEnd - procedureStart, SessionKey.MAX_NAME_BYTES);
     checkRange("argument length", argsEnd - argsStart, MAX_ARGUMENT_BYTES);
   }
 

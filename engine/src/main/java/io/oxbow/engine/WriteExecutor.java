@@ -1,13 +1,36 @@
 package io.oxbow.engine;
 
-import java.util.LinkedHashMap;
+import io.oxbow.engine.expression.AbortException;
+import io.oxbow.engine.expression.Frame;
+import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.InvalidFieldException;
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.ValueValidator;
+import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.MalformedDataException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
 
-/** Runs writes deterministically. An instance reuses its buffers and belongs to one thread. */
+/**
+ * Runs writes deterministically. An instance reuses its buffers and belongs to one thread.
+ *
+ * <p>It does not rely on the accepting node's {@link WriteValidator}: rights, revocation, encoding,
+ * types and preconditions are all checked again. Duplicates and {@code requires} are left to the
+ * caller.
+ */
 public final class WriteExecutor {
-  private final boolean isFinal;
+  private static final String MALFORMED_WRITE = "malformed_write";
+  private static final byte[] NO_ARGUMENTS = {Encoding.MAP, 0};
+  private static final byte[] HEADQUARTERS = Catalog.HEADQUARTERS.getBytes(StandardCharsets.UTF_8);
 
-  private WriteExecutor(boolean isFinal) {
-    this.isFinal = isFinal;
+  private final Transaction transaction = new Transaction();
+  private final boolean isCommitGroup;
+
+  private WriteExecutor(boolean isCommitGroup) {
+    this.isCommitGroup = isCommitGroup;
   }
 
   /** Creates an executor for a site, which defers the writes that it cannot decide. */
@@ -15,15 +38,150 @@ public final class WriteExecutor {
     return new WriteExecutor(false);
   }
 
-  /** Creates an executor for the commit group, which never defers. */
+  /** Creates an executor for the commit group, whose reader must hold every partition. */
   public static WriteExecutor createForCommitGroup() {
     return new WriteExecutor(true);
   }
 
   /** Runs {@code write}. A bad write is a conflict; only exceptions of {@code reader} escape. */
   public Execution execute(Catalog catalog, Write write, RecordReader reader) {
-    return isFinal
-        ? Execution.createSuccess(Outcome.APPLIED, null, new LinkedHashMap<>())
-        : Execution.DEFERRED;
+    byte[] bindingReason = write.getBindingReason();
+    if (bindingReason != null) {
+      return repeatConflict(bindingReason);
+    }
+    SiteRecord site = catalog.getAcceptingSite(write);
+    if (site == null && !isFromHeadquarters(write)) {
+      return isCommitGroup
+          ? createConflict(Execution.FORBIDDEN, "site '" + write.getSite() + "' is not registered")
+          : deferUntilDefined(
+              RecordKey.of(Catalog.SYSTEM_PARTITION, Catalog.SITE_PREFIX + write.getSite()),
+              reader);
+    }
+    if (catalog.isRevoked(write)) {
+      return createConflict(Execution.FORBIDDEN, "the write's credential or principal is revoked");
+    }
+    transaction.reset(site, reader, write.getAcceptTimeMillis());
+    try {
+      return dispatch(catalog, write, reader);
+    } catch (InvalidFieldException e) {
+      return Execution.createConflict(
+          e.isForbidden() ? Execution.FORBIDDEN : WriteValidator.INVALID_ARGUMENT,
+          Objects.requireNonNull(e.getMessage()),
+          Map.of("field", e.getPath()));
+    } catch (AbortException e) {
+      return createConflict(e.getCode(), Objects.requireNonNull(e.getMessage()));
+    } catch (Transaction.DeferredException e) {
+      return Execution.DEFERRED;
+    }
+  }
+
+  private Execution dispatch(Catalog catalog, Write write, RecordReader reader) {
+    Frame frame = transaction.getFrame();
+    Procedure procedure;
+    if (write.isInline()) {
+      checkRole(write, Role.ADMIN);
+      procedure = linkInline(write);
+      procedure.bindArguments(frame, NO_ARGUMENTS, 0, NO_ARGUMENTS.length);
+    } else if (write.getProcedureVersion() == 0) {
+      return executeBuiltIn(catalog, write, reader);
+    } else {
+      ProcedureRecord record = catalog.getProcedure(write);
+      if (record == null) {
+        return isCommitGroup
+            ? rejectUnknownProcedure(write)
+            : deferUntilDefined(
+                ProcedureRecord.createKey(write.getProcedure(), write.getProcedureVersion()),
+                reader);
+      }
+      procedure = record.procedure();
+      bindArguments(procedure, write);
+    }
+    return switch (procedure.run(frame)) {
+      case APPLIED -> transaction.createExecution(Outcome.APPLIED, procedure.getOutput(frame));
+      case MERGED -> transaction.createExecution(Outcome.MERGED, procedure.getOutput(frame));
+      case REJECTED -> transaction.createConflict(procedure.getOutput(frame));
+      case CONTINUE -> createConflict(MALFORMED_WRITE, "program ended without an outcome");
+    };
+  }
+
+  private Execution executeBuiltIn(Catalog catalog, Write write, RecordReader reader) {
+    BuiltInProcedure procedure = BuiltInProcedure.find(write);
+    if (procedure == null) {
+      return rejectUnknownProcedure(write);
+    }
+    checkRole(write, procedure.getRequiredRole());
+    bindArguments(procedure.getSignature(), write);
+    procedure.checkArguments(catalog, write);
+    if (!isCommitGroup && !procedure.canExecuteAtSite(write, reader)) {
+      return Execution.DEFERRED;
+    }
+    try {
+      return procedure.execute(catalog, write);
+    } catch (MalformedDataException e) {
+      throw createMalformedError(e);
+    }
+  }
+
+  // MalformedDataException is caught only around code that cannot call the reader, because from
+  // the reader it means damaged storage, which must stop the node and never become a verdict.
+  private void bindArguments(Procedure procedure, Write write) {
+    try {
+      ValueValidator.validate(write.getBuffer(), write.argsStart, write.argsEnd, Values.MAX_DEPTH);
+    } catch (MalformedDataException e) {
+      throw createMalformedError(e);
+    }
+    procedure.bindArguments(
+        transaction.getFrame(), write.getBuffer(), write.argsStart, write.argsEnd);
+  }
+
+  private static Procedure linkInline(Write write) {
+    try {
+      return Procedure.link(write.getProgram());
+    } catch (MalformedDataException e) {
+      throw createMalformedError(e);
+    }
+  }
+
+  /** Puts {@code key} in the read set, so that the write runs again when the record arrives. */
+  private static Execution deferUntilDefined(RecordKey key, RecordReader reader) {
+    reader.read(key);
+    return Execution.DEFERRED;
+  }
+
+  private static Execution repeatConflict(byte[] reason) {
+    try {
+      ValueNode fields = ValueNode.decode("reason", reason);
+      fields.getField("code").getString();
+      fields.getField("message").getString();
+      fields.getField("details").getFields();
+      return Execution.createConflict(reason);
+    } catch (InvalidFieldException e) {
+      return createConflict(MALFORMED_WRITE, Objects.requireNonNull(e.getMessage()));
+    }
+  }
+
+  private static boolean isFromHeadquarters(Write write) {
+    return Arrays.equals(
+        write.getBuffer(), write.siteStart, write.siteEnd, HEADQUARTERS, 0, HEADQUARTERS.length);
+  }
+
+  private static void checkRole(Write write, Role requiredRole) {
+    if (!write.getRole().includes(requiredRole)) {
+      throw new AbortException(Execution.FORBIDDEN, requiredRole.describeRequirement());
+    }
+  }
+
+  private static Execution rejectUnknownProcedure(Write write) {
+    return createConflict(
+        WriteValidator.UNKNOWN_PROCEDURE,
+        "procedure '" + write.getProcedure() + "' has no version " + write.getProcedureVersion());
+  }
+
+  private static AbortException createMalformedError(MalformedDataException cause) {
+    return new AbortException(MALFORMED_WRITE, Objects.requireNonNull(cause.getMessage()));
+  }
+
+  private static Execution createConflict(String code, String message) {
+    return Execution.createConflict(code, message, Map.of());
   }
 }

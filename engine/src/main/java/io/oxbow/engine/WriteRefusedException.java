@@ -31,7 +31,7 @@ public final class WriteRefusedException extends Exception {
     return kind;
   }
 
-  /** Returns a stable code, such as {@code invalid_argument}. */
+  /** Returns a stable code, such as {@code invalid}. */
   public String getCode() {
     return code;
   }

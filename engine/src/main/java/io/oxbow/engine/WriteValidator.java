@@ -1,21 +1,200 @@
 package io.oxbow.engine;
 
-/** Turns requests into writes. An instance reuses its buffers and belongs to one thread. */
+import io.oxbow.engine.WriteRefusedException.Kind;
+import io.oxbow.engine.compiler.ProcedureCompiler;
+import io.oxbow.engine.expression.AbortException;
+import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.value.InvalidFieldException;
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns requests into writes, or refuses them. An instance reuses its buffers and belongs to one
+ * thread.
+ *
+ * <p>It reads no records. A partition that a write computes is checked when the write is executed,
+ * so the accepting node also refuses a write whose execution {@link Execution#isForbidden}.
+ */
 public final class WriteValidator {
+  static final String INVALID_ARGUMENT = "invalid";
+  static final String UNKNOWN_PROCEDURE = "unknown_procedure";
+
+  private final Transaction transaction = new Transaction();
+
   /** Returns whether {@code request} has expressions that are not compiled yet. */
   public static boolean needsCompilation(WriteRequest request) {
-    return request.procedure() == null;
+    String procedure = request.procedure();
+    return request.program() == null
+        && (procedure == null || procedure.equals(BuiltInProcedure.REGISTER_PROCEDURE));
   }
 
-  /** Compiles the request's expressions, which can take a second. Thread-safe. */
+  /**
+   * Compiles the request's expressions. The first call loads cel-java, which takes about a second,
+   * so a server makes it on a worker, and only for an admin. Thread-safe.
+   */
   public static WriteRequest compile(WriteRequest request) throws WriteRefusedException {
-    return request;
+    if (!needsCompilation(request)) {
+      return request;
+    }
+    checkEncoding(request);
+    try {
+      return request.withProgram(
+          request.procedure() == null
+              ? ProcedureCompiler.compileInline(ValueNode.decode("", request.args()))
+              : ProcedureCompiler.compileDefinition(
+                  ValueNode.decode("args", request.args()).getField("definition")));
+    } catch (InvalidFieldException e) {
+      throw createRefusal(e);
+    }
   }
 
   /** Checks {@code request} as a node of {@code site} receives it, and resolves its version. */
   public Write validate(
       Catalog catalog, WriteRequest request, Caller caller, String site, long acceptTimeMillis)
       throws WriteRefusedException {
-    return Write.create(request, caller, site, acceptTimeMillis);
+    checkCaller(catalog, caller, site);
+    checkSession(request);
+    checkEncoding(request);
+    long acknowledged = Math.clamp(request.acknowledgedSequence(), 0, request.sequence() - 1);
+    WriteRequest clamped = request.withAcknowledgedSequence(acknowledged);
+    String name = request.procedure();
+    if (name == null) {
+      checkRole(caller, Role.ADMIN);
+      return Write.create(compile(clamped).withVersion(0), caller, site, acceptTimeMillis);
+    }
+    BuiltInProcedure builtIn = BuiltInProcedure.find(name);
+    if (builtIn != null && request.version() == WriteRequest.LATEST_VERSION) {
+      checkRole(caller, builtIn.getRequiredRole());
+      Write write = Write.create(compile(clamped), caller, site, acceptTimeMillis);
+      checkArguments(catalog, write, builtIn.getSignature(), builtIn);
+      return write;
+    }
+    ProcedureRecord record = findProcedure(catalog, name, request.version());
+    Write write =
+        Write.create(clamped.withVersion(record.version()), caller, site, acceptTimeMillis);
+    checkArguments(catalog, write, record.procedure(), null);
+    return write;
+  }
+
+  private void checkArguments(
+      Catalog catalog, Write write, Procedure procedure, @Nullable BuiltInProcedure builtIn)
+      throws WriteRefusedException {
+    transaction.reset(catalog.getAcceptingSite(write), _ -> null, write.getAcceptTimeMillis());
+    try {
+      procedure.bindArguments(
+          transaction.getFrame(), write.getBuffer(), write.argsStart, write.argsEnd);
+      if (builtIn != null) {
+        builtIn.checkArguments(catalog, write);
+      }
+    } catch (InvalidFieldException e) {
+      throw createRefusal(e);
+    } catch (AbortException e) {
+      throw createRefusal(
+          new InvalidFieldException("args", "cannot be checked: " + e.getMessage()));
+    }
+  }
+
+  private static ProcedureRecord findProcedure(Catalog catalog, String name, int version)
+      throws WriteRefusedException {
+    ProcedureRecord record = catalog.getProcedure(name, version);
+    if (record != null) {
+      return record;
+    }
+    if (catalog.getProcedure(name, WriteRequest.LATEST_VERSION) == null
+        && BuiltInProcedure.find(name) == null) {
+      throw new WriteRefusedException(
+          Kind.INVALID,
+          UNKNOWN_PROCEDURE,
+          "procedure",
+          "procedure '%.64s' is not registered".formatted(name));
+    }
+    throw new WriteRefusedException(
+        Kind.INVALID,
+        UNKNOWN_PROCEDURE,
+        "version",
+        "procedure '" + name + "' has no version " + version);
+  }
+
+  private static void checkCaller(Catalog catalog, Caller caller, String site)
+      throws WriteRefusedException {
+    if (!SessionKey.isValidName(caller.principal())
+        || !SessionKey.isValidName(caller.credentialId())) {
+      throw createForbidden(
+          "the credential's principal and id must each be " + SessionKey.NAME_DESCRIPTION);
+    }
+    if (!caller.isValidAt(site)) {
+      throw createForbidden(
+          "the credential is valid at site '" + caller.site() + "', not at '" + site + "'");
+    }
+    if (catalog.isRevoked(caller)) {
+      throw createForbidden("the credential or its principal is revoked");
+    }
+    if (catalog.getSite(site) == null && !site.equals(Catalog.HEADQUARTERS)) {
+      throw createForbidden("site '" + site + "' is not registered");
+    }
+  }
+
+  private static void checkSession(WriteRequest request) throws WriteRefusedException {
+    if (!SessionKey.isValidName(request.session())) {
+      throw createRefusal(
+          new InvalidFieldException("session", "must be " + SessionKey.NAME_DESCRIPTION));
+    }
+    long sequence = request.sequence();
+    if (sequence < 1) {
+      throw createRefusal(new InvalidFieldException("sequence", "must be at least 1"));
+    }
+    for (long required : request.requires()) {
+      if (required < 1
+          || required >= sequence
+          || sequence - required > Write.MAX_REQUIRES_DISTANCE) {
+        throw createRefusal(
+            new InvalidFieldException(
+                "requires",
+                "has "
+                    + required
+                    + ", which is not among the "
+                    + Write.MAX_REQUIRES_DISTANCE
+                    + " sequences before "
+                    + sequence));
+      }
+    }
+  }
+
+  private static void checkEncoding(WriteRequest request) throws WriteRefusedException {
+    if (request.args().length > Write.MAX_ARGUMENT_BYTES) {
+      throw new WriteRefusedException(
+          Kind.TOO_LARGE,
+          "too_large",
+          "args",
+          "args has "
+              + request.args().length
+              + " encoded bytes, above the limit of "
+              + Write.MAX_ARGUMENT_BYTES);
+    }
+    try {
+      Values.validate(request.args());
+    } catch (MalformedDataException e) {
+      throw createRefusal(new InvalidFieldException("args", "is malformed: " + e.getMessage()));
+    }
+  }
+
+  private static void checkRole(Caller caller, Role requiredRole) throws WriteRefusedException {
+    if (!caller.role().includes(requiredRole)) {
+      throw createForbidden(requiredRole.describeRequirement());
+    }
+  }
+
+  private static WriteRefusedException createForbidden(String message) {
+    return new WriteRefusedException(Kind.FORBIDDEN, Execution.FORBIDDEN, null, message);
+  }
+
+  private static WriteRefusedException createRefusal(InvalidFieldException error) {
+    String message = Objects.requireNonNull(error.getMessage());
+    return error.isForbidden()
+        ? new WriteRefusedException(Kind.FORBIDDEN, Execution.FORBIDDEN, error.getPath(), message)
+        : new WriteRefusedException(Kind.INVALID, INVALID_ARGUMENT, error.getPath(), message);
   }
 }

@@ -75,7 +75,7 @@ public final class Encoding {
 
   public static long readInt(byte[] buffer, int offset) {
     if (buffer[offset] != INT) {
-      return buffer[offset] - SMALL_INT;
+      return (long) buffer[offset] - SMALL_INT;
     }
     long zigzag = readVarint(buffer, offset + 1);
     return (zigzag >>> 1) ^ -(zigzag & 1);

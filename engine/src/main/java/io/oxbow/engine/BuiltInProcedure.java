@@ -1,0 +1,77 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.value.ValueNode;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A procedure written in Java. It has version 0, reads no records and keeps no state. */
+abstract class BuiltInProcedure {
+  static final String REGISTER_PROCEDURE = "register_procedure";
+
+  private final String name;
+  private final Role requiredRole;
+  private final Procedure signature;
+
+  BuiltInProcedure(String name, Role requiredRole, String parametersJson) {
+    this.name = name;
+    this.requiredRole = requiredRole;
+    signature = Procedure.createSignature(parametersJson);
+  }
+
+  /** Returns the built-in procedure that {@code write} names, if any. */
+  static @Nullable BuiltInProcedure find(Write write) {
+    return Registry.BY_NAME.get(write.getBuffer(), write.procedureStart, write.procedureEnd);
+  }
+
+  static @Nullable BuiltInProcedure find(String name) {
+    return Registry.BY_NAME.get(name);
+  }
+
+  final Role getRequiredRole() {
+    return requiredRole;
+  }
+
+  final Procedure getSignature() {
+    return signature;
+  }
+
+  /** Throws {@code InvalidFieldException} for rules that the signature cannot express. */
+  void checkArguments(Catalog catalog, Write write) {}
+
+  /** Returns whether a site, which holds the partitions of {@code reader}, can predict it. */
+  boolean canExecuteAtSite(Write write, RecordReader reader) {
+    return false;
+  }
+
+  /** Runs a write whose arguments have passed the signature and {@link #checkArguments}. */
+  abstract Execution execute(Catalog catalog, Write write);
+
+  static ValueNode decodeArguments(Write write) {
+    return ValueNode.decode("args", write.getArgs());
+  }
+
+  /** A separate class, so that initializing this one does not initialize its subclasses. */
+  private static final class Registry {
+    static final NameIndex<BuiltInProcedure> BY_NAME = createIndex();
+
+    private static NameIndex<BuiltInProcedure> createIndex() {
+      Map<String, BuiltInProcedure> procedures = new TreeMap<>();
+      for (BuiltInProcedure procedure :
+          List.of(
+              new RecordProcedures.Noop(),
+              new RecordProcedures.PutRecords(),
+              new RecordProcedures.ClearException(),
+              new CatalogProcedures.RegisterProcedure(),
+              new CatalogProcedures.PutSite(),
+              new CatalogProcedures.RemoveSite(),
+              new CatalogProcedures.SetRevocation("revoke", true),
+              new CatalogProcedures.SetRevocation("reinstate", false))) {
+        procedures.put(procedure.name, procedure);
+      }
+      return new NameIndex<>(procedures);
+    }
+  }
+}

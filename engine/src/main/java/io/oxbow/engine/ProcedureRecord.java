@@ -1,0 +1,26 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
+
+/**
+ * One immutable version of a stored procedure in the {@link Catalog}.
+ *
+ * @param version counts from 1 for each name
+ * @param definition the canonical source, kept for operators and to recognize a repeat
+ */
+public record ProcedureRecord(String name, int version, byte[] definition, Procedure procedure) {
+  static RecordKey createKey(String name, int version) {
+    return RecordKey.of(Catalog.SYSTEM_PARTITION, Catalog.PROCEDURE_PREFIX + name + "/" + version);
+  }
+
+  static ProcedureRecord decode(byte[] value) {
+    ValueNode record = ValueNode.decode("procedure", value);
+    return new ProcedureRecord(
+        record.getField("name").getString(),
+        (int) record.getField("version").getLong(1, Integer.MAX_VALUE),
+        Values.fromJava(record.getField("definition").value()),
+        Procedure.link(Values.fromJava(record.getField("program").value())));
+  }
+}

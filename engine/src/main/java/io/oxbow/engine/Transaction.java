@@ -1,0 +1,256 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.expression.AbortException;
+import io.oxbow.engine.expression.EvaluationException;
+import io.oxbow.engine.expression.ExecutionLimits;
+import io.oxbow.engine.expression.Frame;
+import io.oxbow.engine.expression.RecordAccess;
+import io.oxbow.engine.procedure.PartitionNames;
+import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.ValueValidator;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records that one execution has read or written, and the rights that apply to it. Reused for
+ * the next execution, and owned by the thread of its executor or validator.
+ */
+final class Transaction implements RecordAccess {
+  /** Ends an execution that touches a partition that this node does not hold. */
+  static final class DeferredException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    DeferredException() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** A write uses few records, so they are searched linearly and the objects are reused. */
+  private static final class Entry {
+    int partition;
+    int key;
+    int value;
+    boolean isWritten;
+    RecordKey recordKey = PLACEHOLDER_KEY;
+  }
+
+  private static final int NO_PARTITION = -1;
+  private static final RecordKey PLACEHOLDER_KEY = RecordKey.of("", "");
+
+  private final Frame frame = new Frame(this);
+  private Entry[] entries = {};
+  private int entryCount;
+  private int writtenCount;
+  private RecordReader reader = _ -> null;
+
+  /** Null at headquarters, which may use every partition. */
+  private @Nullable SiteRecord site;
+
+  private long acceptTimeMillis;
+
+  /** The references that last passed each check. Most writes use one partition throughout. */
+  private int writablePartition;
+
+  private int heldPartition;
+
+  Frame getFrame() {
+    return frame;
+  }
+
+  void reset(
+      @Nullable SiteRecord acceptingSite, RecordReader recordReader, long writeAcceptTimeMillis) {
+    site = acceptingSite;
+    reader = recordReader;
+    acceptTimeMillis = writeAcceptTimeMillis;
+    entryCount = 0;
+    writtenCount = 0;
+    writablePartition = NO_PARTITION;
+    heldPartition = NO_PARTITION;
+  }
+
+  @Override
+  public long getAcceptTimeMillis() {
+    return acceptTimeMillis;
+  }
+
+  @Override
+  public boolean canRead(int partition) {
+    return canWrite(partition)
+        || (site != null && containsPartition(site.subscriptions(), partition));
+  }
+
+  @Override
+  public boolean canWrite(int partition) {
+    if (partition != writablePartition
+        && site != null
+        && !containsPartition(site.writablePartitions(), partition)) {
+      return false;
+    }
+    writablePartition = partition;
+    return true;
+  }
+
+  @Override
+  public int read(int partition, int key) {
+    checkAccess(partition, false);
+    Entry entry = findEntry(partition, key);
+    if (entry == null) {
+      entry = addEntry(partition, key);
+      byte[] value = reader.read(entry.recordKey);
+      entry.value = value == null ? Frame.NULL : frame.appendEncoded(value, 0, value.length);
+    }
+    return entry.value;
+  }
+
+  @Override
+  public void write(int partition, int key, int value) {
+    checkAccess(partition, true);
+    Entry entry = findEntry(partition, key);
+    if (entry == null) {
+      entry = addEntry(partition, key);
+    }
+    writtenCount += entry.isWritten ? 0 : 1;
+    entry.isWritten = true;
+    entry.value = value;
+  }
+
+  /** Copies the effects out of the frame, in the order in which their records were first used. */
+  Execution createExecution(Outcome outcome, int result) {
+    RecordKey[] keys = new RecordKey[writtenCount];
+    byte[][] values = new byte[writtenCount][];
+    int effectCount = 0;
+    int writtenBytes = 0;
+    for (int index = 0; index < entryCount; index++) {
+      Entry entry = entries[index];
+      if (entry.isWritten) {
+        keys[effectCount] = entry.recordKey;
+        if (entry.value != Frame.NULL) {
+          values[effectCount] = copyValue(entry.value, "record", ExecutionLimits.MAX_RECORD_BYTES);
+          writtenBytes += values[effectCount].length;
+          if (writtenBytes > ExecutionLimits.MAX_WRITTEN_BYTES) {
+            throw AbortException.createLimitExceeded(
+                "written byte count", ExecutionLimits.MAX_WRITTEN_BYTES);
+          }
+        }
+        effectCount++;
+      }
+    }
+    boolean hasResult = frame.getTag(result) != Encoding.NULL;
+    return new Execution(
+        outcome,
+        hasResult ? copyValue(result, "result", ExecutionLimits.MAX_RESULT_BYTES) : null,
+        keys,
+        values);
+  }
+
+  Execution createConflict(int reason) {
+    return Execution.createConflict(copyValue(reason, "reason", ExecutionLimits.MAX_RESULT_BYTES));
+  }
+
+  private byte[] copyValue(int value, String description, int maxBytes) {
+    int end = frame.getEnd(value);
+    if (end - value > maxBytes) {
+      throw AbortException.createLimitExceeded(description + " size in bytes", maxBytes);
+    }
+    if (isNestedTooDeeply(frame.getBytes(), value, end)) {
+      throw AbortException.createLimitExceeded(
+          description + " depth", ExecutionLimits.MAX_RECORD_DEPTH);
+    }
+    return Arrays.copyOfRange(frame.getBytes(), value, end);
+  }
+
+  /** Tests a valid value against the depth limit of records. */
+  static boolean isNestedTooDeeply(byte[] buffer, int start, int end) {
+    // Each level takes two bytes or more, so a short value needs no scan.
+    if (end - start <= 2 * ExecutionLimits.MAX_RECORD_DEPTH) {
+      return false;
+    }
+    try {
+      ValueValidator.validate(buffer, start, end, ExecutionLimits.MAX_RECORD_DEPTH);
+      return false;
+    } catch (MalformedDataException e) {
+      return true;
+    }
+  }
+
+  private void checkAccess(int partition, boolean isWrite) {
+    if (partition == writablePartition) {
+      return;
+    }
+    frame.checkString(partition);
+    boolean isValid =
+        PartitionNames.isValid(
+            frame.getBytes(), frame.getContentStart(partition), frame.getEnd(partition));
+    if (!isValid || !(isWrite ? canWrite(partition) : canRead(partition))) {
+      throw new AbortException(
+          Execution.FORBIDDEN,
+          "site '%s' may not %s partition '%s'"
+              .formatted(
+                  site == null ? Catalog.HEADQUARTERS : site.name(),
+                  isWrite ? "write" : "read",
+                  frame.abbreviateString(partition)));
+    }
+  }
+
+  private boolean containsPartition(PartitionSet partitions, int partition) {
+    return partitions.contains(
+        frame.getBytes(), frame.getContentStart(partition), frame.getEnd(partition));
+  }
+
+  private @Nullable Entry findEntry(int partition, int key) {
+    frame.chargeSteps(entryCount);
+    for (int index = 0; index < entryCount; index++) {
+      Entry entry = entries[index];
+      if ((entry.key == key || frame.areEqual(entry.key, key))
+          && (entry.partition == partition || frame.areEqual(entry.partition, partition))) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  private Entry addEntry(int partition, int key) {
+    RecordKey recordKey = createRecordKey(partition, key);
+    if (partition != heldPartition && !reader.holdsPartition(recordKey)) {
+      throw new DeferredException();
+    }
+    heldPartition = partition;
+    if (entryCount == entries.length) {
+      growEntries();
+    }
+    Entry entry = entries[entryCount++];
+    entry.partition = partition;
+    entry.key = key;
+    entry.isWritten = false;
+    entry.recordKey = recordKey;
+    return entry;
+  }
+
+  private void growEntries() {
+    if (entryCount == ExecutionLimits.MAX_RECORDS) {
+      throw AbortException.createLimitExceeded("record count", ExecutionLimits.MAX_RECORDS);
+    }
+    entries = Arrays.copyOf(entries, Math.clamp(entryCount * 2L, 8, ExecutionLimits.MAX_RECORDS));
+    for (int index = entryCount; index < entries.length; index++) {
+      entries[index] = new Entry();
+    }
+  }
+
+  private RecordKey createRecordKey(int partition, int key) {
+    frame.checkString(key);
+    int keyStart = frame.getContentStart(key);
+    int keyLength = frame.getEnd(key) - keyStart;
+    if (keyLength == 0 || keyLength > RecordKey.MAX_KEY_BYTES) {
+      throw new EvaluationException(
+          "key has " + keyLength + " bytes, expected 1 to " + RecordKey.MAX_KEY_BYTES);
+    }
+    byte[] bytes = frame.getBytes();
+    return RecordKey.copyOf(
+        bytes,
+        frame.getContentStart(partition),
+        frame.getEnd(partition),
+        keyStart,
+        keyStart + keyLength);
+  }
+}

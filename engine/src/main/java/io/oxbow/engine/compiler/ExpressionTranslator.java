@@ -1,0 +1,170 @@
+package io.oxbow.engine.compiler;
+
+import dev.cel.common.ast.CelConstant;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.ast.CelExpr.CelCall;
+import dev.cel.common.ast.CelExpr.CelComprehension;
+import dev.cel.common.ast.CelExpr.ExprKind.Kind;
+import dev.cel.common.types.SimpleType;
+import io.oxbow.engine.value.InvalidFieldException;
+import io.oxbow.engine.value.ValueNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Translates one checked CEL tree to the stored form, and refuses what is outside the subset. */
+final class ExpressionTranslator {
+  private final ValueNode source;
+  private final boolean isPrecondition;
+  private final IntSupplier slotAllocator;
+
+  ExpressionTranslator(ValueNode source, boolean isPrecondition, IntSupplier slotAllocator) {
+    this.source = source;
+    this.isPrecondition = isPrecondition;
+    this.slotAllocator = slotAllocator;
+  }
+
+  static Object createConstant(@Nullable Object value) {
+    return Arrays.asList("const", value);
+  }
+
+  static Object createOperation(String operator, List<Object> operands) {
+    List<Object> operation = new ArrayList<>(operands);
+    operation.addFirst(operator);
+    return operation;
+  }
+
+  Object translate(CelExpr expression, Scope scope) {
+    return switch (expression.getKind()) {
+      case CONSTANT -> translateConstant(expression.constant());
+      case IDENT -> {
+        Scope.Variable variable = scope.variables().get(expression.ident().name());
+        if (variable == null) {
+          throw createUnsupportedError("the identifier '" + expression.ident().name() + "'");
+        }
+        yield variable.slot();
+      }
+      case SELECT ->
+          List.of(
+              expression.select().testOnly() ? "has" : "index",
+              translate(expression.select().operand(), scope),
+              createConstant(expression.select().field()));
+      case CALL -> translateCall(expression.call(), scope);
+      case LIST -> createOperation("list", translateAll(expression.list().elements(), scope));
+      case MAP -> translateMap(expression.map(), scope);
+      case COMPREHENSION -> translateComprehension(expression.comprehension(), scope);
+      case STRUCT, NOT_SET -> throw createUnsupportedError("a message literal");
+    };
+  }
+
+  private Object translateConstant(CelConstant constant) {
+    return switch (constant.getKind()) {
+      case NULL_VALUE -> createConstant(null);
+      case BOOLEAN_VALUE -> createConstant(constant.booleanValue());
+      case INT64_VALUE -> createConstant(constant.int64Value());
+      case STRING_VALUE -> createConstant(constant.stringValue());
+      default -> throw createUnsupportedError("a double, uint or bytes literal");
+    };
+  }
+
+  private List<Object> translateAll(List<CelExpr> expressions, Scope scope) {
+    List<Object> translated = new ArrayList<>();
+    expressions.forEach(expression -> translated.add(translate(expression, scope)));
+    return translated;
+  }
+
+  private Object translateCall(CelCall call, Scope scope) {
+    List<Object> operands = translateAll(call.target().stream().toList(), scope);
+    operands.addAll(translateAll(call.args(), scope));
+    String name = call.function();
+    if (isPrecondition && (name.equals("read") || name.equals("accept_time"))) {
+      throw source.createError("must depend only on the arguments, but calls " + name);
+    }
+    return switch (name) {
+      case "dyn" -> operands.getFirst();
+      case "-_" -> List.of("-", createConstant(0), operands.getFirst());
+      case "!_" -> createOperation("not", operands);
+      case "_?_:_" -> createOperation("?", operands);
+      case "_[_]" -> createOperation("index", operands);
+      case "@in" -> createOperation("in", operands);
+      case "startsWith" -> createOperation("starts_with", operands);
+      case "endsWith" -> createOperation("ends_with", operands);
+      case "_+_", "_&&_", "_||_" -> flattenChain(name.replace("_", ""), operands);
+      case "_-_", "_*_", "_/_", "_%_", "_==_", "_!=_", "_<_", "_<=_", "_>_", "_>=_" ->
+          createOperation(name.replace("_", ""), operands);
+      case "contains",
+          "size",
+          "string",
+          "int",
+          "min",
+          "max",
+          "read",
+          "get_field",
+          "set_field",
+          "accept_time",
+          "epoch_nanos",
+          "utc_days" ->
+          createOperation(name, operands);
+      default -> throw createUnsupportedError("the function '" + name + "'");
+    };
+  }
+
+  /** Merges {@code (a op b) op c} into one node, which keeps the order of evaluation. */
+  private static Object flattenChain(String operator, List<Object> operands) {
+    if (operands.getFirst() instanceof List<?> left && left.getFirst().equals(operator)) {
+      List<Object> chain = new ArrayList<>(left);
+      chain.addAll(operands.subList(1, operands.size()));
+      return chain;
+    }
+    return createOperation(operator, operands);
+  }
+
+  /** Distinct constant keys, the usual case, are sorted now instead of in every execution. */
+  private Object translateMap(CelExpr.CelMap map, Scope scope) {
+    Map<String, Object> fields = new TreeMap<>();
+    List<Object> operands = new ArrayList<>();
+    for (CelExpr.CelMap.Entry entry : map.entries()) {
+      operands.add(translate(entry.key(), scope));
+      operands.add(translate(entry.value(), scope));
+      if (entry.key().getKind() == Kind.CONSTANT) {
+        if (entry.key().constant().getKind() != CelConstant.Kind.STRING_VALUE) {
+          throw createUnsupportedError("a map key that is not a string");
+        }
+        fields.put(entry.key().constant().stringValue(), operands.getLast());
+      }
+    }
+    return fields.size() == map.entries().size()
+        ? List.of("record", fields)
+        : createOperation("map", operands);
+  }
+
+  /** Recognizes a standard macro by the loop step that the parser expanded it to. */
+  private Object translateComprehension(CelComprehension loop, Scope scope) {
+    int slot = slotAllocator.getAsInt();
+    Object range = translate(loop.iterRange(), scope);
+    Scope body = scope.withVariable(loop.iterVar(), slot, SimpleType.DYN);
+    CelCall step = loop.loopStep().call();
+    if (step.function().equals("_&&_") || step.function().equals("_||_")) {
+      String quantifier = step.function().equals("_&&_") ? "all" : "exists";
+      return List.of(quantifier, slot, range, translate(step.args().get(1), body));
+    }
+    // The others are "accumulator + addend" or "predicate ? accumulator + addend : accumulator".
+    boolean hasPredicate = step.function().equals("_?_:_");
+    Object predicate = hasPredicate ? translate(step.args().get(0), body) : createConstant(true);
+    CelExpr addend = (hasPredicate ? step.args().get(1).call() : step).args().get(1);
+    if (addend.getKind() == Kind.LIST) {
+      return List.of(
+          "collect", slot, range, predicate, translate(addend.list().elements().getFirst(), body));
+    }
+    Object matches = List.of("collect", slot, range, predicate, createConstant(null));
+    return List.of("==", List.of("size", matches), createConstant(1));
+  }
+
+  private InvalidFieldException createUnsupportedError(String feature) {
+    return source.createError("uses " + feature + ", which is outside the supported CEL subset");
+  }
+}

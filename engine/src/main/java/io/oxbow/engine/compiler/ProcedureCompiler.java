@@ -1,0 +1,283 @@
+package io.oxbow.engine.compiler;
+
+import dev.cel.common.types.CelKind;
+import dev.cel.common.types.CelType;
+import dev.cel.common.types.ListType;
+import dev.cel.common.types.MapType;
+import dev.cel.common.types.SimpleType;
+import io.oxbow.engine.procedure.Parameter;
+import io.oxbow.engine.procedure.ParameterList;
+import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/**
+ * Compiles a definition, as docs/procedures.md describes it, to a {@link Procedure}'s program.
+ * Errors are {@code InvalidFieldException}s that name the offending part. The static methods are
+ * thread-safe.
+ */
+public final class ProcedureCompiler {
+  private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z][A-Za-z0-9_]{0,63}");
+  private static final List<Object> DEFAULT_REJECTION =
+      List.of(
+          "reject",
+          "check_failed",
+          ExpressionTranslator.createConstant(
+              "the dependency check failed and no fallback applied"),
+          ExpressionTranslator.createConstant(Map.of()));
+
+  private final ExpressionCompiler expressions = new ExpressionCompiler();
+  private final ValueNode definition;
+  private final Scope parameterScope;
+  private final int outputSlot;
+
+  private ProcedureCompiler(ValueNode definition) {
+    this.definition = definition;
+    ValueNode declarations = definition.getField("parameters");
+    ParameterList parameters = new ParameterList(declarations);
+    Scope scope = Scope.EMPTY;
+    for (String name : parameters.getNames()) {
+      int slot = expressions.allocateSlot();
+      checkIdentifier(name, declarations.getField(name));
+      scope = scope.withVariable(name, slot, getStaticType(parameters.getParameter(slot)));
+    }
+    parameterScope = scope;
+    outputSlot = expressions.allocateSlot();
+  }
+
+  public static byte[] compileDefinition(ValueNode definition) {
+    definition.checkFieldNames(
+        "name", "description", "parameters", "preconditions", "let", "check", "update", "merge");
+    return new ProcedureCompiler(definition).compileProgram();
+  }
+
+  public static byte[] compileInline(ValueNode body) {
+    body.checkFieldNames("let", "check", "update", "merge");
+    return new ProcedureCompiler(body).compileProgram();
+  }
+
+  private byte[] compileProgram() {
+    List<?> preconditions =
+        definition.getField("preconditions").getElements().stream()
+            .map(this::compilePrecondition)
+            .toList();
+    List<Object> body = new ArrayList<>();
+    Scope scope = compileAttempt(parameterScope, "applied", body);
+    for (ValueNode fallback : definition.getField("merge").getElements()) {
+      fallback.checkFieldNames("for", "in", "let", "check", "update", "retry_with", "reject");
+      if (fallback.hasField("for") || fallback.hasField("in")) {
+        body.add(compileLoop(fallback, scope, loopScope -> compileFallback(fallback, loopScope)));
+      } else {
+        body.addAll(compileFallback(fallback, scope));
+      }
+    }
+    body.add(DEFAULT_REJECTION);
+    try {
+      byte[] program =
+          Values.fromJava(
+              Map.of(
+                  "format",
+                  Procedure.FORMAT_VERSION,
+                  "parameters",
+                  valueOrEmpty(definition.getField("parameters")),
+                  "variable_count",
+                  expressions.getVariableCount(),
+                  "preconditions",
+                  preconditions,
+                  "body",
+                  body));
+      Procedure.link(program);
+      return program;
+    } catch (MalformedDataException e) {
+      throw definition.createError("compiles to a program beyond the limits: " + e.getMessage());
+    }
+  }
+
+  private Object compilePrecondition(ValueNode precondition) {
+    precondition.checkFieldNames("field", "check", "message");
+    return Map.of(
+        "field", precondition.getField("field").getString(),
+        "message", precondition.getField("message").getString(),
+        "check", expressions.compilePrecondition(precondition.getField("check"), parameterScope));
+  }
+
+  /** Appends the definition's let, check and update to {@code block}, and returns let's scope. */
+  private Scope compileAttempt(Scope arguments, String outcome, List<Object> block) {
+    Scope scope = compileLet(definition.getField("let"), arguments, block);
+    List<Object> update = compileSteps(definition.getField("update"), scope);
+    update.add(List.of(outcome));
+    block.addAll(guardBlock(definition.getField("check"), scope, update));
+    return scope;
+  }
+
+  private List<Object> compileFallback(ValueNode fallback, Scope outerScope) {
+    if (List.of("update", "retry_with", "reject").stream().filter(fallback::hasField).count()
+        != 1) {
+      throw fallback.createError("must have exactly one of update, retry_with and reject");
+    }
+    List<Object> block = new ArrayList<>();
+    Scope scope = compileLet(fallback.getField("let"), outerScope, block);
+    List<Object> action = new ArrayList<>();
+    if (fallback.hasField("update")) {
+      action.addAll(compileSteps(fallback.getField("update"), scope));
+      action.add(List.of("merged"));
+    } else if (fallback.hasField("reject")) {
+      action.add(compileRejection(fallback.getField("reject"), scope));
+    } else {
+      ValueNode replacements = fallback.getField("retry_with");
+      replacements.checkFieldNames(parameterScope.variables().keySet().toArray(String[]::new));
+      compileAttempt(
+          compileBindings(replacements, scope, parameterScope, action), "merged", action);
+    }
+    block.addAll(guardBlock(fallback.getField("check"), scope, action));
+    return block;
+  }
+
+  private List<Object> guardBlock(ValueNode check, Scope scope, List<Object> block) {
+    if (!check.isPresent()) {
+      return block;
+    }
+    return List.of(
+        List.of("if", expressions.compileTyped(check, scope, CelKind.BOOL), block, List.of()));
+  }
+
+  /** Compiles one object of bindings, or a list of them in which each sees the earlier ones. */
+  private Scope compileLet(ValueNode let, Scope outerScope, List<Object> block) {
+    Scope scope = outerScope;
+    for (ValueNode bindings : let.value() instanceof Map ? List.of(let) : let.getElements()) {
+      scope = compileBindings(bindings, scope, scope, block);
+    }
+    return scope;
+  }
+
+  /** Evaluates {@code bindings} in {@code source}, and returns {@code target} with them added. */
+  private Scope compileBindings(
+      ValueNode bindings, Scope source, Scope target, List<Object> block) {
+    Scope scope = target;
+    for (Map.Entry<String, ValueNode> binding : bindings.getFields().entrySet()) {
+      checkIdentifier(binding.getKey(), binding.getValue());
+      ExpressionCompiler.Compiled value = expressions.compileTemplate(binding.getValue(), source);
+      int slot = expressions.allocateSlot();
+      block.add(List.of("set", slot, value.code()));
+      scope = scope.withVariable(binding.getKey(), slot, value.type());
+    }
+    return scope;
+  }
+
+  private Object compileLoop(
+      ValueNode loop, Scope scope, Function<Scope, List<Object>> bodyCompiler) {
+    String name = loop.getField("for").getString();
+    checkIdentifier(name, loop.getField("for"));
+    Object range = compileValue(loop, "in", scope);
+    int slot = expressions.allocateSlot();
+    return List.of(
+        "for", slot, range, bodyCompiler.apply(scope.withVariable(name, slot, SimpleType.DYN)));
+  }
+
+  private List<Object> compileSteps(ValueNode steps, Scope outerScope) {
+    List<Object> block = new ArrayList<>();
+    Scope scope = outerScope;
+    for (ValueNode step : steps.getElements()) {
+      if (step.hasField("let")) {
+        step.checkFieldNames("let");
+        scope = compileLet(step.getField("let"), scope, block);
+      } else {
+        block.add(compileStep(step, scope));
+      }
+    }
+    return block;
+  }
+
+  private Object compileStep(ValueNode step, Scope scope) {
+    if (step.hasField("if")) {
+      step.checkFieldNames("if", "then", "else");
+      return List.of(
+          "if",
+          expressions.compileTyped(step.getField("if"), scope, CelKind.BOOL),
+          compileSteps(step.getField("then"), scope),
+          compileSteps(step.getField("else"), scope));
+    }
+    if (step.hasField("for")) {
+      step.checkFieldNames("for", "in", "do");
+      return compileLoop(step, scope, loopScope -> compileSteps(step.getField("do"), loopScope));
+    }
+    Map<String, ValueNode> fields = step.getFields();
+    String kind = fields.size() == 1 ? fields.keySet().iterator().next() : "";
+    ValueNode operand = step.getField(kind);
+    return switch (kind) {
+      case "put" -> {
+        operand.checkFieldNames("partition", "key", "value");
+        yield List.of(
+            kind,
+            compileString(operand, "partition", scope),
+            compileString(operand, "key", scope),
+            compileValue(operand, "value", scope));
+      }
+      case "delete" -> {
+        operand.checkFieldNames("partition", "key");
+        yield List.of(
+            kind, compileString(operand, "partition", scope), compileString(operand, "key", scope));
+      }
+      case "result" -> List.of("set", outputSlot, compileValue(step, kind, scope));
+      case "reject" -> compileRejection(operand, scope);
+      default ->
+          throw step.createError("must be one step: let, put, delete, if, for, result or reject");
+    };
+  }
+
+  private Object compileRejection(ValueNode rejection, Scope scope) {
+    rejection.checkFieldNames("code", "message", "details");
+    String code = rejection.getField("code").getString();
+    checkIdentifier(code, rejection.getField("code"));
+    return List.of(
+        "reject",
+        code,
+        expressions.compileMessage(rejection.getField("message").withDefault(code), scope),
+        expressions
+            .compileTemplate(rejection.getField("details").withDefault(Map.of()), scope)
+            .code());
+  }
+
+  private Object compileString(ValueNode parent, String field, Scope scope) {
+    return expressions.compileTyped(parent.getField(field), scope, CelKind.STRING);
+  }
+
+  private Object compileValue(ValueNode parent, String field, Scope scope) {
+    ValueNode template = parent.getField(field);
+    if (!template.isPresent()) {
+      throw template.createError("is required");
+    }
+    return expressions.compileTemplate(template, scope).code();
+  }
+
+  private static Object valueOrEmpty(ValueNode node) {
+    Object value = node.value();
+    return value == null ? Map.of() : value;
+  }
+
+  private static void checkIdentifier(String name, ValueNode location) {
+    if (!IDENTIFIER.matcher(name).matches()) {
+      throw location.createError("needs a name that matches " + IDENTIFIER);
+    }
+  }
+
+  private static CelType getStaticType(Parameter parameter) {
+    if (parameter.isOptional()) {
+      return SimpleType.DYN;
+    }
+    return switch (parameter.getType()) {
+      case ANY -> SimpleType.DYN;
+      case BOOL -> SimpleType.BOOL;
+      case INT -> SimpleType.INT;
+      case STRING, NAME, PARTITION, TIMESTAMP -> SimpleType.STRING;
+      case LIST -> ListType.create(SimpleType.DYN);
+      case OBJECT -> MapType.create(SimpleType.STRING, SimpleType.DYN);
+    };
+  }
+}

@@ -1,0 +1,28 @@
+package io.oxbow.engine.expression;
+
+/**
+ * The limits on one execution. They decide verdicts, so they are constants and not settings: every
+ * node must apply the same ones.
+ */
+public final class ExecutionLimits {
+  /** A step is about one operator in a loop, one element visited, or 16 bytes compared. */
+  public static final int MAX_STEPS = 4_000_000;
+
+  /** Covers the constants, the arguments, the records read and every computed value. */
+  public static final int MAX_ALLOCATED_BYTES = 16 << 20;
+
+  public static final int MAX_WRITTEN_BYTES = 4 << 20;
+
+  /** The number of distinct records that are read or written. */
+  public static final int MAX_RECORDS = 1024;
+
+  public static final int MAX_RECORD_BYTES = 512 << 10;
+
+  /** Applies to records and results, so that they still fit when wrapped in other values. */
+  public static final int MAX_RECORD_DEPTH = 32;
+
+  /** Applies to a result and to a reason. */
+  public static final int MAX_RESULT_BYTES = 64 << 10;
+
+  private ExecutionLimits() {}
+}

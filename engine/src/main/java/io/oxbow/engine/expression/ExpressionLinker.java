@@ -1,0 +1,183 @@
+package io.oxbow.engine.expression;
+
+import io.oxbow.engine.expression.ArithmeticExpressions.Operator;
+import io.oxbow.engine.expression.FunctionCall.Function;
+import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.ByteWriter;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the stored expressions of one program into trees, and collects their constants.
+ *
+ * <p>A stored expression is a slot number, {@code ["const", value]}, {@code ["record", {key:
+ * expression}]}, {@code [comprehension, slot, range, expression...]} or {@code [operator,
+ * expression...]}. The input is untrusted: anything else throws {@code InvalidFieldException}, and
+ * whatever links is safe to run.
+ */
+public final class ExpressionLinker {
+  private static final int ANY_ARITY = -1;
+
+  private final int variableCount;
+  private final ByteWriter constantValues = new ByteWriter(256);
+  private final List<Integer> constantReferences = new ArrayList<>();
+  private final Map<String, Expression> constantsByEncoding = new TreeMap<>();
+  private int nodeCount;
+
+  public ExpressionLinker(int variableCount) {
+    this.variableCount = variableCount;
+    constantValues.writeRaw(Frame.PREDEFINED_VALUES);
+  }
+
+  /** Returns the number of nodes linked so far, by which a loop measures its body. */
+  public int getNodeCount() {
+    return nodeCount;
+  }
+
+  /** Counts a node that the caller links itself. */
+  public void countNode() {
+    nodeCount++;
+  }
+
+  public ConstantPool buildConstantPool() {
+    int[] initialSlots = new int[variableCount + constantReferences.size()];
+    for (int index = 0; index < constantReferences.size(); index++) {
+      initialSlots[variableCount + index] = constantReferences.get(index);
+    }
+    return new ConstantPool(constantValues.toByteArray(), initialSlots);
+  }
+
+  public int linkSlot(ValueNode node) {
+    return (int) node.getLong(0, variableCount - 1L);
+  }
+
+  public Expression linkConstant(@Nullable Object value) {
+    byte[] encoded = Values.fromJava(value);
+    return constantsByEncoding.computeIfAbsent(
+        HexFormat.of().formatHex(encoded),
+        _ -> {
+          constantReferences.add(constantValues.getLength());
+          constantValues.writeRaw(encoded);
+          return new Expression.Slot(variableCount + constantReferences.size() - 1);
+        });
+  }
+
+  /** Returns the operator of {@code [operator, operand...]}. */
+  public static String getOperator(ValueNode node) {
+    List<ValueNode> elements = node.getElements();
+    if (elements.isEmpty()) {
+      throw node.createError("must start with an operator");
+    }
+    return elements.getFirst().getString();
+  }
+
+  /** Returns the operands of {@code [operator, operand...]}, however many. */
+  public static List<ValueNode> getOperands(ValueNode node) {
+    List<ValueNode> elements = node.getElements();
+    return elements.subList(1, elements.size());
+  }
+
+  public static List<ValueNode> getOperands(ValueNode node, int arity) {
+    List<ValueNode> operands = getOperands(node);
+    if (arity != ANY_ARITY && operands.size() != arity) {
+      throw node.createError("must have " + arity + " operands");
+    }
+    return operands;
+  }
+
+  public Expression link(ValueNode node) {
+    countNode();
+    if (node.value() instanceof Long) {
+      return new Expression.Slot(linkSlot(node));
+    }
+    String operator = getOperator(node);
+    return switch (operator) {
+      case "const" -> linkConstant(getOperands(node, 1).getFirst().value());
+      case "record" -> linkRecord(getOperands(node, 1).getFirst());
+      case "list" ->
+          new ContainerExpressions.Literal(Encoding.LIST, false, linkOperands(node, ANY_ARITY));
+      case "map" ->
+          new ContainerExpressions.Literal(
+              Encoding.MAP, true, linkOperands(node, getOperands(node).size() & ~1));
+      case "index" -> new ContainerExpressions.Index(linkOperands(node, 2));
+      case "get_field" -> new ContainerExpressions.GetField(linkOperands(node, 3));
+      case "set_field" -> new ContainerExpressions.SetField(linkOperands(node, 3));
+      case "&&" -> new LogicExpressions.Junction(false, linkOperands(node, ANY_ARITY));
+      case "||" -> new LogicExpressions.Junction(true, linkOperands(node, ANY_ARITY));
+      case "?" -> new LogicExpressions.Conditional(linkOperands(node, 3));
+      case "==" -> new LogicExpressions.Equality(true, linkOperands(node, 2));
+      case "!=" -> new LogicExpressions.Equality(false, linkOperands(node, 2));
+      case "<" -> new LogicExpressions.Ordering(-1, -1, linkOperands(node, 2));
+      case "<=" -> new LogicExpressions.Ordering(-1, 0, linkOperands(node, 2));
+      case ">" -> new LogicExpressions.Ordering(1, 1, linkOperands(node, 2));
+      case ">=" -> new LogicExpressions.Ordering(0, 1, linkOperands(node, 2));
+      case "+" ->
+          new ArithmeticExpressions.Sum(linkOperands(node, Math.max(2, getOperands(node).size())));
+      case "-" -> linkArithmetic(Operator.SUBTRACT, node);
+      case "*" -> linkArithmetic(Operator.MULTIPLY, node);
+      case "/" -> linkArithmetic(Operator.DIVIDE, node);
+      case "%" -> linkArithmetic(Operator.REMAINDER, node);
+      case "min" -> linkArithmetic(Operator.MIN, node);
+      case "max" -> linkArithmetic(Operator.MAX, node);
+      case "all", "exists", "collect" -> linkComprehension(operator, node);
+      default -> linkFunctionCall(operator, node);
+    };
+  }
+
+  private Expression[] linkOperands(ValueNode node, int arity) {
+    List<ValueNode> operands = getOperands(node, arity);
+    Expression[] linked = new Expression[operands.size()];
+    for (int index = 0; index < linked.length; index++) {
+      linked[index] = link(operands.get(index));
+    }
+    return linked;
+  }
+
+  private Expression linkArithmetic(Operator operator, ValueNode node) {
+    return new ArithmeticExpressions.Binary(operator, linkOperands(node, 2));
+  }
+
+  /** The keys come from a canonical map, so they are distinct and already in order. */
+  private Expression linkRecord(ValueNode fields) {
+    List<Expression> operands = new ArrayList<>();
+    fields
+        .getFields()
+        .forEach(
+            (name, value) -> {
+              operands.add(linkConstant(name));
+              operands.add(link(value));
+            });
+    return new ContainerExpressions.Literal(
+        Encoding.MAP, false, operands.toArray(Expression[]::new));
+  }
+
+  private Expression linkComprehension(String operator, ValueNode node) {
+    boolean isCollect = operator.equals("collect");
+    List<ValueNode> operands = getOperands(node, isCollect ? 4 : 3);
+    Expression range = link(operands.get(1));
+    int nodeCountBeforeBody = nodeCount;
+    Expression predicate = link(operands.get(2));
+    Expression transform = isCollect ? link(operands.get(3)) : predicate;
+    Iteration iteration =
+        new Iteration(linkSlot(operands.get(0)), range, nodeCount - nodeCountBeforeBody);
+    return isCollect
+        ? new ComprehensionExpressions.Collect(iteration, predicate, transform)
+        : new ComprehensionExpressions.Quantifier(operator.equals("exists"), iteration, predicate);
+  }
+
+  private Expression linkFunctionCall(String name, ValueNode node) {
+    for (Function function : Function.values()) {
+      if (function.name().toLowerCase(Locale.ROOT).equals(name)) {
+        return new FunctionCall(function, linkOperands(node, function.arity));
+      }
+    }
+    throw node.createError("has an unknown operator");
+  }
+}

@@ -1,0 +1,188 @@
+package io.oxbow.engine.expression;
+
+import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.Timestamps;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.regex.Pattern;
+
+/** A call of a function of at most two arguments, which are evaluated first. */
+final class FunctionCall extends Expression {
+  private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]{1,100}");
+  private static final int STEPS_PER_CONVERSION = 8;
+
+  /** In a program, a function's name is its constant in lower case. */
+  enum Function {
+    ACCEPT_TIME(0),
+    NOT(1),
+    SIZE(1),
+    STRING(1),
+    INT(1),
+    EPOCH_NANOS(1),
+    READ(2),
+    HAS(2),
+    IN(2),
+    STARTS_WITH(2),
+    ENDS_WITH(2),
+    CONTAINS(2),
+    UTC_DAYS(2);
+
+    final int arity;
+
+    Function(int arity) {
+      this.arity = arity;
+    }
+  }
+
+  private final Function function;
+  private final Expression[] operands;
+
+  FunctionCall(Function function, Expression[] operands) {
+    this.function = function;
+    this.operands = operands;
+  }
+
+  @Override
+  int compute(Frame frame) {
+    int first = operands.length > 0 ? operands[0].evaluate(frame) : Frame.NULL;
+    int second = operands.length > 1 ? operands[1].evaluate(frame) : Frame.NULL;
+    return switch (function) {
+      case ACCEPT_TIME -> formatAcceptTime(frame);
+      case NOT -> toReference(!frame.getBoolean(first));
+      case SIZE -> frame.appendInt(computeSize(frame, first));
+      case STRING -> convertToString(frame, first);
+      case INT -> convertToInt(frame, first);
+      case EPOCH_NANOS -> frame.appendInt(parseTimestamp(frame, first));
+      case READ -> frame.getRecords().read(first, second);
+      case HAS -> toReference(hasField(frame, first, second));
+      case IN -> toReference(containsElement(frame, second, first));
+      case STARTS_WITH, ENDS_WITH, CONTAINS -> toReference(containsSubstring(frame, first, second));
+      case UTC_DAYS -> listDays(frame, parseTimestamp(frame, first), parseTimestamp(frame, second));
+    };
+  }
+
+  private static int formatAcceptTime(Frame frame) {
+    frame.chargeSteps(STEPS_PER_CONVERSION);
+    long nanos =
+        ArithmeticExpressions.Operator.MULTIPLY.apply(
+            frame.getRecords().getAcceptTimeMillis(), 1_000_000);
+    return frame.appendString(Timestamps.format(nanos));
+  }
+
+  private static int computeSize(Frame frame, int value) {
+    byte tag = frame.getTag(value);
+    boolean isString = Encoding.isString(tag);
+    if (!isString && tag != Encoding.LIST && tag != Encoding.MAP) {
+      throw frame.createTypeError("a string, a list or a map", value);
+    }
+    int count = 0;
+    int end = frame.getEnd(value);
+    for (int position = frame.getContentStart(value); position < end; ) {
+      boolean isContinuationByte = isString && (frame.getTag(position) & 0xc0) == 0x80;
+      count += isContinuationByte ? 0 : 1;
+      position = isString ? position + 1 : frame.getEnd(position);
+    }
+    frame.chargeSteps(count);
+    return tag == Encoding.MAP ? count / 2 : count;
+  }
+
+  private static int convertToString(Frame frame, int value) {
+    String text;
+    switch (Encoding.getType(frame.getBytes(), value)) {
+      case STRING -> {
+        return value;
+      }
+      case INT -> text = Long.toString(frame.getInt(value));
+      case BOOL -> text = Boolean.toString(frame.getBoolean(value));
+      default -> throw frame.createTypeError("a string, an int or a bool", value);
+    }
+    frame.chargeSteps(STEPS_PER_CONVERSION);
+    return frame.appendString(text.getBytes(StandardCharsets.US_ASCII));
+  }
+
+  private static int convertToInt(Frame frame, int value) {
+    if (Encoding.isInt(frame.getTag(value))) {
+      return value;
+    }
+    frame.checkString(value);
+    frame.chargeSteps(STEPS_PER_CONVERSION + frame.getEnd(value) - value);
+    String text = Encoding.readString(frame.getBytes(), value);
+    // Long.parseLong alone accepts every Unicode digit, and that set depends on the JDK release.
+    if (!INTEGER.matcher(text).matches()) {
+      throw new EvaluationException("'" + frame.abbreviateString(value) + "' is not an integer");
+    }
+    try {
+      return frame.appendInt(Long.parseLong(text));
+    } catch (NumberFormatException e) {
+      throw new EvaluationException(text + " does not fit in 64 bits");
+    }
+  }
+
+  private static long parseTimestamp(Frame frame, int value) {
+    frame.checkString(value);
+    int end = frame.getEnd(value);
+    frame.chargeBytes(end - value);
+    long nanos = Timestamps.parseNanos(frame.getBytes(), frame.getContentStart(value), end);
+    if (nanos == Timestamps.INVALID) {
+      throw new EvaluationException(
+          "'" + frame.abbreviateString(value) + "' is not " + Timestamps.DESCRIPTION);
+    }
+    return nanos;
+  }
+
+  private static boolean hasField(Frame frame, int map, int key) {
+    return ContainerExpressions.findField(frame, map, key) != ContainerExpressions.NOT_FOUND;
+  }
+
+  private static boolean containsElement(Frame frame, int container, int value) {
+    if (frame.getTag(container) != Encoding.LIST) {
+      return hasField(frame, container, value);
+    }
+    int end = frame.getEnd(container);
+    for (int element = frame.getContentStart(container);
+        element < end;
+        element = frame.getEnd(element)) {
+      frame.chargeSteps(1);
+      if (frame.areEqual(element, value)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean containsSubstring(Frame frame, int text, int part) {
+    frame.checkString(text);
+    frame.checkString(part);
+    byte[] bytes = frame.getBytes();
+    int partStart = frame.getContentStart(part);
+    int partLength = frame.getEnd(part) - partStart;
+    int firstStart = frame.getContentStart(text);
+    int lastStart = frame.getEnd(text) - partLength;
+    if (lastStart < firstStart) {
+      return false;
+    }
+    int to = function == Function.STARTS_WITH ? firstStart : lastStart;
+    for (int start = function == Function.ENDS_WITH ? lastStart : firstStart;
+        start <= to;
+        start++) {
+      frame.chargeSteps(1);
+      frame.chargeBytes(partLength);
+      if (Arrays.equals(
+          bytes, start, start + partLength, bytes, partStart, partStart + partLength)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Lists the UTC dates that the half-open interval overlaps. */
+  private static int listDays(Frame frame, long startNanos, long endNanos) {
+    int base = frame.getStackSize();
+    long lastDay = startNanos < endNanos ? (endNanos - 1) / Timestamps.NANOS_PER_DAY : -1;
+    for (long day = startNanos / Timestamps.NANOS_PER_DAY; day <= lastDay; day++) {
+      frame.chargeSteps(STEPS_PER_CONVERSION);
+      frame.push(frame.appendString(Timestamps.formatDay(day)));
+    }
+    return frame.popContainer(Encoding.LIST, base);
+  }
+}

@@ -1,0 +1,115 @@
+package io.oxbow.engine.procedure;
+
+import io.oxbow.engine.expression.ConstantPool;
+import io.oxbow.engine.expression.Expression;
+import io.oxbow.engine.expression.ExpressionLinker;
+import io.oxbow.engine.expression.Frame;
+import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.InvalidFieldException;
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.ValueValidator;
+import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.Map;
+
+/**
+ * A runnable procedure, linked from its <em>program</em>: the canonical map {@code {format,
+ * parameters, variable_count, preconditions, body}}. The parameters take the first slots, and the
+ * result or reason takes the next one. Immutable and thread-safe.
+ */
+public final class Procedure {
+  /** Covers the operators, their semantics and their metering, all of which decide verdicts. */
+  public static final int FORMAT_VERSION = 1;
+
+  public static final int MAX_PROGRAM_BYTES = 256 << 10;
+  public static final int MAX_VARIABLES = 4096;
+
+  /** Leaves room for the catalog record around the program. */
+  private static final int MAX_PROGRAM_DEPTH = Values.MAX_DEPTH - 4;
+
+  private record Precondition(String field, String message, Expression condition) {}
+
+  private final ParameterList parameters;
+  private final int outputSlot;
+  private final Precondition[] preconditions;
+  private final Statement[] body;
+  private final ConstantPool constants;
+
+  private Procedure(ValueNode program) {
+    program.getField("format").getLong(FORMAT_VERSION, FORMAT_VERSION);
+    parameters = new ParameterList(program.getField("parameters"));
+    outputSlot = parameters.getNames().size();
+    ExpressionLinker linker =
+        new ExpressionLinker(
+            (int) program.getField("variable_count").getLong(outputSlot + 1L, MAX_VARIABLES));
+    preconditions =
+        program.getField("preconditions").getElements().stream()
+            .map(
+                node ->
+                    new Precondition(
+                        node.getField("field").getString(),
+                        node.getField("message").getString(),
+                        linker.link(node.getField("check"))))
+            .toArray(Precondition[]::new);
+    body = Statement.linkBlock(program.getField("body"), linker, outputSlot);
+    constants = linker.buildConstantPool();
+  }
+
+  /** Links an untrusted program, or throws {@link MalformedDataException}. */
+  public static Procedure link(byte[] program) {
+    if (program.length > MAX_PROGRAM_BYTES) {
+      throw new MalformedDataException("program exceeds " + MAX_PROGRAM_BYTES + " bytes");
+    }
+    ValueValidator.validate(program, 0, program.length, MAX_PROGRAM_DEPTH);
+    try {
+      return new Procedure(ValueNode.decode("program", program));
+    } catch (InvalidFieldException e) {
+      throw new MalformedDataException(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  /** Creates a procedure that only checks its arguments, from their declarations in JSON. */
+  public static Procedure createSignature(String parametersJson) {
+    Map<String, ?> parameters = Values.toJavaMap(Values.fromJson(parametersJson));
+    return link(
+        Values.fromJava(
+            Map.of(
+                "format",
+                FORMAT_VERSION,
+                "parameters",
+                parameters,
+                "variable_count",
+                parameters.size() + 1)));
+  }
+
+  /**
+   * Resets {@code frame} and binds the valid encoded value in {@code buffer[start, end)}. Throws
+   * {@link InvalidFieldException} if it breaks a parameter's type or a precondition.
+   */
+  public void bindArguments(Frame frame, byte[] buffer, int start, int end) {
+    frame.reset(constants);
+    try {
+      if (buffer[start] != Encoding.MAP) {
+        throw new InvalidFieldException("", "must be an object");
+      }
+      parameters.bindSlots(frame, frame.appendEncoded(buffer, start, end));
+      for (Precondition precondition : preconditions) {
+        if (!precondition.condition().evaluateBoolean(frame)) {
+          throw new InvalidFieldException(precondition.field(), precondition.message());
+        }
+      }
+    } catch (InvalidFieldException e) {
+      throw e.withParent("args");
+    }
+  }
+
+  /** Runs the body after {@link #bindArguments}. Only a malformed program ends in CONTINUE. */
+  public Completion run(Frame frame) {
+    return Statement.runBlock(body, frame);
+  }
+
+  /** Returns the reference of the result or the reason after {@link #run}. */
+  public int getOutput(Frame frame) {
+    return frame.getSlot(outputSlot);
+  }
+}

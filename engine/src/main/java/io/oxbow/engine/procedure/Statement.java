@@ -1,0 +1,155 @@
+package io.oxbow.engine.procedure;
+
+import io.oxbow.engine.expression.Expression;
+import io.oxbow.engine.expression.ExpressionLinker;
+import io.oxbow.engine.expression.Frame;
+import io.oxbow.engine.expression.Iteration;
+import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.ValueNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One linked statement. Checks, updates and merge procedures all compile to these:
+ *
+ * <pre>
+ * ["set", slot, value]            ["if", condition, block, block]   ["for", slot, range, block]
+ * ["put", partition, key, value]  ["delete", partition, key]        ["applied"]  ["merged"]
+ * ["reject", code, message, details]
+ * </pre>
+ */
+sealed interface Statement {
+  Completion run(Frame frame);
+
+  static Completion runBlock(Statement[] block, Frame frame) {
+    for (Statement statement : block) {
+      Completion completion = statement.run(frame);
+      if (completion != Completion.CONTINUE) {
+        return completion;
+      }
+    }
+    return Completion.CONTINUE;
+  }
+
+  /** {@code outputSlot} receives the result or the reason. */
+  static Statement[] linkBlock(ValueNode block, ExpressionLinker linker, int outputSlot) {
+    List<ValueNode> nodes = block.getElements();
+    Statement[] statements = new Statement[nodes.size()];
+    for (int index = 0; index < statements.length; index++) {
+      statements[index] = linkStatement(nodes.get(index), linker, outputSlot);
+    }
+    return statements;
+  }
+
+  private static Statement linkStatement(ValueNode node, ExpressionLinker linker, int outputSlot) {
+    linker.countNode();
+    String operator = ExpressionLinker.getOperator(node);
+    int arity =
+        switch (operator) {
+          case "applied", "merged" -> 0;
+          case "set", "delete" -> 2;
+          case "if", "for", "put", "reject" -> 3;
+          default -> throw node.createError("has an unknown operator");
+        };
+    List<ValueNode> operands = ExpressionLinker.getOperands(node, arity);
+    return switch (operator) {
+      case "applied" -> new Finish(Completion.APPLIED);
+      case "merged" -> new Finish(Completion.MERGED);
+      case "set" -> new Assignment(linker.linkSlot(operands.get(0)), linker.link(operands.get(1)));
+      case "put", "delete" ->
+          new Store(
+              linker.link(operands.get(0)),
+              linker.link(operands.get(1)),
+              arity == 3 ? linker.link(operands.get(2)) : null);
+      case "if" ->
+          new Branch(
+              linker.link(operands.get(0)),
+              linkBlock(operands.get(1), linker, outputSlot),
+              linkBlock(operands.get(2), linker, outputSlot));
+      case "for" -> {
+        Expression range = linker.link(operands.get(1));
+        int nodeCountBeforeBody = linker.getNodeCount();
+        Statement[] body = linkBlock(operands.get(2), linker, outputSlot);
+        int bodySize = linker.getNodeCount() - nodeCountBeforeBody;
+        yield new Loop(new Iteration(linker.linkSlot(operands.get(0)), range, bodySize + 1), body);
+      }
+      default ->
+          new Rejection(
+              List.of(
+                  linker.linkConstant("code"), linker.linkConstant(operands.get(0).getString()),
+                  linker.linkConstant("details"), linker.link(operands.get(2)),
+                  linker.linkConstant("message"), linker.link(operands.get(1))),
+              outputSlot);
+    };
+  }
+
+  record Finish(Completion completion) implements Statement {
+    @Override
+    public Completion run(Frame frame) {
+      return completion;
+    }
+  }
+
+  record Assignment(int slot, Expression value) implements Statement {
+    @Override
+    public Completion run(Frame frame) {
+      frame.setSlot(slot, value.evaluate(frame));
+      return Completion.CONTINUE;
+    }
+  }
+
+  /** Puts a record, or deletes it if there is no {@code value}. */
+  record Store(Expression partition, Expression key, @Nullable Expression value)
+      implements Statement {
+    @Override
+    public Completion run(Frame frame) {
+      int partitionName = partition.evaluate(frame);
+      int keyName = key.evaluate(frame);
+      int record = Frame.NULL;
+      if (value != null) {
+        record = value.evaluate(frame);
+        frame.checkMap(record);
+      }
+      frame.getRecords().write(partitionName, keyName, record);
+      return Completion.CONTINUE;
+    }
+  }
+
+  record Branch(Expression condition, Statement[] whenTrue, Statement[] whenFalse)
+      implements Statement {
+    @Override
+    public Completion run(Frame frame) {
+      return runBlock(condition.evaluateBoolean(frame) ? whenTrue : whenFalse, frame);
+    }
+  }
+
+  record Loop(Iteration iteration, Statement[] body) implements Statement {
+    @Override
+    public Completion run(Frame frame) {
+      int container = iteration.evaluateRange(frame);
+      int end = frame.getEnd(container);
+      Completion completion = Completion.CONTINUE;
+      for (int next = frame.getContentStart(container);
+          next < end && completion == Completion.CONTINUE; ) {
+        next = iteration.bindElement(frame, container, next);
+        completion = runBlock(body, frame);
+      }
+      return completion;
+    }
+  }
+
+  /** {@code entries} are the keys and values of {@code code}, {@code details}, {@code message}. */
+  record Rejection(List<Expression> entries, int outputSlot) implements Statement {
+    @Override
+    public Completion run(Frame frame) {
+      int base = frame.getStackSize();
+      for (Expression entry : entries) {
+        frame.push(entry.evaluate(frame));
+      }
+      frame.checkMap(frame.getStackEntry(base + 3));
+      frame.checkString(frame.getStackEntry(base + 5));
+      frame.setSlot(outputSlot, frame.popContainer(Encoding.MAP, base));
+      return Completion.REJECTED;
+    }
+  }
+}

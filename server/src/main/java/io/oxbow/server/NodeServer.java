@@ -122,7 +122,7 @@ public final class NodeServer {
     SocketNetwork network =
         new SocketNetwork(
             new SocketNetwork.Options(
-                self, topology, tls, proxyAddress, this::isRevoked, settings.links()),
+                self, topology, tls, proxyAddress, this::isRevoked, settings.transport()),
             threads,
             metrics);
     Environment environment = new ProcessEnvironment(threads, network, metrics);

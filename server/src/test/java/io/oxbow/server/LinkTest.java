@@ -76,7 +76,7 @@ final class LinkTest extends FleetTestBase {
 
   @Test
   void stopsReadingWhileTheListenersLoopIsBlocked() throws Exception {
-    fleet.settings.put("links.max_undelivered_bytes", "100000");
+    fleet.settings.put("transport.max_undelivered_bytes", "100000");
     startCommitNode(null);
     FakeService site = startSiteNode();
     Link outgoing = connectLink(site, Channel.FEED);

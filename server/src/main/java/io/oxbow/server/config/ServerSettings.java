@@ -5,11 +5,11 @@ package io.oxbow.server.config;
  *
  * @param debugLog whether the log includes debug records
  */
-public record ServerSettings(Http http, Links links, boolean debugLog) {
+public record ServerSettings(Http http, Transport transport, boolean debugLog) {
   public static final ServerSettings DEFAULTS =
       new ServerSettings(
           new Http(4 << 20, 32 << 10, 32L << 20, 10_000, 10_000, 100_000, 300_000, 60_000, "*"),
-          new Links(2, 8 << 20, 10_000),
+          new Transport(2, 8 << 20, 10_000),
           false);
 
   /**
@@ -53,11 +53,12 @@ public record ServerSettings(Http http, Links links, boolean debugLog) {
    * @param commitThreadCount the socket threads of a commit node; a site node uses its main loop
    * @param maxUndeliveredBytes how far a link reads ahead of a listener on another thread
    */
-  public record Links(int commitThreadCount, int maxUndeliveredBytes, int handshakeTimeoutMillis) {
-    public Links {
-      checkPositive(commitThreadCount, "links.commit_thread_count");
-      checkPositive(maxUndeliveredBytes, "links.max_undelivered_bytes");
-      checkPositive(handshakeTimeoutMillis, "links.handshake_timeout_millis");
+  public record Transport(
+      int commitThreadCount, int maxUndeliveredBytes, int handshakeTimeoutMillis) {
+    public Transport {
+      checkPositive(commitThreadCount, "transport.commit_thread_count");
+      checkPositive(maxUndeliveredBytes, "transport.max_undelivered_bytes");
+      checkPositive(handshakeTimeoutMillis, "transport.handshake_timeout_millis");
     }
   }
 

@@ -24,13 +24,17 @@ public record Topology(int formatVersion, String clusterId, List<Node> nodes, Li
   public static final String COMMIT_SITE = "hq";
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+  private static final Pattern HOST = Pattern.compile("[A-Za-z0-9._:-]{1,253}");
 
   /** A node. It serves clients on {@code httpPort} and other nodes on {@code nodePort}. */
   public record Node(String name, String site, String host, int httpPort, int nodePort) {
     public Node {
       checkName(name, "node name");
       checkName(site, "site of node " + name);
-      requireField(host, "host of node " + name);
+      if (!HOST.matcher(requireField(host, "host of node " + name)).matches()) {
+        throw new ConfigurationException(
+            "host of node " + name + " is not a host name or an IP address");
+      }
       checkPort(httpPort, "http_port of node " + name);
       checkPort(nodePort, "node_port of node " + name);
     }

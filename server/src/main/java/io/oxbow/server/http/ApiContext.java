@@ -8,6 +8,7 @@ import io.oxbow.server.security.TlsContexts;
 import io.oxbow.server.security.TokenVerifier;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.Responder;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,15 @@ public record ApiContext(
     ServerSettings.Http settings,
     NodeThreads threads,
     NodeMetrics metrics) {
+
+  /** Returns the base URL of each commit node, by name. */
+  Map<String, String> getCommitUrls() {
+    Map<String, String> urls = new LinkedHashMap<>();
+    for (Topology.Node node : topology.get().listCommitNodes()) {
+      urls.put(node.name(), node.formatUrl(tls != null));
+    }
+    return urls;
+  }
 
   /** Runs an operator's command on the main loop. */
   public interface AdminCommands {

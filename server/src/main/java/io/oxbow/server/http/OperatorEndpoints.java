@@ -7,7 +7,6 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
-import io.oxbow.server.config.Topology;
 import io.oxbow.server.process.NodeMetrics;
 import io.oxbow.server.process.PrometheusExporter;
 import io.oxbow.service.NodeStatus;
@@ -54,21 +53,16 @@ final class OperatorEndpoints {
 
   void getStatus(Exchange exchange) {
     NodeStatus status = api.service().getStatus();
-    Topology topology = api.topology().get();
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("name", api.self().name());
     fields.put("site", api.self().site());
     fields.put("role", api.self().getRole());
-    fields.put("cluster_id", topology.clusterId());
+    fields.put("cluster_id", api.topology().get().clusterId());
     fields.put("ready", status.ready());
     fields.put("leader", status.leader());
     fields.put("csn", status.csn());
     fields.put("tentative_count", status.tentativeCount());
-    Map<String, String> commitUrls = new LinkedHashMap<>();
-    for (Topology.Node node : topology.listCommitNodes()) {
-      commitUrls.put(node.name(), node.formatUrl(api.tls() != null));
-    }
-    fields.put("commit_urls", commitUrls);
+    fields.put("commit_urls", api.getCommitUrls());
     fields.put("details", status.details());
     exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, fields));
   }

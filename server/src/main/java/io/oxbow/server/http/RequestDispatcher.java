@@ -28,7 +28,7 @@ final class RequestDispatcher {
   private final SessionEndpoints sessions;
   private final RecordEndpoints records;
   private final OperatorEndpoints operators;
-  private final StaticFiles staticFiles = new StaticFiles();
+  private final StaticFiles staticFiles;
   private final Map<Route, Metrics.Counter> requestCounters = new EnumMap<>(Route.class);
   private final Map<ErrorCode, Metrics.Counter> refusalCounters = new EnumMap<>(ErrorCode.class);
   private int inFlightCount;
@@ -44,6 +44,7 @@ final class RequestDispatcher {
     sessions = new SessionEndpoints(api, authenticator);
     records = new RecordEndpoints(api.service());
     operators = new OperatorEndpoints(api);
+    staticFiles = new StaticFiles(api);
     api.metrics()
         .registerGauge(
             "http_in_flight_requests", "Requests and streams being served", () -> inFlightCount);

@@ -26,10 +26,15 @@ final class StaticFiles {
   /** Trusted Types make the browser refuse any attempt to turn text into markup. */
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
-          + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
-          + " require-trusted-types-for 'script'";
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'; connect-src 'self'";
 
   private final Map<String, byte[]> contentByResource = new HashMap<>();
+  private final ApiContext api;
+
+  StaticFiles(ApiContext api) {
+    this.api = api;
+  }
 
   void sendOpenApi(Exchange exchange) {
     exchange.sendBytes(HttpHeaderValues.APPLICATION_JSON, getContent("openapi.json"));
@@ -40,7 +45,11 @@ final class StaticFiles {
     if (contentType == null) {
       throw new RefusedException(ErrorCode.NOT_FOUND, "path", "the dashboard has no such file");
     }
-    exchange.setResponseHeader(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY);
+    // The fleet view reads the status of every member.
+    String members =
+        api.self().isCommitNode() ? " " + String.join(" ", api.getCommitUrls().values()) : "";
+    exchange.setResponseHeader(
+        HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY + members);
     exchange.setResponseHeader("x-content-type-options", "nosniff");
     exchange.sendBytes(contentType, getContent("dashboard/" + name));
   }

@@ -7,6 +7,6 @@ import io.oxbow.server.process.NodeThreads;
 /** What all links of a node share. */
 record LinkResources(
     NodeThreads threads,
-    ServerSettings.Links settings,
+    ServerSettings.Transport settings,
     Metrics.Counter sentBytes,
     Metrics.Counter receivedBytes) {}

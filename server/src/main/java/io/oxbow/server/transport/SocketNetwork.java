@@ -63,7 +63,7 @@ public final class SocketNetwork implements Network {
       @Nullable Supplier<TlsContexts> tls,
       @Nullable InetSocketAddress proxy,
       Predicate<NodeIdentity> isRevoked,
-      ServerSettings.Links settings) {}
+      ServerSettings.Transport settings) {}
 
   private record Acceptor(EventLoop loop, LinkListener listener) {}
 
@@ -130,7 +130,7 @@ public final class SocketNetwork implements Network {
     return policy;
   }
 
-  ServerSettings.Links getSettings() {
+  ServerSettings.Transport getSettings() {
     return options.settings();
   }
 

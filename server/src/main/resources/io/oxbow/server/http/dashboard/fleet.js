@@ -12,6 +12,9 @@ import {
   updateChildren,
 } from "./elements.js";
 
+/** How long a refresh waits for the other members. A later answer shows in the next one. */
+const MEMBER_WAIT_MILLIS = 500;
+
 /** A site has the first state that matches. The table lists them in this order. */
 const SITE_STATES = [
   { label: "Receiving snapshot", tone: "busy", matches: (site) => site.snapshot_bytes !== undefined },
@@ -42,35 +45,67 @@ export class FleetView {
   #siteTable = createElement("div", {});
   #filter = createElement("input", { type: "search", placeholder: "Filter by name", ariaLabel: "Filter sites" });
   #sitesPanel = createPanel("Sites", this.#siteMap, createElement("div", { className: "toolbar" }, this.#filter), this.#siteTable);
-  #status = null;
-  #statusMillis = 0;
+  #callApi;
+  /** The latest status of each other member, or null if it did not answer. */
+  #otherStatuses = new Map();
+  #polledMembers = new Set();
+  #sites = [];
+  #previousSample = null;
 
-  constructor(container) {
+  constructor(container, callApi) {
+    this.#callApi = callApi;
     this.#filter.addEventListener("input", () => this.#renderSiteTable());
     container.replaceChildren(this.#summary, this.#group, this.#sitesPanel);
   }
 
-  renderStatus(status) {
-    const now = performance.now();
-    const verdictsPerSecond = this.#status
-      ? (Math.max(0, status.csn - this.#status.csn) * 1000) / (now - this.#statusMillis)
-      : undefined;
-    this.#status = status;
-    this.#statusMillis = now;
-    this.#renderSummary(verdictsPerSecond);
-    this.#renderGroup();
-    // Sites report to the leader only, so a follower would show them all as disconnected.
-    this.#sitesPanel.hidden = !status.leader;
+  /** Sites report to the leader, and any member may send a snapshot, so this merges all members. */
+  async renderStatus(status) {
+    const polls = Object.entries(status.commit_urls)
+      .filter(([name]) => name !== status.name && !this.#polledMembers.has(name))
+      .map(([name, url]) => this.#pollMember(name, url));
+    await Promise.race([Promise.all(polls), new Promise((resolve) => setTimeout(resolve, MEMBER_WAIT_MILLIS))]);
+
+    const members = Object.entries(status.commit_urls).map(([name, url]) => ({
+      name,
+      url,
+      status: name === status.name ? status : this.#otherStatuses.get(name),
+    }));
+    const statuses = members.map((member) => member.status).filter(Boolean);
+    const leader = statuses
+      .filter((candidate) => candidate.leader)
+      .sort((left, right) => right.details.group.term - left.details.group.term)[0];
+    const snapshotBytesBySite = new Map(
+      statuses
+        .flatMap((member) => member.details.sites)
+        .filter((site) => site.snapshot_bytes !== undefined)
+        .map((site) => [site.name, site.snapshot_bytes]),
+    );
+    this.#sites = (leader?.details.sites ?? []).map((site) => ({ ...site, snapshot_bytes: snapshotBytesBySite.get(site.name) }));
+    this.#sitesPanel.hidden = !leader;
+    this.#renderSummary(status, leader);
+    this.#renderGroup(members);
     this.#renderSiteMap();
     this.#renderSiteTable();
   }
 
-  #renderSummary(verdictsPerSecond) {
-    const { leader, csn, details, commit_urls: urls } = this.#status;
-    const { sites, group } = details;
+  async #pollMember(name, url) {
+    this.#polledMembers.add(name);
+    this.#otherStatuses.set(name, await this.#callApi(`${url}/v1/status`).catch(() => null));
+    this.#polledMembers.delete(name);
+  }
+
+  #measureVerdictRate(csn) {
+    const previous = this.#previousSample;
+    const millis = performance.now();
+    this.#previousSample = { csn, millis };
+    return previous ? (Math.max(0, csn - previous.csn) * 1000) / (millis - previous.millis) : undefined;
+  }
+
+  #renderSummary(status, leader) {
+    const sites = this.#sites;
     const tiles = [
-      ["Verdicts per second", formatCount(verdictsPerSecond)],
-      ["Committed through CSN", formatCount(csn)],
+      ["Verdicts per second", formatCount(this.#measureVerdictRate(status.csn))],
+      ["Committed through CSN", formatCount(status.csn)],
     ];
     let notice = null;
     if (leader) {
@@ -80,40 +115,36 @@ export class FleetView {
         ["Oldest pending write", formatDuration(findMaximum(sites, "backlog_age_ms"))],
         ["Longest drain estimate", formatDuration(findMaximum(sites, "drain_estimate_ms"))],
       );
-    } else if (group.leader) {
-      const link = createElement("a", { href: urls[group.leader] ?? "" }, group.leader);
-      notice = createNotice("busy", "Sites report to the leader. See them on ", link, ".");
+    } else if (status.details.group.leader) {
+      notice = createNotice("warning", `Sites report to the leader, ${status.details.group.leader}, which this browser cannot reach.`);
     } else {
       notice = createNotice("bad", "This member knows no leader. Sites stay writable, and their verdicts wait.");
     }
     updateChildren(this.#summary, notice, createTiles(tiles));
   }
 
-  #renderGroup() {
-    const { details, ready, commit_urls: urls } = this.#status;
-    const { group } = details;
-    const createMember = (name, role) =>
-      createBadge(role === "leader" ? "good" : "neutral", createElement("a", { href: urls[name] ?? "" }, `${name} ${role}`));
-    const members = createElement(
-      "div",
-      { className: "toolbar" },
-      ...group.voters.map((name) => createMember(name, name === group.leader ? "leader" : "voter")),
-      ...group.learners.map((name) => createMember(name, "learner")),
-    );
+  #renderGroup(members) {
+    const createState = ({ status }) => {
+      if (!status) return createBadge("bad", "Unreachable");
+      if (!status.ready) return createBadge("warning", `Not ready: ${status.details.group.phase.replaceAll("_", " ")}`);
+      if (status.leader) return createBadge("good", "Leader");
+      return createBadge("neutral", status.details.group.learners.includes(status.name) ? "Learner" : "Follower");
+    };
     const columns = [
-      { title: "This member", renderCell: () => createBadge(ready ? "good" : "warning", group.phase.replaceAll("_", " ")) },
-      { title: "History", renderCell: () => group.history_id },
-      { title: "Term", isNumber: true, renderCell: () => formatCount(group.term) },
-      { title: "Commit index", isNumber: true, renderCell: () => formatCount(group.commit_index) },
-      { title: "Applied index", isNumber: true, renderCell: () => formatCount(group.applied_index) },
-      { title: "Log starts after CSN", isNumber: true, renderCell: () => formatCount(details.log_start_csn) },
-      { title: "Log size", isNumber: true, renderCell: () => formatBytes(details.log_bytes) },
+      { title: "Member", renderCell: ({ name, url }) => createElement("a", { href: url }, name) },
+      { title: "State", renderCell: createState },
+      { title: "Term", isNumber: true, renderCell: ({ status }) => formatCount(status?.details.group.term) },
+      { title: "Commit index", isNumber: true, renderCell: ({ status }) => formatCount(status?.details.group.commit_index) },
+      { title: "Applied index", isNumber: true, renderCell: ({ status }) => formatCount(status?.details.group.applied_index) },
+      { title: "CSN", isNumber: true, renderCell: ({ status }) => formatCount(status?.csn) },
+      { title: "Log starts after CSN", isNumber: true, renderCell: ({ status }) => formatCount(status?.details.log_start_csn) },
+      { title: "Log size", isNumber: true, renderCell: ({ status }) => formatBytes(status?.details.log_bytes) },
     ];
-    updateChildren(this.#group, createPanel("Commit group", members, createTable(columns, [group])));
+    updateChildren(this.#group, createPanel("Commit group", createTable(columns, members)));
   }
 
   #renderSiteMap() {
-    const { sites } = this.#status.details;
+    const sites = this.#sites;
     const createLegend = (state) =>
       createBadge(state.tone, `${state.label}: ${sites.filter((site) => findState(site) === state).length}`);
     const createCell = (site) =>
@@ -131,7 +162,7 @@ export class FleetView {
 
   #renderSiteTable() {
     const filter = this.#filter.value.trim().toLowerCase();
-    const sites = this.#status.details.sites
+    const sites = this.#sites
       .filter((site) => site.name.toLowerCase().includes(filter))
       .sort(compareByUrgency);
     const formatReportAge = (site) =>

@@ -16,8 +16,8 @@ let view = null;
 let pollTimer = null;
 
 /** Returns the response's JSON, or throws an Error that has the problem's `code`. */
-async function callApi(path, method = "GET") {
-  const response = await fetch(path, {
+async function callApi(url, method = "GET") {
+  const response = await fetch(url, {
     method,
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
@@ -54,7 +54,7 @@ async function pollStatus() {
     if (sessionStorage.getItem(TOKEN_KEY) !== token) return;
     document.title = `${status.name} · Oxbow`;
     document.getElementById("node-name").textContent = `${status.name} · cluster ${status.cluster_id}`;
-    view ??= status.role === "commit" ? new FleetView(viewElement) : new SiteView(viewElement, callApi);
+    view ??= new (status.role === "commit" ? FleetView : SiteView)(viewElement, callApi);
     await view.renderStatus(status);
     showError("");
   } catch (error) {

@@ -1,0 +1,99 @@
+package io.oxbow.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.value.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A commit group over a map. JSON in tests uses backticks in place of double quotes. */
+final class TestStore {
+  static final Caller ADMIN = new Caller("root", "root-1", Role.ADMIN, Caller.ANY_SITE);
+  static final Caller SCANNER = new Caller("scanner", "scanner-1", Role.SCANNER, "a");
+  static final long ACCEPT_TIME_MILLIS = 1_800_000_000_500L;
+
+  final Map<RecordKey, byte[]> records = new TreeMap<>();
+  final List<String> readKeys = new ArrayList<>();
+  Catalog catalog = Catalog.EMPTY;
+  private final WriteValidator validator = new WriteValidator();
+  private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
+  private long csn;
+
+  static byte[] encodeJson(String json) {
+    return Values.fromJson(json.replace('`', '"'));
+  }
+
+  static String formatJson(byte[] value) {
+    return Values.toJson(value).replace('"', '`');
+  }
+
+  static WriteRequest createCall(String procedure, String args) {
+    return WriteRequest.createCall("session", 2000, procedure, encodeJson(args));
+  }
+
+  static WriteRequest createInline(String body) {
+    return WriteRequest.createInline("session", 2000, encodeJson(body));
+  }
+
+  static void assertRejected(Execution execution, String code) {
+    assertThat(execution.getOutcome()).as("%s", execution).isEqualTo(Outcome.CONFLICT);
+    assertThat(execution.getEffectCount()).isZero();
+    assertThat(Values.toJavaMap(execution.getReason())).containsEntry("code", code);
+  }
+
+  Write accept(WriteRequest request, Caller caller, String site) throws WriteRefusedException {
+    return validator.validate(catalog, request, caller, site, ACCEPT_TIME_MILLIS);
+  }
+
+  Execution commit(Write write) {
+    Execution execution = executor.execute(catalog, write, this::readRecord);
+    catalog = catalog.withEffects(execution, ++csn);
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      byte[] value = execution.getEffectValue(index);
+      records.compute(execution.getEffectKey(index), (_, _) -> value);
+    }
+    return execution;
+  }
+
+  Execution commitCall(String procedure, String args) throws WriteRefusedException {
+    return commit(accept(createCall(procedure, args), ADMIN, Catalog.HEADQUARTERS));
+  }
+
+  Execution commitInline(String body) throws WriteRefusedException {
+    return commit(accept(createInline(body), ADMIN, Catalog.HEADQUARTERS));
+  }
+
+  Execution register(String definition) throws WriteRefusedException {
+    return commitCall("register_procedure", "{`definition`:" + definition + "}");
+  }
+
+  /** Runs {@code write} as its accepting site would, without changing any state. */
+  Execution predict(Write write) {
+    PartitionSet held = new PartitionSet(catalog.getHeldPartitions(write.getSite()));
+    RecordReader reader =
+        new RecordReader() {
+          @Override
+          public byte[] read(RecordKey key) {
+            return readRecord(key);
+          }
+
+          @Override
+          public boolean holdsPartition(RecordKey key) {
+            return held.containsPartitionOf(key);
+          }
+        };
+    return WriteExecutor.createForSite().execute(catalog, write, reader);
+  }
+
+  String getRecord(String partition, String key) {
+    byte[] value = records.get(RecordKey.of(partition, key));
+    return value == null ? null : formatJson(value);
+  }
+
+  private byte[] readRecord(RecordKey key) {
+    readKeys.add(key.toString());
+    return records.get(key);
+  }
+}

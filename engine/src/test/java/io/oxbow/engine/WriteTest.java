@@ -1,0 +1,90 @@
+package io.oxbow.engine;
+
+import static io.oxbow.engine.TestStore.ADMIN;
+import static io.oxbow.engine.TestStore.SCANNER;
+import static io.oxbow.engine.TestStore.createCall;
+import static io.oxbow.engine.TestStore.encodeJson;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oxbow.runtime.MalformedDataException;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WriteTest {
+  private final WriteRequest request =
+      createCall("move", "{`to`:`B`}")
+          .withVersion(3)
+          .withRequires(List.of(976L, 1999L, 976L))
+          .withAcknowledgedSequence(7);
+  private final Write write = Write.create(request, SCANNER, "a", 1234);
+
+  @Test
+  void sliceKeepsEveryField() {
+    byte[] block = new byte[write.getLength() + 9];
+    System.arraycopy(write.getEncoded(), 0, block, 5, write.getLength());
+    Write slice = Write.wrap(block, 5, write.getLength());
+    assertThat(slice.getEncoded()).isEqualTo(write.getEncoded());
+    assertThat(slice.getSessionKey()).isEqualTo(SessionKey.of("scanner", "session"));
+    assertThat(slice.getRequires()).containsExactly(1999, 976);
+    assertThat(List.of(slice.getSite(), slice.getCredentialId(), slice.getProcedure()))
+        .containsExactly("a", "scanner-1", "move");
+    assertThat(
+            List.of(
+                slice.getSequence(), slice.getAcknowledgedSequence(), slice.getAcceptTimeMillis()))
+        .containsExactly(2000L, 7L, 1234L);
+    assertThat(slice.getProcedureVersion()).isEqualTo(3);
+    assertThat(slice.getArgs()).isEqualTo(request.args());
+    assertThat(slice.getPredictedOutcome()).isNull();
+  }
+
+  @Test
+  void storedEncodingAndContentHashDoNotChange() {
+    assertThat(HexFormat.of().formatHex(write.getEncoded()) + " " + write.getContentHash())
+        .isEqualTo("GOLDEN");
+  }
+
+  @Test
+  void contentHashCoversOnlyTheClientsFields() {
+    Write retry =
+        Write.create(request.withVersion(4).withAcknowledgedSequence(8), ADMIN, "b", 99)
+            .withPrediction(createMerged("1"));
+    assertThat(retry.getContentHash())
+        .isEqualTo(write.getContentHash())
+        .isEqualTo(Write.computeContentHash(request));
+    for (WriteRequest other :
+        List.of(
+            request.withRequires(List.of()),
+            request.withRejectOnPredictedConflict(true),
+            createCall("move", "{`to`:`C`}").withRequires(request.requires()),
+            createCall("copy", "{`to`:`B`}").withRequires(request.requires()))) {
+      assertThat(Write.computeContentHash(other)).isNotEqualTo(write.getContentHash());
+    }
+  }
+
+  @Test
+  void predictionDiffersByOutcomeOrMergedResult() {
+    Write predicted = write.withPrediction(createMerged("1"));
+    assertThat(predicted.differsFromPrediction(createMerged("1"))).isFalse();
+    assertThat(predicted.differsFromPrediction(createMerged("2"))).isTrue();
+    assertThat(predicted.differsFromPrediction(Execution.NO_CHANGE)).isTrue();
+    assertThat(
+            predicted.withPrediction(Execution.DEFERRED).differsFromPrediction(Execution.NO_CHANGE))
+        .isFalse();
+  }
+
+  @Test
+  void everyTruncationIsMalformed() {
+    for (int index = 0; index < write.getLength(); index++) {
+      int length = index;
+      assertThatThrownBy(() -> Write.wrap(write.getEncoded(), 0, length))
+          .isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  private static Execution createMerged(String result) {
+    return Execution.createSuccess(Outcome.MERGED, encodeJson(result), new LinkedHashMap<>());
+  }
+}

@@ -1,0 +1,88 @@
+package io.oxbow.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.settings.AdmissionSettings;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.BlockBuilder;
+import io.oxbow.replication.Entry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The order in which a storm's backlogs and a live site's writes commit. */
+final class AdmissionTest {
+  private static final int BACKLOG_SITE_COUNT = 4;
+  private static final int BACKLOG_WRITE_COUNT = 2_000;
+
+  private final TestSettings settings = new TestSettings();
+  private final List<ScriptedSite> backlogSites = new ArrayList<>();
+  private TestGroup group;
+  private ScriptedSite liveSite;
+
+  @Test
+  void liveWriteOvertakesBacklogsWhichShareTheRest() {
+    startStorm();
+    assertThat(countWritesAheadOfLiveWrite()).isLessThan(BACKLOG_WRITE_COUNT);
+
+    group.waitUntil(() -> backlogSites.stream().anyMatch(ScriptedSite::isDrained));
+    for (ScriptedSite site : backlogSites) {
+      assertThat(site.getCommittedTimestamp()).isGreaterThan(BACKLOG_WRITE_COUNT * 2 / 3);
+    }
+  }
+
+  @Test
+  void withoutAdmissionControlALiveWriteWaitsForTheBacklogs() {
+    settings.admission = new AdmissionSettings(false, 1, 0, 1, 1 << 20, 2 << 10, 1, 1, 40);
+    startStorm();
+    assertThat(countWritesAheadOfLiveWrite()).isGreaterThan(3 * BACKLOG_WRITE_COUNT);
+  }
+
+  @Test
+  void pausedSiteDelaysNobody() {
+    startStorm();
+    group.simulation.getNode(backlogSites.removeFirst().nodeName).pause();
+
+    backlogSites.forEach(ScriptedSite::waitUntilDrained);
+    assertThat(backlogSites).allMatch(site -> site.closedUploadCount == 0);
+  }
+
+  @Test
+  void siteThatExceedsItsCreditIsDisconnected() {
+    group = new TestGroup(7, settings);
+    ScriptedSite site = group.addSite("site-1");
+    for (int sequence = 1; sequence <= 2_000; sequence++) {
+      BlockBuilder builder = new BlockBuilder(VersionVector.EMPTY);
+      builder.addEntry(
+          Entry.fromWrites(
+              site.originId, sequence, List.of(site.createWrite("s", sequence, "noop", Map.of()))));
+      site.sendBlock(builder.build(/* allowCompression= */ false));
+    }
+    group.simulation.runFor(1_000);
+
+    assertThat(site.closedUploadCount).isEqualTo(1);
+    assertThat(site.getCommittedTimestamp()).isLessThan(2_000);
+  }
+
+  private void startStorm() {
+    group = new TestGroup(7, settings);
+    liveSite = group.addSite("live");
+    for (int index = 0; index < BACKLOG_SITE_COUNT; index++) {
+      backlogSites.add(group.addSite("site-" + index));
+    }
+    TestGroup.MEMBERS.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(1));
+    group.simulation.runFor(1_000);
+    for (ScriptedSite site : backlogSites) {
+      site.addBacklog(BACKLOG_WRITE_COUNT);
+    }
+    group.simulation.runFor(30);
+  }
+
+  private long countWritesAheadOfLiveWrite() {
+    long startCsn = group.getMember(group.getLeader()).getStatus().csn();
+    liveSite.addEntry(liveSite.createWrite("live", 1, "noop", Map.of()));
+    liveSite.waitUntilDrained();
+    return liveSite.listVerdicts("live").getFirst().csn() - startCsn;
+  }
+}

@@ -1,0 +1,101 @@
+package io.oxbow.commit;
+
+import static io.oxbow.commit.CommitRulesTest.createReceipt;
+import static io.oxbow.commit.CommitRulesTest.createReceiptRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.settings.LogSettings;
+import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictRun;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the commit group keeps for sites that are away, and for how long. */
+final class RetentionTest {
+  private final TestSettings settings = new TestSettings();
+
+  @Test
+  void siteCatchesUpFromTheLogAfterEveryMemberRestarted() {
+    TestGroup group = new TestGroup(3, settings);
+    ScriptedSite offline = group.addSite("site-1");
+    ScriptedSite busy = group.addSite("site-2");
+    group.simulation.getNetwork().isolate(List.of(offline.nodeName));
+    addReceipts(group, busy, 200);
+    TestGroup.MEMBERS.forEach(name -> group.simulation.getNode(name).crash());
+    TestGroup.MEMBERS.forEach(group::startMember);
+    group.simulation.getNetwork().healAll();
+
+    group.waitUntil(() -> offline.position.getCsn() == busy.position.getCsn());
+    assertThat(offline.snapshotTarget).isNull();
+    assertThat(offline.records.values()).containsAll(group.listRecords("hq-1", "global"));
+  }
+
+  @Test
+  void logIsTruncatedWithoutWaitingForASite() {
+    settings.log = new LogSettings(4 << 10, Long.MAX_VALUE);
+    TestGroup group = new TestGroup(4, settings);
+    ScriptedSite offline = group.addSite("site-1");
+    ScriptedSite busy = group.addSite("site-2");
+    group.simulation.getNetwork().isolate(List.of(offline.nodeName));
+    addReceipts(group, busy, 600);
+    group.simulation.runFor(3_000);
+    group.simulation.getNetwork().healAll();
+
+    group.waitUntil(() -> offline.snapshotTarget != null);
+    assertThat(offline.snapshotTarget.getCsn()).isEqualTo(busy.position.getCsn());
+    assertThat(group.simulation.getNode("hq-1").getDisk().getUsedBytes("feed/chunks"))
+        .isLessThan(16 << 10);
+  }
+
+  @Test
+  void changedSubscriptionRequiresASnapshot() {
+    TestGroup group = new TestGroup(5, settings);
+    ScriptedSite site = group.addSite("site-1");
+    group.putSite("site-1", List.of("site-1", "region-1"));
+
+    group.waitUntil(() -> site.snapshotTarget != null);
+    assertThat(site.snapshotTarget.getPartitionsList())
+        .contains("region-1")
+        .doesNotContain("global");
+  }
+
+  @Test
+  void verdictsExpireOnlyAfterTheirSiteHasThemAndLeaveAStub() {
+    settings.retention = new RetentionSettings(1_000, 30_000, 1_000, 100, 3);
+    TestGroup group = new TestGroup(6, settings);
+    ScriptedSite site = group.addSite("site-1");
+    site.reportsCsn = false;
+    for (long sequence = 1; sequence <= 8; sequence++) {
+      long acknowledged = Math.min(5, sequence - 1);
+      site.addEntry(
+          site.createWrite(
+              createReceiptRequest(sequence, 1).withAcknowledgedSequence(acknowledged)));
+      site.waitUntilDrained();
+    }
+    group.simulation.runFor(5_000);
+    assertThat(site.listVerdicts("s")).hasSize(8);
+
+    site.reportsCsn = true;
+    group.simulation.runFor(5_000);
+    assertThat(site.listVerdicts("s")).extracting(Verdict::sequence).containsExactly(6L, 7L, 8L);
+
+    group.simulation.runFor(25_000);
+    assertThat(site.listVerdicts("s")).isEmpty();
+    assertThat(site.listRuns("s")).extracting(VerdictRun::lastSequence).containsExactly(8L);
+
+    List<?> stock = group.listRecords("hq-1", "global");
+    site.addEntry(createReceipt(site, 2, 1));
+    site.waitUntilDrained();
+    assertThat(site.listRuns("s")).extracting(VerdictRun::lastSequence).containsExactly(2L, 8L);
+    assertThat(group.listRecords("hq-1", "global")).isEqualTo(stock);
+  }
+
+  private static void addReceipts(TestGroup group, ScriptedSite site, int count) {
+    for (int sequence = 1; sequence <= count; sequence++) {
+      site.addEntry(createReceipt(site, sequence, 1));
+      group.simulation.runFor(10);
+    }
+    site.waitUntilDrained();
+  }
+}

@@ -1,5 +1,6 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.procedure.PartitionNames;
 import io.oxbow.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -9,6 +10,8 @@ import java.util.Arrays;
  * Immutable: arrays are shared, not copied, and nobody may modify them.
  */
 public final class RecordKey implements Comparable<RecordKey> {
+
+  public static final int MAX_PARTITION_BYTES = PartitionNames.MAX_BYTES;
 
   /** The longest key that a write may use, without its partition. */
   public static final int MAX_KEY_BYTES = 512;

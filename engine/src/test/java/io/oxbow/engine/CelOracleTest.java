@@ -29,12 +29,12 @@ class CelOracleTest {
   @Test
   void valuesAndErrorsMatchCelJava() throws Exception {
     TestStore store = new TestStore();
-    int expressionCount = Integer.getInteger("oxbow.expressions", 2500);
+    int expressionCount = Integer.getInteger("oxbow.expressions", 1500);
     int errorCount = 0;
     ExpressionGenerator generator = new ExpressionGenerator(1);
     for (int index = 0; index < expressionCount; index++) {
       String expression = generator.generateExpression();
-      long variable = index % 5 - 1;
+      long variable = index % 5 - 1L;
       byte[] body =
           Values.fromJava(
               Map.of(

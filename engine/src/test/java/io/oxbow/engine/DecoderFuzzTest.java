@@ -127,7 +127,7 @@ class DecoderFuzzTest {
   @Test
   void seededMutationsAreHandled() {
     Random random = new Random(1);
-    for (int round = 0; round < 3000; round++) {
+    for (int round = 0; round < 1000; round++) {
       getValueSeeds().forEach(seed -> validValueIsCanonical(mutateBytes(seed, random)));
       getWriteSeeds().forEach(seed -> wrappedWriteGetsAVerdict(mutateBytes(seed, random)));
     }

@@ -42,8 +42,13 @@ class WriteTest {
 
   @Test
   void storedEncodingAndContentHashDoNotChange() {
-    assertThat(HexFormat.of().formatHex(write.getEncoded()) + " " + write.getContentHash())
-        .isEqualTo("GOLDEN");
+    assertThat(HexFormat.of().formatHex(write.getEncoded()))
+        .isEqualTo(
+            "010001610f7363616e6e65720073657373696f6e097363616e6e65722d3107"
+                + "0002018008046d6f766507070582746f8142"
+                + "0300d00fd209"
+                + "0000");
+    assertThat(write.getContentHash()).isEqualTo(-8039421063212993466L);
   }
 
   @Test

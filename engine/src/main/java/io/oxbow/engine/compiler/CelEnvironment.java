@@ -23,10 +23,14 @@ final class CelEnvironment {
   private static final int MAX_EXPRESSION_CODE_POINTS = 8192;
   private static final int MAX_PARSE_DEPTH = 100;
 
+  /** Also bounds the recursion over chains of unary operators, which the parse depth does not. */
+  private static final int MAX_NODES = 300;
+
   private static final CelOptions OPTIONS =
       CelOptions.current()
           .maxExpressionCodePointSize(MAX_EXPRESSION_CODE_POINTS)
           .maxParseRecursionDepth(MAX_PARSE_DEPTH)
+          .maxParseExpressionNodeCount(MAX_NODES)
           .retainRepeatedUnaryOperators(true)
           .build();
 

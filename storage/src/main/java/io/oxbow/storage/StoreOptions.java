@@ -21,7 +21,7 @@ public record StoreOptions(
     }
   }
 
-  /** Returns options that keep native memory near 15 MB, for many nodes on one machine. */
+  /** Returns options with 14 MiB of cache and memtables, for many nodes on one machine. */
   public static StoreOptions forSiteNode() {
     return new StoreOptions(6 << 20, 4 << 20, 16 << 20, 2);
   }

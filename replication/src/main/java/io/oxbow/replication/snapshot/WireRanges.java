@@ -1,10 +1,11 @@
 package io.oxbow.replication.snapshot;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.wire.SnapshotRequest.Range;
 import io.oxbow.runtime.MalformedDataException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Converts and checks the ranges of snapshot messages. */
@@ -36,9 +37,7 @@ final class WireRanges {
   }
 
   static void checkPartitionName(String partition) {
-    if (partition.isEmpty()
-        || partition.indexOf(0) >= 0
-        || ByteString.copyFromUtf8(partition).size() > 2 * RecordKey.MAX_PARTITION_BYTES) {
+    if (!EffectChunks.isValidPartition(partition.getBytes(StandardCharsets.UTF_8))) {
       throw new MalformedDataException("snapshot message has an invalid partition name");
     }
   }

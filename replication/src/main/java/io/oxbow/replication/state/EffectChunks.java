@@ -32,6 +32,9 @@ public final class EffectChunks {
   /** Bounds what a small chunk can make the decoder allocate. */
   private static final int MAX_COMPRESSION_RATIO = 256;
 
+  /** Each decoded key repeats the name. Internal names are longer than those of clients. */
+  private static final int MAX_PARTITION_BYTES = 128;
+
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
@@ -117,13 +120,14 @@ public final class EffectChunks {
     return body;
   }
 
-  private static boolean isValidPartition(byte[] partition) {
+  /** Returns whether a chunk can carry the partition with this UTF-8 name. */
+  public static boolean isValidPartition(byte[] partition) {
     for (byte next : partition) {
       if (next == 0) {
         return false;
       }
     }
-    return partition.length > 0 && partition.length <= 2 * RecordKey.MAX_PARTITION_BYTES;
+    return partition.length > 0 && partition.length <= MAX_PARTITION_BYTES;
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

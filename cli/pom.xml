@@ -9,6 +9,10 @@
   </parent>
   <artifactId>oxbow-cli</artifactId>
   <description>The oxbow command.</description>
+  <properties>
+    <!-- The parent's flags, and an exemption for the fields that picocli injects. -->
+    <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -XepOpt:NullAway:AnnotatedPackages=io.oxbow -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</errorprone.flags>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.oxbow</groupId>
@@ -27,6 +31,11 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+      <version>4.1.0</version>
     </dependency>
   </dependencies>
   <profiles>

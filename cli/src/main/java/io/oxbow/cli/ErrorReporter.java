@@ -1,6 +1,9 @@
 package io.oxbow.cli;
 
+import io.oxbow.client.OxbowException;
 import io.oxbow.cluster.ClusterException;
+import io.oxbow.server.config.ConfigurationException;
+import io.oxbow.storage.UnusableDirectoryException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -13,6 +16,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns an expected failure into one line on standard error, and a bug into a stack trace. */
@@ -49,7 +53,14 @@ final class ErrorReporter {
       case NoSuchFileException missing -> missing.getFile() + " does not exist";
       case AccessDeniedException denied -> "permission denied: " + denied.getFile();
       case FileAlreadyExistsException existing -> existing.getFile() + " already exists";
-      case IOException _, CommandException _, ClusterException _, IllegalArgumentException _ ->
+      case IOException _,
+          CommandException _,
+          ClusterException _,
+          OxbowException _,
+          ConfigurationException _,
+          UnusableDirectoryException _,
+          TypeConversionException _,
+          IllegalArgumentException _ ->
           failure.getMessage();
       default -> null;
     };

@@ -1,5 +1,18 @@
 package io.oxbow.cli;
 
+import io.oxbow.cli.admin.AdminCommand;
+import io.oxbow.cli.admin.MachineCommand;
+import io.oxbow.cli.bulk.ExportCommand;
+import io.oxbow.cli.bulk.ImportCommand;
+import io.oxbow.cli.data.ExceptionsCommand;
+import io.oxbow.cli.data.GetCommand;
+import io.oxbow.cli.data.ProcedureCommand;
+import io.oxbow.cli.data.ScanCommand;
+import io.oxbow.cli.data.VerdictCommand;
+import io.oxbow.cli.data.WriteCommand;
+import io.oxbow.cli.local.ClusterCommand;
+import io.oxbow.cli.local.DemoCommand;
+import io.oxbow.cli.local.FaultCommand;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,6 +28,20 @@ import picocli.CommandLine.ScopeType;
     version = "Oxbow 0.1.0",
     usageHelpAutoWidth = true,
     subcommands = {
+      DemoCommand.class,
+      ClusterCommand.class,
+      FaultCommand.class,
+      WriteCommand.class,
+      GetCommand.class,
+      ScanCommand.class,
+      VerdictCommand.class,
+      ExceptionsCommand.class,
+      ImportCommand.class,
+      ExportCommand.class,
+      ProcedureCommand.class,
+      AdminCommand.class,
+      MachineCommand.class,
+      NodeCommand.class,
       HelpCommand.class,
     })
 public final class OxbowCommand {

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import picocli.CommandLine.TypeConversionException;
 
 /** Parses option values that consist of a number and a unit. */
-final class Quantities {
+public final class Quantities {
   private static final Pattern QUANTITY = Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9})?) ?([a-z/]*)");
   private static final Map<String, Long> MICROS_BY_UNIT =
       Map.of(
@@ -24,13 +24,13 @@ final class Quantities {
 
   private Quantities() {}
 
-  static Duration parseDuration(String text) {
+  public static Duration parseDuration(String text) {
     long micros =
         parseQuantity(text, MICROS_BY_UNIT, "a duration such as 250ms, 30s, 3m, 2h or 90d");
     return Duration.of(micros, ChronoUnit.MICROS);
   }
 
-  static long parseBitsPerSecond(String text) {
+  public static long parseBitsPerSecond(String text) {
     return parseQuantity(
         text.replaceFirst("/s$", ""), BITS_BY_UNIT, "a rate such as 512kbit, 20mbit or 1gbit");
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 
 /**
  * How {@link LocalCluster#start} creates a cluster. Setters return this object. Not thread-safe.
@@ -31,7 +32,7 @@ public final class ClusterOptions {
   private final Map<String, String> settings = new LinkedHashMap<>();
   private final Map<String, String> cpuLists = new LinkedHashMap<>();
   private final Map<String, List<String>> jvmOptions = new LinkedHashMap<>();
-  private int basePort = DEFAULT_BASE_PORT;
+  private OptionalInt basePort = OptionalInt.empty();
   private boolean secure;
   private boolean detached;
   private boolean sitesStarted = true;
@@ -50,7 +51,7 @@ public final class ClusterOptions {
 
   /** The cluster uses 3 consecutive ports per node and one more, from {@code basePort}. */
   public ClusterOptions setBasePort(int basePort) {
-    this.basePort = basePort;
+    this.basePort = OptionalInt.of(basePort);
     return this;
   }
 
@@ -111,7 +112,7 @@ public final class ClusterOptions {
     return siteCount;
   }
 
-  int getBasePort() {
+  OptionalInt getBasePort() {
     return basePort;
   }
 

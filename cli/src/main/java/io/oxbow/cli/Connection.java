@@ -1,0 +1,200 @@
+package io.oxbow.cli;
+
+import io.oxbow.client.ClientOptions;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.UnavailableException;
+import io.oxbow.cluster.ClusterNames;
+import io.oxbow.cluster.ClusterNode;
+import io.oxbow.cluster.LocalCluster;
+import io.oxbow.server.config.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * The options that say which nodes a command talks to, and with which token. A token is never an
+ * argument, since other users can read those.
+ */
+public final class Connection {
+  private static final String TOKEN_VARIABLE = "OXBOW_TOKEN";
+  private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(2);
+
+  @Option(names = "--dir", paramLabel = "D", description = "A local cluster, as its admin.")
+  private @Nullable Path clusterDirectory;
+
+  @Option(names = "--topology", paramLabel = "FILE", description = "A fleet's topology file.")
+  private @Nullable Path topologyFile;
+
+  @Option(names = "--url", split = ",", paramLabel = "URL", description = "Nodes, in order.")
+  private @Nullable List<URI> urls;
+
+  @Option(
+      names = {"--site", "--node"},
+      paramLabel = "NAME",
+      description = "The site or node of --dir or --topology to talk to. Default: hq.")
+  private @Nullable String target;
+
+  @Option(
+      names = "--token-file",
+      defaultValue = "${env:OXBOW_TOKEN_FILE}",
+      paramLabel = "FILE",
+      description = "The bearer token. Default: OXBOW_TOKEN_FILE, or the text of OXBOW_TOKEN.")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--ca-certificate",
+      defaultValue = "${env:OXBOW_CA_CERTIFICATE}",
+      paramLabel = "FILE",
+      description = "The fleet CA. Default: OXBOW_CA_CERTIFICATE.")
+  private @Nullable Path caCertificateFile;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      description = "How long to try the nodes. Default: 10s.")
+  private Duration timeout = Duration.ofSeconds(10);
+
+  private @Nullable LocalCluster cluster;
+
+  public OxbowClient createClient() {
+    return new OxbowClient(createOptions());
+  }
+
+  /** Returns options for the nodes that the user named. */
+  public ClientOptions createOptions() {
+    resolveSource();
+    if (urls == null) {
+      return createOptions(getTarget());
+    }
+    if (target != null) {
+      throw new CommandException("--site and --node need --dir or --topology, not --url");
+    }
+    return completeOptions(urls);
+  }
+
+  /** Returns options for the site or node {@code name}. */
+  public ClientOptions createOptions(String name) {
+    Topology topology = getTopology();
+    if (cluster != null) {
+      return completeOptions(cluster.getNodes(name).stream().map(ClusterNode::url).toList());
+    }
+    List<URI> nodeUrls =
+        topology.nodes().stream()
+            .filter(node -> node.name().equals(name) || node.site().equals(name))
+            .map(node -> URI.create(node.formatUrl(caCertificateFile != null)))
+            .toList();
+    if (nodeUrls.isEmpty()) {
+      throw new CommandException(topologyFile + " has no node or site named " + name);
+    }
+    if (caCertificateFile == null && !nodeUrls.stream().allMatch(Connection::isLoopback)) {
+      throw new CommandException("name the fleet CA with --ca-certificate");
+    }
+    return completeOptions(nodeUrls);
+  }
+
+  /** Returns options for exactly one node, for a command that acts on the node itself. */
+  public ClientOptions createSingleNodeOptions() {
+    resolveSource();
+    if (urls == null ? getTopology().findNode(getTarget()) == null : urls.size() != 1) {
+      throw new CommandException("this command acts on one node; name it with --node or --url");
+    }
+    return createOptions();
+  }
+
+  /** Returns options for the commit group's leader, or for the one node that the user named. */
+  public ClientOptions createLeaderOptions() {
+    resolveSource();
+    if (urls != null || target != null) {
+      return createSingleNodeOptions();
+    }
+    for (Topology.Node node : getTopology().listCommitNodes()) {
+      if (isLeader(createOptions(node.name()).setRequestTimeout(FAILOVER_TIMEOUT))) {
+        return createOptions(node.name());
+      }
+    }
+    throw new CommandException("no commit node reports that it is the leader");
+  }
+
+  public Topology getTopology() {
+    resolveSource();
+    if (cluster != null) {
+      return cluster.getTopology();
+    }
+    if (topologyFile == null) {
+      throw new CommandException("this command needs --topology or --dir");
+    }
+    return Topology.read(topologyFile);
+  }
+
+  private String getTarget() {
+    return Objects.requireNonNullElse(target, ClusterNames.HEADQUARTERS);
+  }
+
+  /** The environment counts only if no option names the nodes. */
+  private void resolveSource() {
+    if (clusterDirectory == null && topologyFile == null && urls == null) {
+      if (System.getenv("OXBOW_DIR") != null) {
+        clusterDirectory = Path.of(System.getenv("OXBOW_DIR"));
+      } else if (System.getenv("OXBOW_TOPOLOGY") != null) {
+        topologyFile = Path.of(System.getenv("OXBOW_TOPOLOGY"));
+      } else {
+        throw new CommandException(
+            "name the nodes with --dir, --topology or --url, or set OXBOW_DIR or OXBOW_TOPOLOGY");
+      }
+    }
+    if (clusterDirectory != null && topologyFile != null) {
+      throw new CommandException("--dir and --topology exclude each other");
+    }
+    if (clusterDirectory != null && cluster == null) {
+      cluster = LocalCluster.attach(clusterDirectory);
+    }
+  }
+
+  private ClientOptions completeOptions(List<URI> nodeUrls) {
+    try {
+      ClientOptions options =
+          new ClientOptions(nodeUrls, readToken())
+              .setFailoverTimeout(FAILOVER_TIMEOUT)
+              .setRequestTimeout(timeout);
+      if (cluster != null) {
+        return options.setHttpClient(cluster.getHttpClient());
+      }
+      return caCertificateFile == null ? options : options.setCaCertificate(caCertificateFile);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private String readToken() throws IOException {
+    if (tokenFile != null) {
+      return Files.readString(tokenFile);
+    }
+    String token = System.getenv(TOKEN_VARIABLE);
+    if (token != null) {
+      return token;
+    }
+    if (cluster == null) {
+      throw new CommandException("name a token with --token-file, or set " + TOKEN_VARIABLE);
+    }
+    return cluster.getAdminToken();
+  }
+
+  private static boolean isLeader(ClientOptions options) {
+    try {
+      return new OxbowClient(options).getStatus().leader();
+    } catch (UnavailableException _) {
+      return false;
+    }
+  }
+
+  private static boolean isLoopback(URI url) {
+    return String.valueOf(url.getHost()).matches("localhost|127(\\.\\d+){3}|\\[::1]");
+  }
+}

@@ -1,0 +1,24 @@
+package io.oxbow.cli.admin;
+
+import picocli.CommandLine.Command;
+
+/** {@code oxbow admin}. */
+@Command(
+    name = "admin",
+    description = "Operates a fleet: keys, tokens, sites, the commit group and backups.",
+    subcommands = {
+      KeyCommands.CreateKeys.class,
+      KeyCommands.RenewCertificates.class,
+      KeyCommands.IssueToken.class,
+      RevocationCommands.Revoke.class,
+      RevocationCommands.Reinstate.class,
+      SiteCommands.ApplyTopology.class,
+      SiteCommands.RetireSite.class,
+      GroupCommands.CreateGroup.class,
+      GroupCommands.ReplaceMember.class,
+      GroupCommands.OverrideRestartRule.class,
+      GroupCommands.Backup.class,
+      GroupCommands.Restore.class,
+      StatusCommand.class
+    })
+public final class AdminCommand {}

@@ -1,0 +1,196 @@
+package io.oxbow.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.cli.CommandException;
+import io.oxbow.cli.Connection;
+import io.oxbow.cli.Output;
+import io.oxbow.client.ClientOptions;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.cluster.fleet.GroupFounder;
+import io.oxbow.cluster.fleet.NodeDirectory;
+import io.oxbow.server.config.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that create, change, back up and restore the commit group. */
+final class GroupCommands {
+  /** A backup or a new member's catch-up copies the whole store. */
+  private static final Duration COPY_TIMEOUT = Duration.ofHours(24);
+
+  private GroupCommands() {}
+
+  /** The stopped member that starts a history. The others copy it into their empty directories. */
+  static final class Founder {
+    @Option(names = "--topology", required = true, paramLabel = "FILE", description = "The fleet.")
+    private Path topologyFile;
+
+    @Option(
+        names = "--data",
+        required = true,
+        paramLabel = "DIR",
+        description = "The machine's data directory, or a local cluster's directory.")
+    private Path machineDirectory;
+
+    @Option(
+        names = "--node",
+        required = true,
+        paramLabel = "NAME",
+        description = "One commit node.")
+    private String nodeName;
+
+    Topology readTopology() {
+      Topology topology = Topology.read(topologyFile);
+      if (!topology.getNode(nodeName).isCommitNode()) {
+        throw new CommandException(nodeName + " is not a commit node");
+      }
+      return topology;
+    }
+
+    Path getEmptyDataDirectory() throws IOException {
+      Path directory = new NodeDirectory(machineDirectory, nodeName).getDataDirectory();
+      if (Files.exists(directory)) {
+        try (Stream<Path> entries = Files.list(directory)) {
+          if (entries.findAny().isPresent()) {
+            throw new CommandException(
+                directory + " is not empty; stop the node and move the directory away first");
+          }
+        }
+      }
+      return directory;
+    }
+  }
+
+  @Command(
+      name = "create-group",
+      description = "Founds the commit group. Run it once, for one member, before its first start.")
+  static final class CreateGroup implements Callable<Integer> {
+    @Mixin private Founder founder;
+    @Mixin private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+      long historyId = GroupFounder.generateHistoryId();
+      GroupFounder.createMember(founder.readTopology(), founder.getEmptyDataDirectory(), historyId);
+      output.printResult(
+          "Created the commit group on " + founder.nodeName + ". Start all commit nodes now.",
+          Map.of("history_id", HexFormat.of().toHexDigits(historyId)));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "restore",
+      description = "Founds a new history from a backup, on one member. All members are stopped.")
+  static final class Restore implements Callable<Integer> {
+    @Parameters(paramLabel = "BACKUP", description = "The directory that `backup` wrote.")
+    private Path backupDirectory;
+
+    @Mixin private Founder founder;
+    @Mixin private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+      if (!Files.isDirectory(backupDirectory)) {
+        throw new CommandException(backupDirectory + " is not a directory");
+      }
+      long historyId = GroupFounder.generateHistoryId();
+      GroupFounder.restoreMember(
+          founder.readTopology(),
+          founder.getEmptyDataDirectory(),
+          backupDirectory.toAbsolutePath(),
+          historyId);
+      String history = HexFormat.of().toHexDigits(historyId);
+      output.printResult(
+          """
+          Restored %s. Start it, and the other commit nodes with empty data directories.
+          Sites keep their state until they are started with --set site.follow_history_id=%s\
+          """
+              .formatted(founder.nodeName, history),
+          Map.of("history_id", history));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "backup", description = "Has a running commit node write a consistent backup.")
+  static final class Backup implements Runnable {
+    @Parameters(paramLabel = "DIRECTORY", description = "A new directory on that node's machine.")
+    private Path directory;
+
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      runCommand(
+          connection.createSingleNodeOptions(),
+          "backup",
+          Map.of("directory", directory.toAbsolutePath().toString()),
+          output);
+    }
+  }
+
+  @Command(name = "replace-member", description = "Replaces a commit node by one of another name.")
+  static final class ReplaceMember implements Runnable {
+    @Parameters(index = "0", paramLabel = "OLD", description = "The member to remove.")
+    private String oldName;
+
+    @Parameters(index = "1", paramLabel = "NEW", description = "A running node with an empty disk.")
+    private String newName;
+
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      runCommand(
+          connection.createLeaderOptions(),
+          "replace-member",
+          Map.of("old", oldName, "new", newName),
+          output);
+    }
+  }
+
+  @Command(
+      name = "override-restart-rule",
+      description = "Lets a restarted member vote although fewer than four members are up.")
+  static final class OverrideRestartRule implements Runnable {
+    @Option(
+        names = "--disk-is-current",
+        required = true,
+        description =
+            "Confirms that its disk is neither old nor empty; otherwise commits are lost.")
+    private boolean confirmed;
+
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      if (!confirmed) {
+        throw new CommandException("the override needs --disk-is-current");
+      }
+      runCommand(connection.createSingleNodeOptions(), "override-restart-rule", Map.of(), output);
+    }
+  }
+
+  private static void runCommand(
+      ClientOptions options, String command, Map<String, ?> arguments, Output output) {
+    // The short timeout reports a node that is down; the command itself may take hours.
+    new OxbowClient(options).getStatus();
+    JsonNode result =
+        new OxbowClient(options.setRequestTimeout(COPY_TIMEOUT))
+            .runAdminCommand(command, arguments);
+    output.printResult(command + " is done" + (result.isEmpty() ? "." : ": " + result), result);
+  }
+}

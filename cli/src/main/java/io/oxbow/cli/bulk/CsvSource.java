@@ -1,0 +1,282 @@
+package io.oxbow.cli.bulk;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import io.oxbow.cli.JsonInput;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+
+/**
+ * Reads records from CSV as spreadsheets save it.
+ *
+ * <p>The header is the first row that has every column that the layout names. That one rule finds
+ * the delimiter and skips title rows, without guessing.
+ */
+final class CsvSource implements RecordSource {
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final int MAX_ROWS_BEFORE_HEADER = 50;
+  private static final Pattern NUMBER = Pattern.compile("[-+(]?[\\d.,' \u00A0]*\\d[-)%]?");
+  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
+
+  private record Header(char delimiter, long lineNumber, List<String> columnNames) {}
+
+  private final Path file;
+  private final ImportLayout layout;
+  private final Map<String, ColumnType> declaredTypes = new HashMap<>();
+
+  CsvSource(Path file, ImportLayout layout) {
+    this.file = file;
+    this.layout = layout;
+    layout.types().forEach((name, type) -> declaredTypes.put(normalizeName(name), type));
+    if (layout.key() == null) {
+      declaredTypes.put(ImportLayout.EXPORTED_VALUE, ColumnType.JSON);
+    }
+  }
+
+  @Override
+  public void readRecords(Consumer<ImportRecord> consumer) throws IOException {
+    Header header = findHeader();
+    RowConverter converter = new RowConverter(header);
+    long lineNumber = header.lineNumber();
+    try (CsvReader<CsvRecord> reader = openReader(header.delimiter())) {
+      for (CsvRecord row : reader) {
+        lineNumber = row.getStartingLineNumber();
+        if (lineNumber > header.lineNumber() && !isBlank(row)) {
+          consumer.accept(converter.convertRow(row));
+        }
+      }
+    } catch (CsvParseException e) {
+      throw new InputException(
+          lineNumber + 1, Objects.requireNonNullElse(e.getCause(), e).getMessage() + "");
+    }
+    converter.checkUndeclaredColumns();
+  }
+
+  private Header findHeader() throws IOException {
+    Set<String> expectedNames = new LinkedHashSet<>();
+    layout.listAddressFields().forEach(name -> expectedNames.add(normalizeName(name)));
+    expectedNames.addAll(declaredTypes.keySet());
+    Header best = null;
+    for (char delimiter : DELIMITERS) {
+      try (CsvReader<CsvRecord> reader = openReader(delimiter)) {
+        Iterator<CsvRecord> rows = reader.iterator();
+        for (int index = 0; index <= MAX_ROWS_BEFORE_HEADER && rows.hasNext(); index++) {
+          CsvRecord row = rows.next();
+          List<String> names = row.getFields().stream().map(CsvSource::normalizeName).toList();
+          if (names.containsAll(expectedNames)
+              && (best == null || row.getStartingLineNumber() < best.lineNumber())) {
+            row.getFields().forEach(cell -> layout.checkDecoded(row.getStartingLineNumber(), cell));
+            best = new Header(delimiter, row.getStartingLineNumber(), names);
+          }
+        }
+      } catch (CsvParseException _) {
+        // With the wrong delimiter, quotes appear in the wrong places.
+      }
+    }
+    if (best == null) {
+      throw new InputException(
+          1,
+          "no header row has the columns %s (read as %s)%s"
+              .formatted(
+                  String.join(", ", expectedNames),
+                  layout.encoding(),
+                  layout.key() == null
+                      ? "; for other files pass a key such as --key 'stock/{sku}'"
+                      : ""));
+    }
+    return best;
+  }
+
+  private CsvReader<CsvRecord> openReader(char delimiter) throws IOException {
+    return CsvReader.builder()
+        .fieldSeparator(delimiter)
+        .detectBomHeader(true)
+        .allowExtraFields(true)
+        .allowMissingFields(true)
+        .ofCsvRecord(file, layout.encoding());
+  }
+
+  /** Turns {@code " Pallet ID"} into {@code pallet_id}. */
+  private static String normalizeName(String name) {
+    return trimCell(name).toLowerCase(Locale.ROOT).replaceAll("[\\h\\v-]+", "_");
+  }
+
+  /** Also trims no-break spaces, which spreadsheets keep from pasted text. */
+  private static String trimCell(String cell) {
+    int start = 0;
+    int end = cell.length();
+    while (start < end && isSpace(cell.charAt(start))) {
+      start++;
+    }
+    while (end > start && isSpace(cell.charAt(end - 1))) {
+      end--;
+    }
+    return cell.substring(start, end);
+  }
+
+  private static boolean isSpace(char character) {
+    return Character.isWhitespace(character) || Character.isSpaceChar(character);
+  }
+
+  private static boolean isBlank(CsvRecord row) {
+    for (int index = 0; index < row.getFieldCount(); index++) {
+      if (!trimCell(row.getField(index)).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Converts the rows of one pass. */
+  private final class RowConverter {
+    private final Header header;
+    private final int columnCount;
+    private final ColumnType[] types;
+    private final String[] cells;
+    private final Map<String, Integer> indexesByField = new HashMap<>();
+
+    /** The undeclared columns that have held nothing but numbers so far, with their first line. */
+    private final Map<Integer, Long> numericColumns = new HashMap<>();
+
+    private final ByteArrayOutputStream value = new ByteArrayOutputStream();
+    private final JsonGenerator generator;
+
+    RowConverter(Header header) throws IOException {
+      this.header = header;
+      List<String> names = header.columnNames();
+      int count = names.size();
+      while (names.get(count - 1).isEmpty()) {
+        count--;
+      }
+      columnCount = count;
+      cells = new String[count];
+      types = new ColumnType[count];
+      for (String field : layout.listAddressFields()) {
+        indexesByField.put(field, names.indexOf(normalizeName(field)));
+      }
+      for (int index = 0; index < count; index++) {
+        String name = names.get(index);
+        if (!name.isEmpty() && names.indexOf(name) != index) {
+          throw new InputException(header.lineNumber(), "column " + name + " appears twice");
+        }
+        boolean stored =
+            layout.key() != null && !name.isEmpty() && !indexesByField.containsValue(index);
+        types[index] = declaredTypes.getOrDefault(name, stored ? ColumnType.TEXT : ColumnType.SKIP);
+        if (stored && !declaredTypes.containsKey(name)) {
+          numericColumns.put(index, 0L);
+        }
+      }
+      generator = JsonInput.MAPPER.createGenerator(value).setRootValueSeparator(null);
+    }
+
+    ImportRecord convertRow(CsvRecord row) throws IOException {
+      long lineNumber = row.getStartingLineNumber();
+      readCells(row);
+      String partition =
+          layout.partition().expandFields(lineNumber, field -> getAddressCell(lineNumber, field));
+      String key =
+          layout
+              .getKeyTemplate()
+              .expandFields(lineNumber, field -> getAddressCell(lineNumber, field));
+      value.reset();
+      if (layout.key() == null) {
+        writeCell(lineNumber, header.columnNames().indexOf(ImportLayout.EXPORTED_VALUE));
+      } else {
+        generator.writeStartObject();
+        for (int index = 0; index < columnCount; index++) {
+          if (types[index] != ColumnType.SKIP) {
+            generator.writeFieldName(header.columnNames().get(index));
+            writeCell(lineNumber, index);
+          }
+        }
+        generator.writeEndObject();
+      }
+      generator.flush();
+      return new ImportRecord(lineNumber, partition, key, value.toByteArray());
+    }
+
+    /** Stored as text, a quantity would load without an error and then fail in every procedure. */
+    void checkUndeclaredColumns() {
+      numericColumns.forEach(
+          (index, lineNumber) -> {
+            if (lineNumber > 0) {
+              throw new InputException(
+                  lineNumber,
+                  "column %1$s holds numbers; pass --type %1$s=integer, or =decimal, =text or =skip"
+                      .formatted(header.columnNames().get(index)));
+            }
+          });
+    }
+
+    private void readCells(CsvRecord row) {
+      long lineNumber = row.getStartingLineNumber();
+      if (row.getFieldCount() < columnCount) {
+        throw new InputException(
+            lineNumber,
+            "the row has %d fields, but the header has %d"
+                .formatted(row.getFieldCount(), columnCount));
+      }
+      for (int index = 0; index < row.getFieldCount(); index++) {
+        layout.checkDecoded(lineNumber, row.getField(index));
+        // An exported file is exact, so its cells are not trimmed.
+        String cell = layout.key() == null ? row.getField(index) : trimCell(row.getField(index));
+        if (!cell.isEmpty() && header.columnNames().size() <= index) {
+          throw new InputException(
+              lineNumber,
+              "field " + (index + 1) + " has no column; quote text that holds a delimiter");
+        }
+        if (!cell.isEmpty() && header.columnNames().get(index).isEmpty()) {
+          throw new InputException(lineNumber, "column " + (index + 1) + " has data but no name");
+        }
+        if (index < columnCount) {
+          cells[index] = SpreadsheetText.unprotectText(cell);
+          if (!cell.isEmpty() && numericColumns.containsKey(index)) {
+            trackNumericColumn(lineNumber, index, cell);
+          }
+        }
+      }
+    }
+
+    private void trackNumericColumn(long lineNumber, int index, String cell) {
+      if (NUMBER.matcher(cell).matches()) {
+        numericColumns.replace(index, 0L, lineNumber);
+      } else if (numericColumns.get(index) == 0) {
+        numericColumns.remove(index);
+      }
+    }
+
+    private String getAddressCell(long lineNumber, String field) {
+      int index = Objects.requireNonNull(indexesByField.get(field));
+      String cell = cells[index];
+      if (layout.key() != null && cell.contains("E+") && ROUNDED_NUMBER.matcher(cell).matches()) {
+        throw new InputException(
+            lineNumber,
+            field + " is " + cell + ": the spreadsheet has rounded it; format the column as text");
+      }
+      return cell;
+    }
+
+    private void writeCell(long lineNumber, int index) throws IOException {
+      if (!types[index].writeValue(cells[index], generator)) {
+        throw new InputException(
+            lineNumber,
+            "%s is \"%s\", expected %s"
+                .formatted(
+                    header.columnNames().get(index), cells[index], types[index].getExpectation()));
+      }
+    }
+  }
+}

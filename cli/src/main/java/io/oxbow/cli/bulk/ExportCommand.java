@@ -1,0 +1,130 @@
+package io.oxbow.cli.bulk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.oxbow.cli.CommandException;
+import io.oxbow.cli.Connection;
+import io.oxbow.cli.Output;
+import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code oxbow export}. */
+@Command(name = "export", description = "Writes a partition's committed records as of one CSN.")
+public final class ExportCommand implements Callable<Integer> {
+  private record Summary(long recordCount, long csn, double seconds) {}
+
+  @Parameters(paramLabel = "PARTITION", description = "Such as region-01.")
+  private String partition;
+
+  @Option(names = "--prefix", paramLabel = "P", description = "Only keys that start with P.")
+  private String prefix = "";
+
+  @Option(names = "--output", paramLabel = "FILE", description = "Default: standard output.")
+  private @Nullable Path outputFile;
+
+  @Option(names = "--format", paramLabel = "F", description = "csv or jsonl. Default: by name.")
+  private @Nullable FileFormat format;
+
+  @Option(
+      names = "--fields",
+      split = ",",
+      paramLabel = "FIELD",
+      description = "CSV columns in place of the whole value as JSON.")
+  private List<String> fields = new ArrayList<>();
+
+  @Mixin private Connection connection;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    if (!fields.isEmpty() && getFormat() != FileFormat.CSV) {
+      throw new CommandException("--fields applies only to --format csv");
+    }
+    ProgressMeter meter = new ProgressMeter(output);
+    try (PartitionSnapshot snapshot =
+        new PartitionSnapshot(connection.createClient(), partition, prefix, getSpoolDirectory())) {
+      long csn = snapshot.fetchRecords(count -> meter.reportProgress("Read %,d records", count));
+      long recordCount =
+          outputFile == null ? printRecords(snapshot) : saveRecords(snapshot, outputFile);
+      String text = String.format(Locale.ROOT, "Exported %,d records at CSN %d.", recordCount, csn);
+      if (outputFile == null && !output.isJson()) {
+        output.printProgress(text);
+      } else {
+        output.printResult(text, new Summary(recordCount, csn, meter.getElapsedSeconds()));
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private FileFormat getFormat() {
+    if (format != null) {
+      return format;
+    }
+    return outputFile == null ? FileFormat.JSONL : FileFormat.fromFileName(outputFile);
+  }
+
+  private Path getSpoolDirectory() {
+    if (outputFile == null) {
+      return Path.of(System.getProperty("java.io.tmpdir"));
+    }
+    Path directory = outputFile.toAbsolutePath().resolveSibling(".").normalize();
+    if (!Files.isDirectory(directory)) {
+      throw new CommandException("directory " + directory + " does not exist");
+    }
+    if (Files.exists(outputFile) && !Files.isRegularFile(outputFile)) {
+      throw new CommandException(outputFile + " is not a regular file; omit --output to pipe");
+    }
+    return directory;
+  }
+
+  /** Writes to the descriptor itself, because System.out hides a full disk or a closed pipe. */
+  private long printRecords(PartitionSnapshot snapshot) throws IOException {
+    return writeRecords(snapshot, new FileOutputStream(FileDescriptor.out), false);
+  }
+
+  /** The file appears only when it is complete. */
+  private long saveRecords(PartitionSnapshot snapshot, Path file) throws IOException {
+    Path partialFile = file.resolveSibling(file.getFileName() + ".partial");
+    try {
+      long recordCount;
+      try (FileOutputStream stream = new FileOutputStream(partialFile.toFile())) {
+        recordCount = writeRecords(snapshot, stream, getFormat() == FileFormat.CSV);
+        stream.getFD().sync();
+      }
+      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+      return recordCount;
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+  }
+
+  /** Excel reads a CSV file as UTF-8 only if it starts with a byte order mark. */
+  private long writeRecords(PartitionSnapshot snapshot, FileOutputStream stream, boolean withBom)
+      throws IOException {
+    Writer writer = new BufferedWriter(new OutputStreamWriter(stream, UTF_8));
+    if (withBom) {
+      writer.write('\uFEFF');
+    }
+    RecordWriter records = new RecordWriter(writer, getFormat(), partition, fields);
+    snapshot.readRecords(records);
+    writer.flush();
+    return records.getRecordCount();
+  }
+}

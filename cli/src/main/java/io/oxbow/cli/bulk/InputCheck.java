@@ -1,0 +1,95 @@
+package io.oxbow.cli.bulk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.oxbow.engine.RecordKey;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+
+/** Reads a whole input before anything is sent, so that a refused file loads nothing. */
+final class InputCheck {
+  private static final int MAX_RECORD_BYTES = 256 << 10;
+  private static final Pattern PARTITION = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  private InputCheck() {}
+
+  /** Returns the number of records. It needs 16 bytes of memory for each, to find duplicates. */
+  static long checkRecords(RecordSource source) throws IOException {
+    LongStream.Builder hashes = LongStream.builder();
+    Set<String> validPartitions = new HashSet<>();
+    source.readRecords(
+        record -> {
+          if (validPartitions.add(record.partition())) {
+            checkPartition(record);
+          }
+          checkKeyAndValue(record);
+          hashes.add(hashAddress(record));
+        });
+    long[] sortedHashes = hashes.build().toArray();
+    Arrays.parallelSort(sortedHashes);
+    Set<Long> repeatedHashes = new HashSet<>();
+    for (int index = 1; index < sortedHashes.length; index++) {
+      if (sortedHashes[index] == sortedHashes[index - 1]) {
+        repeatedHashes.add(sortedHashes[index]);
+      }
+    }
+    if (!repeatedHashes.isEmpty()) {
+      checkNoDuplicates(source, repeatedHashes);
+    }
+    return sortedHashes.length;
+  }
+
+  private static void checkPartition(ImportRecord record) {
+    if (!PARTITION.matcher(record.partition()).matches()) {
+      throw new InputException(
+          record.lineNumber(),
+          "partition is \"" + record.partition() + "\", expected " + PARTITION);
+    }
+  }
+
+  private static void checkKeyAndValue(ImportRecord record) {
+    if (record.key().getBytes(UTF_8).length > RecordKey.MAX_KEY_BYTES
+        || record.key().chars().anyMatch(Character::isISOControl)) {
+      throw new InputException(
+          record.lineNumber(),
+          "the key has a control character or more than " + RecordKey.MAX_KEY_BYTES + " bytes");
+    }
+    if (record.value()[0] != '{') {
+      throw new InputException(record.lineNumber(), "value is missing or is not a JSON object");
+    }
+    if (record.value().length > MAX_RECORD_BYTES) {
+      throw new InputException(
+          record.lineNumber(),
+          "the record has %d bytes, more than %d"
+              .formatted(record.value().length, MAX_RECORD_BYTES));
+    }
+  }
+
+  /** Equal hashes are only candidates, so a second pass compares their keys. */
+  private static void checkNoDuplicates(RecordSource source, Set<Long> repeatedHashes)
+      throws IOException {
+    Map<String, Long> firstLines = new HashMap<>();
+    source.readRecords(
+        record -> {
+          if (repeatedHashes.contains(hashAddress(record))) {
+            String address = record.partition() + "/" + record.key();
+            Long firstLine = firstLines.putIfAbsent(address, record.lineNumber());
+            if (firstLine != null) {
+              throw new InputException(
+                  record.lineNumber(), "key " + address + " is also on line " + firstLine);
+            }
+          }
+        });
+  }
+
+  private static long hashAddress(ImportRecord record) {
+    return ((long) RecordKey.of(record.partition(), record.key()).hashCode() << 32)
+        ^ Integer.toUnsignedLong(record.key().hashCode());
+  }
+}

@@ -1,0 +1,76 @@
+package io.oxbow.cli.bulk;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a partition's records in an export format. The caller flushes and closes the writer. */
+final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
+  private final Writer writer;
+  private final String partition;
+  private final List<String> fields;
+  private final @Nullable CsvWriter csv;
+  private long recordCount;
+
+  /** A CSV file has a column for each of {@code fields}, or without any, one of JSON values. */
+  RecordWriter(Writer writer, FileFormat format, String partition, List<String> fields) {
+    this.writer = writer;
+    this.partition = partition;
+    this.fields = fields;
+    this.csv = format == FileFormat.CSV ? CsvWriter.builder().bufferSize(0).build(writer) : null;
+    if (csv != null) {
+      List<String> header = new ArrayList<>(List.of("partition", "key"));
+      header.addAll(fields.isEmpty() ? List.of(ImportLayout.EXPORTED_VALUE) : fields);
+      csv.writeRecord(header.stream().map(SpreadsheetText::protectText).toList());
+    }
+  }
+
+  @Override
+  public void accept(PartitionSnapshot.Entry entry) {
+    recordCount++;
+    if (csv != null) {
+      csv.writeRecord(formatRow(entry));
+      return;
+    }
+    JsonNode line =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("partition", partition)
+            .put("key", entry.key())
+            .set(ImportLayout.EXPORTED_VALUE, entry.value());
+    try {
+      writer.write(line + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  private List<String> formatRow(PartitionSnapshot.Entry entry) {
+    List<String> row = new ArrayList<>();
+    row.add(SpreadsheetText.protectText(partition));
+    row.add(SpreadsheetText.protectText(entry.key()));
+    if (fields.isEmpty()) {
+      row.add(entry.value().toString());
+    }
+    for (String field : fields) {
+      JsonNode value = entry.value().path(field);
+      if (value.isTextual()) {
+        row.add(SpreadsheetText.protectText(value.asText()));
+      } else {
+        row.add(value.isNull() || value.isMissingNode() ? "" : value.toString());
+      }
+    }
+    return row;
+  }
+}

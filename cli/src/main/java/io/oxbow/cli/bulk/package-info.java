@@ -1,0 +1,2 @@
+/** Restartable bulk import from CSV and JSON Lines, and consistent export. */
+package io.oxbow.cli.bulk;

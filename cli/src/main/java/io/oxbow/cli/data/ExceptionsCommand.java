@@ -1,0 +1,68 @@
+package io.oxbow.cli.data;
+
+import io.oxbow.api.ApiJson;
+import io.oxbow.api.ExceptionsReply;
+import io.oxbow.cli.Connection;
+import io.oxbow.cli.Output;
+import io.oxbow.cli.TextTable;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code oxbow exceptions}. */
+@Command(
+    name = "exceptions",
+    description = "Lists and clears a site's writes whose verdict differs from their prediction.",
+    subcommands = {ExceptionsCommand.ListPage.class, ExceptionsCommand.Clear.class})
+public final class ExceptionsCommand {
+  @Command(name = "list", description = "Lists up to 1,000 exceptions in CSN order.")
+  static final class ListPage implements Runnable {
+    @Option(names = "--after", paramLabel = "CSN", description = "Only later exceptions.")
+    private long afterCsn;
+
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      ExceptionsReply page = connection.createClient().getExceptions(afterCsn);
+      TextTable table = new TextTable("CSN", "PRINCIPAL", "WRITE", "PROCEDURE", "TOLD", "VERDICT");
+      for (ExceptionsReply.Entry entry : page.exceptions()) {
+        table.addRow(
+            entry.csn(),
+            entry.principal(),
+            entry.session() + " " + entry.sequence(),
+            entry.procedure() == null ? "inline" : entry.procedure(),
+            describeDecision(entry.predicted()),
+            describeDecision(entry.verdict()));
+      }
+      output.printResult(
+          page.exceptions().isEmpty() ? "No exceptions." : table, ApiJson.MAPPER.valueToTree(page));
+    }
+
+    private static String describeDecision(ExceptionsReply.Decision decision) {
+      if (decision.reason() != null) {
+        return decision.reason().code() + ": " + decision.reason().message();
+      }
+      String outcome = WriteText.formatName(decision.outcome());
+      return decision.result() == null ? outcome : outcome + " " + decision.result();
+    }
+  }
+
+  @Command(name = "clear", description = "Removes an exception that has been dealt with.")
+  static final class Clear implements Runnable {
+    @Parameters(paramLabel = "CSN", description = "From the list.")
+    private long csn;
+
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      WriteText.printReply(
+          output, connection.createClient().clearException(csn, Duration.ofSeconds(2)));
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.oxbow.cli.data;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.RecordReply;
+import io.oxbow.api.WriteReply;
+import io.oxbow.cli.CommandException;
+import io.oxbow.cli.Connection;
+import io.oxbow.cli.JsonInput;
+import io.oxbow.cli.Output;
+import io.oxbow.cli.TextTable;
+import io.oxbow.client.ProcedureCall;
+import io.oxbow.client.View;
+import io.oxbow.cluster.fleet.CatalogAdmin;
+import io.oxbow.engine.Catalog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code oxbow procedure}. */
+@Command(
+    name = "procedure",
+    description = "Registers and lists stored procedures.",
+    subcommands = {
+      ProcedureCommand.Register.class,
+      ProcedureCommand.ListAll.class,
+      ProcedureCommand.Show.class
+    })
+public final class ProcedureCommand {
+  private record Version(String name, int version, JsonNode value) {}
+
+  @Command(name = "register", description = "Registers a new version of each procedure.")
+  static final class Register implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "Definitions in JSON; - for standard input.")
+    private List<Path> files = new ArrayList<>();
+
+    @Option(names = "--freight", description = "Registers the freight procedures.")
+    private boolean freight;
+
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+      List<ProcedureCall> calls = new ArrayList<>();
+      if (freight) {
+        calls.addAll(CatalogAdmin.createFreightCalls());
+      }
+      for (Path file : files) {
+        calls.add(
+            ProcedureCall.of(
+                "register_procedure", Map.of("definition", JsonInput.readObject(file))));
+      }
+      if (calls.isEmpty()) {
+        throw new CommandException("name a FILE or --freight");
+      }
+      TextTable table = new TextTable("PROCEDURE", "VERSION");
+      List<JsonNode> results = new ArrayList<>();
+      for (WriteReply verdict : new CatalogAdmin(connection.createClient()).commitCalls(calls)) {
+        JsonNode result = Objects.requireNonNull(verdict.result());
+        table.addRow(result.path("name").asText(), result.path("version"));
+        results.add(result);
+      }
+      output.printResult(table, Map.of("procedures", results));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "list", description = "Lists the procedures with their latest versions.")
+  static final class ListAll implements Runnable {
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      Map<String, Integer> latestVersions = new TreeMap<>();
+      for (Version version : listVersions(connection, "")) {
+        latestVersions.merge(version.name(), version.version(), Math::max);
+      }
+      TextTable table = new TextTable("PROCEDURE", "VERSION");
+      List<Map<String, ?>> results = new ArrayList<>();
+      latestVersions.forEach(
+          (name, version) -> {
+            table.addRow(name, version);
+            results.add(Map.of("name", name, "version", version));
+          });
+      output.printResult(table, Map.of("procedures", results));
+    }
+  }
+
+  @Command(name = "show", description = "Prints a procedure's definition.")
+  static final class Show implements Runnable {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The procedure.")
+    private String name;
+
+    @Parameters(index = "1", arity = "0..1", paramLabel = "VERSION", description = "Default: last.")
+    private @Nullable Integer number;
+
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      JsonNode definition =
+          listVersions(connection, name + "/").stream()
+              .filter(version -> number == null || version.version() == number)
+              .max(Comparator.comparingInt(Version::version))
+              .orElseThrow(
+                  () ->
+                      new CommandException(
+                          name
+                              + (number == null ? "" : " version " + number)
+                              + " is not registered"))
+              .value()
+              .path("definition");
+      output.printResult(definition.toPrettyString(), definition);
+    }
+  }
+
+  private static List<Version> listVersions(Connection connection, String prefix) {
+    return connection
+        .createClient()
+        .scanRecords(Catalog.SYSTEM_PARTITION, "procedure/" + prefix, View.COMMITTED)
+        .map(ProcedureCommand::parseVersion)
+        .toList();
+  }
+
+  /** The key is {@code procedure/NAME/VERSION}. */
+  private static Version parseVersion(RecordReply record) {
+    String[] parts = record.key().split("/", 3);
+    return new Version(parts[1], Integer.parseInt(parts[2]), record.value());
+  }
+}

@@ -1,0 +1,48 @@
+package io.oxbow.cli.data;
+
+import io.oxbow.api.ScanReply;
+import io.oxbow.cli.Connection;
+import io.oxbow.cli.Output;
+import io.oxbow.client.View;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code oxbow scan}. */
+@Command(name = "scan", description = "Lists one page of a partition's records in key order.")
+public final class ScanCommand implements Runnable {
+  @Parameters(paramLabel = "PARTITION", description = "Such as region-01.")
+  private String partition;
+
+  @Option(names = "--prefix", paramLabel = "P", description = "Only keys that start with P.")
+  private String prefix = "";
+
+  @Option(names = "--after", paramLabel = "KEY", description = "Only keys after KEY.")
+  private @Nullable String afterKey;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Default 1000, at most 10000.")
+  private int limit = 1000;
+
+  @Option(names = "--view", paramLabel = "V", description = "tentative, committed or latest.")
+  private View view = View.TENTATIVE;
+
+  @Mixin private Connection connection;
+  @Mixin private Output output;
+
+  @Override
+  public void run() {
+    ScanReply page = connection.createClient().scanPage(partition, prefix, afterKey, limit, view);
+    if (output.isJson()) {
+      output.printResult("", page);
+      return;
+    }
+    page.records().forEach(record -> output.printLine(GetCommand.formatRecord(record)));
+    if (page.next() != null) {
+      output.printProgress("More records follow; continue with --after " + page.next());
+    } else if (page.records().isEmpty()) {
+      output.printProgress("No records.");
+    }
+  }
+}

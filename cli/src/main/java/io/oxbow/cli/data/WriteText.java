@@ -1,0 +1,42 @@
+package io.oxbow.cli.data;
+
+import io.oxbow.api.ApiJson;
+import io.oxbow.api.WriteReply;
+import io.oxbow.cli.Output;
+import io.oxbow.cli.TextTable;
+import java.util.Locale;
+
+/** Describes a write's status on one line. */
+public final class WriteText {
+  private WriteText() {}
+
+  /** Returns, for example, {@code committed at CSN 9, merged: {"quantity":3}}. */
+  public static String describeStatus(WriteReply reply) {
+    StringBuilder text = new StringBuilder(formatName(reply.status()));
+    if (reply.csn() != null) {
+      text.append(" at CSN ").append(reply.csn());
+    } else if (reply.durability() == WriteReply.Durability.SINGLE_DISK) {
+      text.append(" on a single disk");
+    }
+    if (reply.reason() != null) {
+      text.append(reply.hasVerdict() ? ", " : ", predicted conflict ");
+      text.append(reply.reason().code()).append(": ").append(reply.reason().message());
+    } else {
+      text.append(", ").append(formatName(reply.outcome()));
+      if (reply.result() != null && !reply.result().isNull()) {
+        text.append(": ").append(reply.result());
+      }
+    }
+    return TextTable.escapeControls(text.toString());
+  }
+
+  static void printReply(Output output, WriteReply reply) {
+    output.printResult(
+        reply.session() + " " + reply.sequence() + ": " + describeStatus(reply),
+        ApiJson.MAPPER.valueToTree(reply));
+  }
+
+  static String formatName(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

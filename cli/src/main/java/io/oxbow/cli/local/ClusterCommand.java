@@ -1,0 +1,179 @@
+package io.oxbow.cli.local;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.oxbow.cli.CommandException;
+import io.oxbow.cli.Output;
+import io.oxbow.cli.TextTable;
+import io.oxbow.cluster.ClusterOptions;
+import io.oxbow.cluster.LocalCluster;
+import io.oxbow.cluster.NodeStatus;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code oxbow cluster}. */
+@Command(
+    name = "cluster",
+    description = "Starts, inspects and stops a cluster on this machine.",
+    subcommands = {
+      ClusterCommand.Start.class,
+      ClusterCommand.Status.class,
+      ClusterCommand.Stop.class
+    })
+public final class ClusterCommand {
+  @Command(
+      name = "start",
+      description = "Starts a new cluster, or a stopped one with its data, and waits until ready.")
+  static final class Start implements Runnable {
+    @Mixin private DirectoryOption directory;
+    @Mixin private Output output;
+
+    @Option(names = "--sites", paramLabel = "N", description = "Sites of 3 nodes. Needed at first.")
+    private @Nullable Integer siteCount;
+
+    @Option(
+        names = "--base-port",
+        paramLabel = "P",
+        description = "The first of 9 ports per site and 16 more. Default 7400; 0 for any.")
+    private @Nullable Integer basePort;
+
+    @Option(names = "--secure", description = "Uses TLS for clients and mutual TLS between nodes.")
+    private boolean secure;
+
+    @Option(
+        names = "--set",
+        paramLabel = "KEY=VALUE",
+        description = "A setting for all nodes. It lasts across restarts; KEY= removes it.")
+    private Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(
+        names = "--peers",
+        paramLabel = "SITE,SITE",
+        description = "Sites that form one replica set. Repeat it for several sets.")
+    private List<String> peerGroups = new ArrayList<>();
+
+    @Option(
+        names = "--cpus",
+        paramLabel = "TARGET=LIST",
+        description = "Pins a node, a site or `sites` to CPUs, such as hq=0-7.")
+    private Map<String, String> cpuLists = new LinkedHashMap<>();
+
+    @Option(
+        names = "--jvm-option",
+        paramLabel = "TARGET=OPTION",
+        description = "Adds a JVM option for a node, a site or `sites`, such as hq=-Xmx8g.")
+    private List<String> jvmOptions = new ArrayList<>();
+
+    @Override
+    public void run() {
+      ClusterOptions options =
+          new ClusterOptions(directory.getPath(), getSiteCount())
+              .setDetached(true)
+              .setSecure(secure);
+      if (basePort != null) {
+        options.setBasePort(basePort);
+      }
+      settings.forEach(options::putSetting);
+      cpuLists.forEach(options::putCpuList);
+      peerGroups.forEach(group -> options.addPeerGroup(List.of(group.split(",", -1))));
+      for (String assignment : jvmOptions) {
+        String[] parts = assignment.split("=", 2);
+        if (parts.length != 2 || parts[0].startsWith("-")) {
+          throw new CommandException("--jvm-option is " + assignment + ", expected TARGET=OPTION");
+        }
+        options.addJvmOption(parts[0], parts[1]);
+      }
+      try (LocalCluster cluster = LocalCluster.start(options)) {
+        printStatus(cluster, output);
+      }
+    }
+
+    private int getSiteCount() {
+      if (siteCount != null) {
+        return siteCount;
+      }
+      if (!LocalCluster.existsIn(directory.getPath())) {
+        throw new CommandException("a new cluster needs --sites N");
+      }
+      try (LocalCluster cluster = directory.attachCluster()) {
+        return cluster.getSiteNames().size();
+      }
+    }
+  }
+
+  @Command(name = "status", description = "Shows every node.")
+  static final class Status implements Runnable {
+    @Mixin private DirectoryOption directory;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      try (LocalCluster cluster = directory.attachCluster()) {
+        printStatus(cluster, output);
+      }
+    }
+  }
+
+  @Command(name = "stop", description = "Ends every process of the cluster, and keeps its data.")
+  static final class Stop implements Runnable {
+    @Mixin private DirectoryOption directory;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      try (LocalCluster cluster = directory.attachCluster()) {
+        int nodeCount = cluster.getProcessIds().size();
+        cluster.stop();
+        output.printResult("Stopped " + nodeCount + " nodes.", Map.of("stopped_count", nodeCount));
+      }
+    }
+  }
+
+  private static void printStatus(LocalCluster cluster, Output output) {
+    TextTable table = new TextTable("NODE", "STATE", "CSN", "TENTATIVE", "PID", "URL");
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    ArrayNode nodes = json.putArray("nodes");
+    for (NodeStatus status : cluster.getStatus()) {
+      table.addRow(
+          status.node().name(),
+          describeState(status),
+          status.csn(),
+          status.tentativeCount(),
+          Objects.toString(status.pid(), "-"),
+          status.node().url());
+      nodes
+          .addObject()
+          .put("name", status.node().name())
+          .put("site", status.node().site())
+          .put("url", status.node().url().toString())
+          .put("pid", status.pid())
+          .put("data_dir", status.node().dataDirectory().toString())
+          .put("ready", status.ready())
+          .put("leader", status.leader())
+          .put("csn", status.csn())
+          .put("tentative_count", status.tentativeCount());
+    }
+    json.put("admin_token", cluster.getAdminToken());
+    cluster.getCaCertificateFile().ifPresent(file -> json.put("ca_certificate", file.toString()));
+    output.printResult(
+        table + "\nThe admin token is in " + cluster.getDirectory().resolve("admin.token"), json);
+  }
+
+  private static String describeState(NodeStatus status) {
+    if (status.pid() == null) {
+      return "stopped";
+    }
+    if (!status.ready()) {
+      return "not ready";
+    }
+    return status.leader() ? "leader" : "ready";
+  }
+}

@@ -1,0 +1,40 @@
+package io.oxbow.cluster.fleet;
+
+import io.oxbow.commit.CommitNode;
+import io.oxbow.server.config.Topology;
+import io.oxbow.storage.LocalDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+
+/**
+ * Prepares the empty data directories of a commit group's founding members, while they are stopped.
+ * All founders must get the same history id.
+ */
+public final class GroupFounder {
+  private GroupFounder() {}
+
+  public static long generateHistoryId() {
+    return new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  }
+
+  public static void createMember(Topology topology, Path dataDirectory, long historyId)
+      throws IOException {
+    try (LocalDisk disk = LocalDisk.open(dataDirectory)) {
+      CommitNode.createGroup(disk, listMembers(topology), historyId);
+    }
+  }
+
+  public static void restoreMember(
+      Topology topology, Path dataDirectory, Path backupDirectory, long historyId)
+      throws IOException {
+    try (LocalDisk disk = LocalDisk.open(dataDirectory)) {
+      CommitNode.restoreGroup(disk, backupDirectory, listMembers(topology), historyId);
+    }
+  }
+
+  private static List<String> listMembers(Topology topology) {
+    return topology.listCommitNodes().stream().map(Topology.Node::name).toList();
+  }
+}

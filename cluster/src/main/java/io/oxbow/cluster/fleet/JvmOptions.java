@@ -1,0 +1,77 @@
+package io.oxbow.cluster.fleet;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** The JVM options of every kind of process. See journal/jvm-options.md for the measurements. */
+public final class JvmOptions {
+  private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
+  private static final long MIN_COMMIT_HEAP_MEGABYTES = 4096;
+
+  private static final List<String> COMMON =
+      List.of(
+          // Memory exhaustion must stop a node. It is never a verdict.
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+UseCompactObjectHeaders",
+          // Keeps the counters for jcmd, without a mapped file whose write-back stalls safepoints.
+          "-XX:+PerfDisableSharedMem",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow");
+
+  /** Hundreds share a machine. The heap starts small, and grows only to hold a long tail. */
+  private static final List<String> SITE =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xms32m",
+          "-Xmx4g",
+          "-Xmn16m",
+          "-XX:MinHeapFreeRatio=30",
+          "-XX:MaxHeapFreeRatio=50",
+          "-XX:CICompilerCount=2",
+          "-XX:TrimNativeHeapInterval=10000");
+
+  private static final List<String> COMMIT =
+      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms512m");
+
+  /** Its buffers are off the heap, so young collections stay short. */
+  private static final List<String> PROXY =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xms64m",
+          "-Xmx1g",
+          "-Xmn32m",
+          "-XX:MaxDirectMemorySize=8g",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  private JvmOptions() {}
+
+  public static List<String> forSiteNode(List<String> overrides) {
+    return combineOptions(SITE, overrides);
+  }
+
+  /** The heap limit follows the write-back cache, which {@code settings} may enlarge. */
+  public static List<String> forCommitNode(Map<String, String> settings, List<String> overrides) {
+    String cacheBytes = settings.getOrDefault("pipeline.cache_bytes", "");
+    long cacheMegabytes = cacheBytes.matches("\\d{1,15}") ? Long.parseLong(cacheBytes) >> 20 : 0;
+    List<String> options = new ArrayList<>(COMMIT);
+    options.add("-Xmx" + Math.max(MIN_COMMIT_HEAP_MEGABYTES, 2 * cacheMegabytes + 1024) + "m");
+    return combineOptions(options, overrides);
+  }
+
+  public static List<String> forProxy() {
+    return combineOptions(PROXY, List.of());
+  }
+
+  /** The last value of an option wins, but the JVM refuses two collectors. */
+  private static List<String> combineOptions(List<String> defaults, List<String> overrides) {
+    List<String> options = new ArrayList<>(COMMON);
+    options.addAll(defaults);
+    if (overrides.stream().anyMatch(COLLECTOR.asMatchPredicate())) {
+      options.removeIf(COLLECTOR.asMatchPredicate());
+    }
+    options.addAll(overrides);
+    return options;
+  }
+}

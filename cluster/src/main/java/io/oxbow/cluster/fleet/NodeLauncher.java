@@ -1,0 +1,30 @@
+package io.oxbow.cluster.fleet;
+
+import io.oxbow.server.NodeMain;
+import io.oxbow.server.config.NodeConfiguration;
+import io.oxbow.server.config.Topology;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the command that runs a node with the JVM options of its role. */
+public final class NodeLauncher {
+  private NodeLauncher() {}
+
+  public static ProcessBuilder createCommand(
+      ProcessGroup processes,
+      Topology.Node node,
+      Path configurationFile,
+      @Nullable String cpuList,
+      List<String> extraJvmOptions) {
+    List<String> jvmOptions =
+        node.isCommitNode()
+            ? JvmOptions.forCommitNode(
+                NodeConfiguration.read(configurationFile).settings(), extraJvmOptions)
+            : JvmOptions.forSiteNode(extraJvmOptions);
+    return processes
+        .createCommand(
+            node.name(), cpuList, jvmOptions, NodeMain.class, List.of(configurationFile.toString()))
+        .redirectErrorStream(true);
+  }
+}

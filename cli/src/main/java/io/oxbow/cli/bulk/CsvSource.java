@@ -148,7 +148,7 @@ final class CsvSource implements RecordSource {
     private final String[] cells;
     private final Map<String, Integer> indexesByField = new HashMap<>();
 
-    /** The undeclared columns that have held nothing but numbers so far, with their first line. */
+    /** The undeclared columns whose first value is a number, with its line; 0 before any value. */
     private final Map<Integer, Long> numericColumns = new HashMap<>();
 
     private final ByteArrayOutputStream value = new ByteArrayOutputStream();
@@ -253,8 +253,8 @@ final class CsvSource implements RecordSource {
     private void trackNumericColumn(long lineNumber, int index, String cell) {
       if (NUMBER.matcher(cell).matches()) {
         numericColumns.replace(index, 0L, lineNumber);
-      } else if (numericColumns.get(index) == 0) {
-        numericColumns.remove(index);
+      } else {
+        numericColumns.remove(index, 0L);
       }
     }
 

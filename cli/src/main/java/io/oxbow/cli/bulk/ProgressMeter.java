@@ -1,5 +1,6 @@
 package io.oxbow.cli.bulk;
 
+import com.google.errorprone.annotations.FormatMethod;
 import io.oxbow.cli.Output;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ final class ProgressMeter {
     this.output = output;
   }
 
+  @FormatMethod
   synchronized void reportProgress(String format, Object... values) {
     if (System.nanoTime() - lastReportNanos >= INTERVAL_NANOS) {
       lastReportNanos = System.nanoTime();

@@ -63,6 +63,11 @@ final class Leadership {
                   .formatted(oldMember, newMember, voters)));
       return;
     }
+    if (log.getLatestMembership().getRetiredList().contains(newMember)) {
+      result.completeExceptionally(
+          new ConsensusException(newMember + " was a member before; choose a new name"));
+      return;
+    }
     failReplacement("another replacement was requested");
     replacement = new Replacement(oldMember, newMember, result);
   }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class LogSender {
   private static final int WINDOW_BATCH_COUNT = 4;
 
+  /** How far the log may outgrow its retention for a follower that is receiving it. */
+  private static final int MAX_LAG_BATCH_COUNT = 64;
+
   private record SentBatch(long lastIndex, long weightBytes) {}
 
   private static final class Follower {
@@ -85,6 +88,21 @@ final class LogSender {
     Arrays.setAll(indexes, i -> getDurableIndex(voters.get(i)));
     Arrays.sort(indexes);
     return indexes[(indexes.length - 1) / 2];
+  }
+
+  /** Returns the last index that can be truncated without making a live follower start over. */
+  long getTruncationLimit() {
+    ConsensusSettings settings = context.settings();
+    long excessBytes = log.getSizeBytes() - settings.retentionBytes();
+    long limit = Long.MAX_VALUE;
+    if (excessBytes <= (long) MAX_LAG_BATCH_COUNT * settings.maxBatchBytes()) {
+      for (Follower follower : followers.values()) {
+        if (!follower.probing && messenger.links().isConnected(follower.name)) {
+          limit = Math.min(limit, follower.durableIndex);
+        }
+      }
+    }
+    return limit;
   }
 
   void scheduleHeartbeats() {

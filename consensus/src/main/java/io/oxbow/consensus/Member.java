@@ -144,8 +144,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       catchUpIndex = new CompletableFuture<>();
       readIndexRequests.add(catchUpIndex);
     }
-    long appliedLimit = Math.min(stateDurableIndex, core.getCommitIndex());
-    log.applyRetention(Math.min(appliedLimit, checkpoints.getTruncationLimit()));
+    log.applyRetention(getTruncationLimit());
   }
 
   void handleMessage(String sender, Envelope message) {
@@ -237,15 +236,12 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private void handleReport(String sender, Report report) {
     restartRule.recordReport(sender, report);
     core.raiseTerm(restartRule.getLastForbiddenTerm());
-    Membership own = log.getLatestMembership();
+
     // MicroRaft learns no term from a refused pre-vote, so the best log could stay unelectable.
-    if (core.getLeader() == null && own.getVotersList().contains(sender)) {
+    if (core.getLeader() == null && log.getLatestMembership().getVotersList().contains(sender)) {
       core.raiseTerm(report.getTerm());
     }
-    Membership committed = report.getCommittedMembership();
-    if (committed.getIndex() > own.getIndex()) {
-      replaced = includesSelf(own) && !includesSelf(committed);
-    }
+    replaced |= report.getCommittedMembership().getRetiredList().contains(context.name());
   }
 
   private void handleRaftMessage(String sender, Envelope message) {
@@ -371,13 +367,17 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     }
   }
 
+  private long getTruncationLimit() {
+    long limit = Math.min(stateDurableIndex, core.getCommitIndex());
+    limit = Math.min(limit, checkpoints.getTruncationLimit());
+    return leadership == null
+        ? limit
+        : Math.min(limit, leadership.getSender().getTruncationLimit());
+  }
+
   private boolean permitsVote(VoteRequest request) {
     LogPosition position = new LogPosition(request.getLastTerm(), request.getLastIndex());
     return restartRule.permitsVote(request.getTerm(), position);
-  }
-
-  private boolean includesSelf(Membership membership) {
-    return RaftModels.listMembers(membership).contains(context.name());
   }
 
   private void endLeadership() {

@@ -267,7 +267,7 @@ final class RaftCore {
         new LogPosition(entry.getTerm(), entry.getIndex()),
         commitIndex,
         context.environment().getClock().getWallClockMillis(),
-        RaftModels.extractMembership(entry),
+        RaftModels.extractMembership(entry, log.getLatestMembership()),
         proposedCommand);
   }
 

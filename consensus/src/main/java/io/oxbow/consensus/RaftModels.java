@@ -84,15 +84,19 @@ final class RaftModels {
         entries);
   }
 
-  /** Returns the membership that {@code entry} establishes, or null if it holds a command. */
-  static @Nullable Membership extractMembership(LogEntry entry) {
+  /** Returns the successor of {@code previous} that {@code entry} establishes, if any. */
+  static @Nullable Membership extractMembership(LogEntry entry, Membership previous) {
     if (!(entry.getOperation() instanceof UpdateRaftGroupMembersOp change)) {
       return null;
     }
     Membership.Builder membership =
         Membership.newBuilder()
             .setIndex(entry.getIndex())
-            .setChangedMember(getName(change.getEndpoint()));
+            .setChangedMember(getName(change.getEndpoint()))
+            .addAllRetired(previous.getRetiredList());
+    if (change.getMode() == MembershipChangeMode.REMOVE_MEMBER) {
+      membership.addRetired(membership.getChangedMember());
+    }
     for (RaftEndpoint member : change.getMembers()) {
       if (change.getVotingMembers().contains(member)) {
         membership.addVoters(getName(member));

@@ -1,0 +1,118 @@
+package io.oxbow.consensus;
+
+import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.consensus.LogStatus.Phase;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MemberReplacementTest {
+  private static final String NEW_MEMBER = "commit-new";
+
+  private final TestGroup group = TestGroup.startFive(1, TestGroup.SMALL_LIMITS);
+  private final TestMember leader = group.awaitLeader();
+  private final List<String> followers = group.getFollowers();
+
+  @BeforeEach
+  void startNewMember() {
+    group.commitEverywhere(100);
+    group.simulation.addNode(NEW_MEMBER, "hq");
+    group.startMember(NEW_MEMBER);
+  }
+
+  @Test
+  void deadMemberIsReplacedAndLearnsOfItOnReturn() {
+    String dead = followers.getFirst();
+    group.getNode(dead).crash();
+    assertThat(awaitCompletion(leader.log.replaceMember(dead, NEW_MEMBER))).isCompleted();
+    group.commitEverywhere(10);
+    assertThat(group.getStatus(NEW_MEMBER).voters())
+        .hasSize(5)
+        .contains(NEW_MEMBER)
+        .doesNotContain(dead);
+
+    group.startMember(dead);
+    group.getNode(followers.get(1)).crash();
+    group.getNode(followers.get(2)).crash();
+    group.simulation.runFor(3_000);
+    group.commitCommands(10);
+    assertThat(group.getStatus(dead).phase()).isEqualTo(Phase.REMOVED);
+  }
+
+  @Test
+  void leaderReplacesItself() {
+    assertThat(awaitCompletion(leader.log.replaceMember(leader.getName(), NEW_MEMBER)))
+        .isCompleted();
+    group.commitCommands(10);
+    assertThat(leader.log.getStatus().phase()).isEqualTo(Phase.REMOVED);
+    assertThat(group.awaitLeader().log.getStatus().voters()).doesNotContain(leader.getName());
+  }
+
+  @Test
+  void halfOfSixVotersCommitNothing() {
+    var _ = leader.log.replaceMember(followers.getFirst(), NEW_MEMBER);
+    group.simulation.runUntil(
+        () ->
+            followers.stream().filter(name -> group.getStatus(name).voters().size() == 6).count()
+                > 0,
+        TIMEOUT_MILLIS);
+    group.getNode(leader.getName()).crash();
+    group.startMember(leader.getName());
+    group.commitEverywhere(1);
+    TestMember successor = group.awaitLeader();
+    assertThat(successor.log.getStatus().voters()).hasSize(6);
+
+    group.simulation.getNetwork().isolate(group.getFollowers().subList(0, 3));
+    long commandCount = group.history.getCommandCount();
+    successor.propose(10);
+    group.simulation.runFor(500);
+    assertThat(group.history.getCommandCount()).isEqualTo(commandCount);
+
+    group.simulation.getNetwork().healAll();
+    group.commitEverywhere(1);
+    assertThat(
+            awaitCompletion(
+                group.awaitLeader().log.replaceMember(followers.getFirst(), NEW_MEMBER)))
+        .isCompleted();
+  }
+
+  @Test
+  void laterRequestSupersedesOneWithMistypedName() {
+    CompletableFuture<Void> mistyped = leader.log.replaceMember(followers.getFirst(), "commit-nwe");
+    group.simulation.runFor(3_000);
+    assertThat(leader.log.getStatus().learners()).containsExactly("commit-nwe");
+
+    assertThat(awaitCompletion(leader.log.replaceMember(followers.getFirst(), NEW_MEMBER)))
+        .isCompleted();
+    assertThat(mistyped).isCompletedExceptionally();
+    assertThat(leader.log.getStatus().learners()).isEmpty();
+  }
+
+  @Test
+  void invalidRequestsAreRefused() {
+    ReplicatedLog followerLog = group.getMember(followers.getFirst()).log;
+    for (CompletableFuture<Void> result :
+        List.of(
+            followerLog.replaceMember(followers.getLast(), NEW_MEMBER),
+            leader.log.replaceMember("stranger", NEW_MEMBER),
+            leader.log.replaceMember(followers.getFirst(), followers.getLast()))) {
+      assertThat(awaitCompletion(result).exceptionNow()).isInstanceOf(ConsensusException.class);
+    }
+  }
+
+  @Test
+  void nameOfRemovedMemberIsRefused() {
+    String removed = followers.getFirst();
+    awaitCompletion(leader.log.replaceMember(removed, NEW_MEMBER)).join();
+    assertThat(awaitCompletion(leader.log.replaceMember(NEW_MEMBER, removed)).exceptionNow())
+        .hasMessageContaining("choose a new name");
+  }
+
+  private CompletableFuture<Void> awaitCompletion(CompletableFuture<Void> result) {
+    group.simulation.runUntil(result::isDone, TIMEOUT_MILLIS);
+    return result;
+  }
+}

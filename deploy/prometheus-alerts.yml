@@ -1,0 +1,87 @@
+# Example alerts. They expect every node as a target with the labels `site` and `instance`.
+# A scrape from another machine needs an access token (authorization.credentials_file) and the
+# fleet CA (tls_config.ca_file).
+groups:
+  - name: oxbow-commit-group
+    rules:
+      - alert: OxbowNoCommitLeader
+        expr: absent(oxbow_node_leader{site="hq"} == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The commit group has no leader. Sites stay writable, and no write gets a verdict.
+      - alert: OxbowCommitGroupDegraded
+        expr: sum(oxbow_node_ready{site="hq"}) < 5
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Only {{ $value }} commit nodes are ready. A restarted member needs three others to rejoin.
+      - alert: OxbowCompactionBehind
+        expr: oxbow_commit_compaction_debt_bytes > 8 * 2^30
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: Compaction on {{ $labels.instance }} lags, and will throttle backlogs.
+
+  - name: oxbow-sites
+    rules:
+      - alert: OxbowSiteOnOneDisk
+        expr: oxbow_site_alone == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no peer, so new writes are on one disk only."
+      - alert: OxbowSiteDisconnected
+        expr: max by (site) (oxbow_site_connected) == 0 or max by (site) (up{site!~"hq|"}) == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.site }} has had no uplink for 30 minutes."
+      - alert: OxbowBacklogNotDraining
+        expr: >
+          max by (site) (oxbow_site_oldest_write_age_seconds) > 300
+          and max by (site) (oxbow_site_connected) == 1
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.site }} is connected, yet a write has waited {{ $value | humanizeDuration }} for its verdict."
+      - alert: OxbowSlowAcknowledgements
+        expr: >
+          histogram_quantile(0.99, sum by (site, le)
+          (rate(oxbow_http_acknowledgement_seconds_bucket{site!="hq"}[5m]))) > 0.02
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: More than 1% of the writes at {{ $labels.site }} take over 20 ms.
+
+  - name: oxbow-nodes
+    rules:
+      - alert: OxbowNodeNotReady
+        expr: oxbow_node_ready == 0 or (up == 0 and on (site) max by (site) (up) == 1)
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down or has not caught up."
+      - alert: OxbowDiskFilling
+        expr: predict_linear(oxbow_node_disk_free_bytes[1h], 6 * 3600) < 2^30
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} will run out of disk space within 6 hours."
+      - alert: OxbowSheddingLoad
+        expr: rate(oxbow_http_refusals_total{code=~"overloaded|disk_full"}[5m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests with {{ $labels.code }}."
+      - alert: OxbowLinksRefused
+        expr: rate(oxbow_link_refusals_total[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Links of {{ $labels.instance }} fail their handshake. Its log has the reason.
+      - alert: OxbowCertificateExpiring
+        expr: oxbow_node_certificate_expiry_timestamp_seconds - time() < 60 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}.

@@ -61,6 +61,7 @@ final class WriteParser {
     PROCEDURE,
     VERSION,
     ARGS,
+    LET,
     CHECK,
     UPDATE,
     MERGE,
@@ -178,7 +179,7 @@ final class WriteParser {
         expectToken(JsonToken.START_OBJECT, name, "an object");
         args = Values.readJson(parser);
       }
-      case CHECK, UPDATE, MERGE -> {
+      case LET, CHECK, UPDATE, MERGE -> {
         inlineBody = inlineBody == null ? new HashMap<>() : inlineBody;
         inlineBody.put(name, Values.toJava(Values.readJson(parser)));
       }

@@ -63,7 +63,10 @@ final class WriteEndpoints {
         List.of(write),
         results -> {
           switch (results.getFirst()) {
-            case Refusal refusal -> exchange.sendProblem(refusal, json -> writeId(json, write));
+            // A client that named no session needs the assigned one to retry safely.
+            case Refusal refusal when refusal.code() == ErrorCode.OUTCOME_UNKNOWN ->
+                exchange.sendProblem(refusal, json -> writeId(json, write));
+            case Refusal refusal -> exchange.sendProblem(refusal);
             case WriteStatus status ->
                 exchange.sendJson(
                     ResponseJson.isSingleDisk(status)

@@ -105,7 +105,7 @@ export class FleetView {
     const sites = this.#sites;
     const tiles = [
       ["Verdicts per second", formatCount(this.#measureVerdictRate(status.csn))],
-      ["Committed through CSN", formatCount(status.csn)],
+      ["Committed CSN", formatCount(status.csn)],
     ];
     let notice = null;
     if (leader) {

@@ -86,7 +86,7 @@ export class SiteView {
         ["Uplink", details.site_connected ? "Connected" : "Down"],
         ["Writes awaiting a verdict", formatCount(status.tentative_count)],
         ["Oldest pending write", formatDuration(oldestMillis ? Date.now() - oldestMillis : undefined)],
-        ["Committed through CSN", formatCount(status.csn)],
+        ["Committed CSN", formatCount(status.csn)],
       ]),
       createPanel(
         `Site ${status.site}`,

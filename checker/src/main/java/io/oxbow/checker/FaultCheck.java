@@ -3,6 +3,7 @@ package io.oxbow.checker;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryEvent.DiskLoss;
 import io.oxbow.checker.history.HistoryEvent.FinalStatus;
+import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
 import io.oxbow.checker.history.HistoryEvent.MissingWrite;
 import io.oxbow.checker.history.HistoryEvent.Refusal;
 import io.oxbow.checker.history.HistoryEvent.SiteOutage;
@@ -48,6 +49,8 @@ final class FaultCheck {
           result.addViolation(Check.ALWAYS_WRITABLE, refusal.toString());
         }
       }
+      case MissingVerdict missing ->
+          result.addViolation(Check.EXACTLY_ONE_VERDICT, missing.toString());
       case Stall stall -> stalls.add(stall);
       case SiteOutage outage -> outages.add(outage);
       case MissingWrite missing -> missingWrites.add(missing);

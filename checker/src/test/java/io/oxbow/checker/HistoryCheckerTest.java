@@ -9,6 +9,7 @@ import io.oxbow.checker.history.HistoryEvent.Acknowledgement;
 import io.oxbow.checker.history.HistoryEvent.DiskLoss;
 import io.oxbow.checker.history.HistoryEvent.Extent;
 import io.oxbow.checker.history.HistoryEvent.FinalStatus;
+import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
 import io.oxbow.checker.history.HistoryEvent.MissingWrite;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
@@ -114,6 +115,11 @@ final class HistoryCheckerTest {
   void detectsAcknowledgedWriteWithoutVerdict() {
     events.remove(loser);
     assertThat(checkEvents().getViolationCounts()).containsKey(Check.EXACTLY_ONE_VERDICT);
+  }
+
+  @Test
+  void detectsVerdictThatCannotBeFetched() {
+    assertOnlyFailure(Check.EXACTLY_ONE_VERDICT, new MissingVerdict("node", "ann", 1));
   }
 
   @Test

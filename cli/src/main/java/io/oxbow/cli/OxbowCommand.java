@@ -2,6 +2,9 @@ package io.oxbow.cli;
 
 import io.oxbow.cli.admin.AdminCommand;
 import io.oxbow.cli.admin.MachineCommand;
+import io.oxbow.cli.bench.BenchCommand;
+import io.oxbow.cli.bench.CheckCommand;
+import io.oxbow.cli.bench.TortureCommand;
 import io.oxbow.cli.bulk.ExportCommand;
 import io.oxbow.cli.bulk.ImportCommand;
 import io.oxbow.cli.data.ExceptionsCommand;
@@ -42,6 +45,9 @@ import picocli.CommandLine.ScopeType;
       AdminCommand.class,
       MachineCommand.class,
       NodeCommand.class,
+      BenchCommand.class,
+      CheckCommand.class,
+      TortureCommand.class,
       HelpCommand.class,
     })
 public final class OxbowCommand {

@@ -19,10 +19,10 @@ final class Inventory {
   private final ZipfSampler palletSampler;
   private final ZipfSampler skuSampler;
 
-  Inventory(long seed, String partition, int palletCount, int skuCount) {
+  Inventory(long seed, String partition, String palletPrefix, int palletCount, int skuCount) {
     SplittableRandom random = new SplittableRandom(seed ^ partition.hashCode());
     this.partition = partition;
-    this.palletIds = createIds("P", palletCount, random.nextInt(ID_SPACE));
+    this.palletIds = createIds(palletPrefix, palletCount, random.nextInt(ID_SPACE));
     this.skus = createIds("A", skuCount, random.nextInt(ID_SPACE));
     this.palletSampler = new ZipfSampler(palletCount);
     this.skuSampler = new ZipfSampler(skuCount);

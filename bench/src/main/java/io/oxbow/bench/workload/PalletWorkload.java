@@ -60,6 +60,14 @@ final class PalletWorkload {
     }
   }
 
+  WorkloadWrite nextCreation(Inventory inventory) {
+    Map<String, Object> arguments =
+        createMap("partition", inventory.getPartition(), "pallet_id", sessions.nextId('N'));
+    arguments.put("location", LOCATIONS[random.nextInt(LOCATIONS.length)]);
+    return sessions.createWrite(
+        random.nextInt(sessions.getCount()), "create_pallet", arguments, false);
+  }
+
   WorkloadWrite nextMove(Inventory inventory) {
     int rank = inventory.nextPalletRank(random);
     Map<String, Object> arguments = createArguments(inventory, rank);

@@ -19,6 +19,7 @@ public final class SiteWorkload {
   private static final double GLOBAL_RATIO_OF_SHARED = 0.2;
 
   private final int siteIndex;
+  private final boolean isFirstStream;
   private final double sharedRatio;
   private final SplittableRandom random;
   private final SplittableRandom readRandom;
@@ -31,25 +32,36 @@ public final class SiteWorkload {
   private final DockWorkload docks;
 
   public SiteWorkload(WorkloadShape shape, int siteIndex) {
-    this(shape, siteIndex, false);
+    this(shape, siteIndex, 0, false);
   }
 
-  private SiteWorkload(WorkloadShape shape, int siteIndex, boolean isRoaming) {
+  private SiteWorkload(WorkloadShape shape, int siteIndex, int streamIndex, boolean isRoaming) {
     long seed = shape.seed();
     int sharedCount = shape.sharedRecordCount();
-    String siteName = WorkloadShape.getSiteName(siteIndex);
+    String streamSuffix = streamIndex == 0 ? "" : "x" + streamIndex;
+    String idPrefix = String.format(Locale.ROOT, "%03d%s", siteIndex + 1, streamSuffix);
+    long streamSeed =
+        new SplittableRandom(seed).nextLong() + siteIndex + ((long) streamIndex << 32);
     this.siteIndex = siteIndex;
+    this.isFirstStream = streamIndex == 0;
     this.sharedRatio = isRoaming ? 1 : shape.sharedRatio();
-    this.random = new SplittableRandom(new SplittableRandom(seed).nextLong() + siteIndex).split();
+    this.random = new SplittableRandom(streamSeed).split();
     this.readRandom = random.split();
-    this.sessions =
-        new SessionSet(String.format(Locale.ROOT, "%03d", siteIndex + 1), shape.sessionsPerSite());
-    this.own = new Inventory(seed, siteName, shape.palletsPerSite(), shape.skusPerSite());
-    this.global = new Inventory(seed, WorkloadShape.GLOBAL_PARTITION, sharedCount, sharedCount);
+    this.sessions = new SessionSet(idPrefix, shape.sessionsPerSite());
+    this.own =
+        new Inventory(
+            seed,
+            WorkloadShape.getSiteName(siteIndex),
+            "P" + streamSuffix,
+            shape.palletsPerSite(),
+            shape.skusPerSite());
+    this.global =
+        new Inventory(seed, WorkloadShape.GLOBAL_PARTITION, "P", sharedCount, sharedCount);
     this.region =
         isRoaming
             ? global
-            : new Inventory(seed, WorkloadShape.getRegionName(siteIndex), sharedCount, sharedCount);
+            : new Inventory(
+                seed, WorkloadShape.getRegionName(siteIndex), "P", sharedCount, sharedCount);
     this.pallets = new PalletWorkload(random, sessions, own);
     this.stock = new StockWorkload(random, sessions, own);
     this.docks = new DockWorkload(random, sessions, own);
@@ -60,7 +72,15 @@ public final class SiteWorkload {
    * global} and need no initial writes.
    */
   public static SiteWorkload createRoaming(WorkloadShape shape) {
-    return new SiteWorkload(shape, shape.siteCount(), true);
+    return new SiteWorkload(shape, shape.siteCount(), 0, true);
+  }
+
+  /**
+   * Returns one of several generators for the same site, each with sessions and pallets of its own.
+   * A dependency chain limits the rate of one generator, so a capacity test needs many.
+   */
+  public static SiteWorkload createStream(WorkloadShape shape, int siteIndex, int streamIndex) {
+    return new SiteWorkload(shape, siteIndex, streamIndex, false);
   }
 
   public int getSessionCount() {
@@ -79,10 +99,10 @@ public final class SiteWorkload {
    */
   public List<WorkloadWrite> createInitialWrites() {
     List<Inventory> inventories = new ArrayList<>(List.of(own));
-    if (siteIndex % WorkloadShape.SITES_PER_REGION == 0) {
+    if (isFirstStream && siteIndex % WorkloadShape.SITES_PER_REGION == 0) {
       inventories.add(region);
     }
-    if (siteIndex == 0) {
+    if (isFirstStream && siteIndex == 0) {
       inventories.add(global);
     }
     List<WorkloadWrite> writes = new ArrayList<>();
@@ -107,6 +127,11 @@ public final class SiteWorkload {
       return pallets.nextClaim(inventory);
     }
     return docks.nextBooking(inventory);
+  }
+
+  /** Returns a write outside the standard mix, which adds one record to {@code global}. */
+  public WorkloadWrite nextGlobalPalletCreation() {
+    return pallets.nextCreation(global);
   }
 
   /** Returns a read of a pallet or of stock. Issue {@link #READS_PER_WRITE} for each write. */

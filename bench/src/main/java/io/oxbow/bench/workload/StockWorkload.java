@@ -115,7 +115,7 @@ final class StockWorkload {
         isExclusive);
   }
 
-  private static String getKitPrefix(int sessionIndex) {
-    return "K" + (sessionIndex + 1) + "-";
+  private String getKitPrefix(int sessionIndex) {
+    return "K" + sessions.getName(sessionIndex) + "-";
   }
 }

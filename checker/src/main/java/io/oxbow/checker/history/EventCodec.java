@@ -4,6 +4,7 @@ import io.oxbow.checker.history.HistoryEvent.Acknowledgement;
 import io.oxbow.checker.history.HistoryEvent.DiskLoss;
 import io.oxbow.checker.history.HistoryEvent.Extent;
 import io.oxbow.checker.history.HistoryEvent.FinalStatus;
+import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
 import io.oxbow.checker.history.HistoryEvent.MissingWrite;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
@@ -37,6 +38,7 @@ public final class EventCodec {
   private static final int DISK_LOSS = 9;
   private static final int REPLICA_DIGEST = 10;
   private static final int FINAL_STATUS = 11;
+  private static final int MISSING_VERDICT = 12;
   private static final List<Outcome> OUTCOMES =
       List.of(Outcome.APPLIED, Outcome.MERGED, Outcome.CONFLICT, Outcome.DEFERRED);
   private static final List<Extent> EXTENTS = List.of(Extent.KEY, Extent.PREFIX, Extent.PAGE);
@@ -77,6 +79,8 @@ public final class EventCodec {
         writeHeader(output, MISSING_WRITE, missing.site(), missing.session(), missing.sequence());
         writeFlag(output, missing.wasReplicated());
       }
+      case MissingVerdict(String node, String session, long sequence) ->
+          writeHeader(output, MISSING_VERDICT, node, session, sequence);
       case SiteOutage(String site, long startMicros, long endMicros) -> {
         writeHeader(output, SITE_OUTAGE, site, startMicros);
         output.writeVarint(endMicros);
@@ -129,6 +133,7 @@ public final class EventCodec {
               name, input.readString(), input.readVarint(), input.readVarint(), input.readVarint());
       case MISSING_WRITE ->
           new MissingWrite(name, input.readString(), input.readVarint(), readFlag(input));
+      case MISSING_VERDICT -> new MissingVerdict(name, input.readString(), input.readVarint());
       case SITE_OUTAGE -> new SiteOutage(name, input.readVarint(), input.readVarint());
       case DISK_LOSS -> new DiskLoss(name);
       case REPLICA_DIGEST ->

@@ -67,6 +67,11 @@ public sealed interface HistoryEvent {
   record MissingWrite(String site, String session, long sequence, boolean wasReplicated)
       implements HistoryEvent {}
 
+  /**
+   * After convergence, a node of the write's site did not return a verdict within its retention.
+   */
+  record MissingVerdict(String node, String session, long sequence) implements HistoryEvent {}
+
   /** Injected faults may have left {@code site} without a ready node during this interval. */
   record SiteOutage(String site, long startMicros, long endMicros) implements HistoryEvent {}
 

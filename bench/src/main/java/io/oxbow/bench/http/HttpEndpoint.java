@@ -1,0 +1,257 @@
+package io.oxbow.bench.http;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.AsciiString;
+import java.io.ByteArrayOutputStream;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections from one event loop to one node. A request takes an idle connection or opens one,
+ * so it never queues behind another; callers bound their concurrency. Owned by that loop.
+ */
+public final class HttpEndpoint {
+  private static final AsciiString SESSION_TOKEN = AsciiString.cached("oxbow-session-token");
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  private final Bootstrap bootstrap;
+  private final URI url;
+  private final AsciiString authorization;
+  private final @Nullable SslContext sslContext;
+  private final Consumer<Throwable> failureHandler;
+  private final Deque<Connection> idleConnections = new ArrayDeque<>();
+
+  HttpEndpoint(
+      Bootstrap bootstrap,
+      URI url,
+      String bearerToken,
+      @Nullable SslContext sslContext,
+      Consumer<Throwable> failureHandler) {
+    this.bootstrap = bootstrap;
+    this.url = url;
+    this.authorization = new AsciiString("Bearer " + bearerToken);
+    this.sslContext = sslContext;
+    this.failureHandler = failureHandler;
+  }
+
+  /** Sends a POST, or a GET if {@code body} is null. Calls {@code onReply} exactly once. */
+  public void sendRequest(
+      String path,
+      byte @Nullable [] body,
+      List<String> sessionTokens,
+      long timeoutMillis,
+      Consumer<HttpReply> onReply) {
+    Connection connection = idleConnections.isEmpty() ? new Connection() : idleConnections.pop();
+    connection.onReply = onReply;
+    connection.timeout =
+        bootstrap
+            .config()
+            .group()
+            .schedule(connection::abort, timeoutMillis, TimeUnit.MILLISECONDS);
+    connection.writeRequest(createRequest(path, body, sessionTokens));
+  }
+
+  /** Sends a GET and waits for its reply. Unlike the other methods, it is for other threads. */
+  public HttpReply fetchPath(String path, long timeoutMillis) {
+    CompletableFuture<HttpReply> reply = new CompletableFuture<>();
+    bootstrap
+        .config()
+        .group()
+        .execute(() -> sendRequest(path, null, List.of(), timeoutMillis, reply::complete));
+    // The second timeout covers a loop that shuts down with the request in progress.
+    return reply
+        .completeOnTimeout(HttpReply.NO_RESPONSE, 2 * timeoutMillis + 1_000, TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  /**
+   * Opens a stream of server-sent events, and returns the action that closes it silently. {@code
+   * onEnd} runs if it ends for any other reason.
+   */
+  public Runnable openStream(
+      String path,
+      List<String> sessionTokens,
+      EventStreamParser parser,
+      Consumer<HttpReply> onEnd) {
+    Connection connection = new Connection();
+    connection.onReply = onEnd;
+    connection.streamParser = parser;
+    FullHttpRequest request = createRequest(path, null, sessionTokens);
+    request.headers().set(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM);
+    connection.writeRequest(request);
+    return () -> {
+      connection.onReply = null;
+      connection.abort();
+    };
+  }
+
+  private FullHttpRequest createRequest(
+      String path, byte @Nullable [] body, List<String> sessionTokens) {
+    FullHttpRequest request =
+        body == null
+            ? new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1, HttpMethod.GET, path, Unpooled.EMPTY_BUFFER)
+            : new DefaultFullHttpRequest(
+                HttpVersion.HTTP_1_1, HttpMethod.POST, path, Unpooled.wrappedBuffer(body));
+    request
+        .headers()
+        .add(HttpHeaderNames.HOST, url.getRawAuthority())
+        .add(HttpHeaderNames.AUTHORIZATION, authorization)
+        .add(SESSION_TOKEN, sessionTokens);
+    if (body != null) {
+      request
+          .headers()
+          .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+          .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    }
+    return request;
+  }
+
+  /** One connection, with at most one request in progress. */
+  private final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+    private @Nullable ChannelFuture connect;
+    private @Nullable Consumer<HttpReply> onReply;
+    private @Nullable Future<?> timeout;
+    private @Nullable EventStreamParser streamParser;
+    private @Nullable HttpResponse response;
+    private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+    void writeRequest(FullHttpRequest request) {
+      if (connect == null) {
+        connect = bootstrap.clone().handler(createInitializer()).connect();
+      }
+      Channel channel = connect.channel();
+      connect.addListener(
+          result -> {
+            if (result.isSuccess()) {
+              var _ = channel.writeAndFlush(request, channel.voidPromise());
+            } else {
+              // A refused connection can fail within the caller's own call.
+              bootstrap.config().group().execute(this::abort);
+            }
+          });
+    }
+
+    void abort() {
+      idleConnections.remove(this);
+      if (connect != null && connect.channel().isRegistered()) {
+        var _ = connect.channel().close();
+      }
+      deliverReply(HttpReply.NO_RESPONSE);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+      if (onReply == null || message.decoderResult().isFailure()) {
+        abort();
+        return;
+      }
+      try {
+        readMessage(message);
+      } catch (RuntimeException exception) {
+        failureHandler.accept(exception);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      abort();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      abort();
+    }
+
+    private void readMessage(HttpObject message) {
+      if (message instanceof HttpResponse head) {
+        response = head;
+      }
+      if (!(message instanceof HttpContent content) || response == null) {
+        return;
+      }
+      byte[] bytes = new byte[content.content().readableBytes()];
+      content.content().readBytes(bytes);
+      int status = response.status().code();
+      if (streamParser != null && status == 200) {
+        streamParser.parseChunk(bytes);
+      } else {
+        body.writeBytes(bytes);
+      }
+      if (content instanceof LastHttpContent) {
+        HttpReply reply =
+            new HttpReply(status, response.headers().get(SESSION_TOKEN, ""), body.toByteArray());
+        body.reset();
+        boolean isReusable = streamParser == null && HttpUtil.isKeepAlive(response);
+        if (isReusable) {
+          idleConnections.push(this);
+        }
+        deliverReply(reply);
+        if (!isReusable) {
+          abort();
+        }
+      }
+    }
+
+    private void deliverReply(HttpReply reply) {
+      Consumer<HttpReply> callback = onReply;
+      onReply = null;
+      if (timeout != null) {
+        timeout.cancel(false);
+      }
+      try {
+        if (callback != null) {
+          callback.accept(reply);
+        }
+      } catch (RuntimeException exception) {
+        failureHandler.accept(exception);
+      }
+    }
+
+    private ChannelInitializer<Channel> createInitializer() {
+      return new ChannelInitializer<>() {
+        @Override
+        protected void initChannel(Channel channel) {
+          if (sslContext != null) {
+            channel
+                .pipeline()
+                .addLast(sslContext.newHandler(channel.alloc(), url.getHost(), url.getPort()));
+          }
+          HttpDecoderConfig limits =
+              new HttpDecoderConfig()
+                  .setMaxHeaderSize(MAX_HEADER_BYTES)
+                  .setMaxChunkSize(MAX_CHUNK_BYTES);
+          channel.pipeline().addLast(new HttpClientCodec(limits, false, false), Connection.this);
+        }
+      };
+    }
+  }
+}

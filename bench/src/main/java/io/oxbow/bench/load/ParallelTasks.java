@@ -1,0 +1,44 @@
+package io.oxbow.bench.load;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Runs blocking steps side by side, each on a virtual thread. */
+public final class ParallelTasks {
+  private ParallelTasks() {}
+
+  /** Returns the results in the order of {@code inputs}, or throws the first one's failure. */
+  public static <T, R> List<R> mapAll(Collection<T> inputs, Function<T, R> task) {
+    List<CompletableFuture<R>> results =
+        inputs.stream().map(input -> startTask(() -> task.apply(input))).toList();
+    return results.stream().map(ParallelTasks::awaitResult).toList();
+  }
+
+  public static <T> void runAll(Collection<T> inputs, Consumer<T> task) {
+    var _ =
+        mapAll(
+            inputs,
+            input -> {
+              task.accept(input);
+              return input;
+            });
+  }
+
+  public static <R> CompletableFuture<R> startTask(Supplier<R> task) {
+    return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
+  }
+
+  /** Waits for {@code result}, and throws its own exception if it failed. */
+  public static <R> R awaitResult(CompletableFuture<R> result) {
+    try {
+      return result.join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.oxbow.bench.measure;
+
+/** What the clients count over a whole run. */
+public enum LoadCounter {
+  ACKNOWLEDGED_WRITES,
+  SINGLE_DISK_WRITES,
+  VERDICTS,
+  CHANGED_OUTCOMES,
+  REFUSED_WRITES,
+  UNANSWERED_READS,
+  FAILOVERS,
+  RESENT_WRITES,
+  REPEATED_WRITES,
+  SITE_CHANGES,
+  /** Writes that cut sites acknowledged between the cut and their reconnection. */
+  BACKLOG_WRITES,
+  /** Writes that cut sites acknowledged from the cut to the end of the measurement. */
+  UPLOADED_WRITES,
+  /** Bytes that cut sites sent from the cut to the end of the measurement. */
+  UPLOADED_BYTES,
+  /** Steps of a fleet's schedule that a process reached after their time. */
+  LATE_STEPS
+}

@@ -1,0 +1,2 @@
+/** Latency, counts and resource use, in a form that merges across threads and machines. */
+package io.oxbow.bench.measure;

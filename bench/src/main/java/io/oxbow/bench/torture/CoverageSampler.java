@@ -1,0 +1,93 @@
+package io.oxbow.bench.torture;
+
+import io.oxbow.bench.load.Fleet;
+import io.oxbow.bench.load.FleetObserver;
+import io.oxbow.bench.load.ParallelTasks;
+import io.oxbow.bench.measure.WallClock;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Counts rare events from the nodes' metrics and status, across restarts, on a thread of its own.
+ * Sampling makes the counts approximate. Read them after {@link #close}.
+ */
+final class CoverageSampler implements AutoCloseable {
+  private static final String SNAPSHOTS = "site_installed_snapshots";
+  private static final String DUPLICATES = "commit_duplicates";
+  private static final double INTERVAL_SECONDS = 0.5;
+
+  private record Series(Fleet.Node node, String metric) {}
+
+  private final FleetObserver observer;
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private final Map<Series, Double> lastValues = new HashMap<>();
+  private final Map<Series, Double> increases = new HashMap<>();
+  private volatile boolean isClosed;
+  private String lastLeader = "";
+  private long leaderChangeCount;
+
+  CoverageSampler(FleetObserver observer) {
+    this.observer = observer;
+    executor.execute(
+        () -> {
+          while (!isClosed) {
+            sampleNodes();
+            WallClock.sleepSeconds(INTERVAL_SECONDS);
+          }
+        });
+  }
+
+  long getSnapshotCount() {
+    return (long) getIncreases(SNAPSHOTS).stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  /** Every commit node executes every duplicate, so this is the count of one of them. */
+  long getDuplicateCount() {
+    return (long)
+        getIncreases(DUPLICATES).stream().mapToDouble(Double::doubleValue).max().orElse(0);
+  }
+
+  long getLeaderChangeCount() {
+    return leaderChangeCount;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    executor.close();
+  }
+
+  private List<Double> getIncreases(String metric) {
+    return increases.entrySet().stream()
+        .filter(entry -> entry.getKey().metric().equals(metric))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  private void sampleNodes() {
+    List<Fleet.Node> nodes = observer.getFleet().nodes();
+    List<Map<String, Double>> metrics = ParallelTasks.mapAll(nodes, observer::fetchMetrics);
+    for (int index = 0; index < nodes.size(); index++) {
+      for (String metric : List.of(SNAPSHOTS, DUPLICATES)) {
+        Double value = metrics.get(index).get(metric);
+        if (value != null) {
+          Series series = new Series(nodes.get(index), metric);
+          double lastValue = lastValues.getOrDefault(series, value);
+          lastValues.put(series, value);
+          increases.merge(series, value >= lastValue ? value - lastValue : value, Double::sum);
+        }
+      }
+    }
+    List<FleetObserver.Status> leaders =
+        observer.fetchStatuses(observer.getFleet().getCommitNodes()).stream()
+            .filter(FleetObserver.Status::isLeader)
+            .toList();
+    if (leaders.size() == 1 && !leaders.getFirst().node().name().equals(lastLeader)) {
+      leaderChangeCount += lastLeader.isEmpty() ? 0 : 1;
+      lastLeader = leaders.getFirst().node().name();
+    }
+  }
+}

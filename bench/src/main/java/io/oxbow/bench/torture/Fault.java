@@ -1,0 +1,40 @@
+package io.oxbow.bench.torture;
+
+import java.util.List;
+
+/** What a {@link FaultInjector} can do to a site or to the commit group. */
+enum Fault {
+  CUT_UPLINK,
+  FLAP_UPLINK,
+  SLOW_UPLINK,
+  CUT_NODE,
+  DELAY_NODE,
+  PAUSE_NODE,
+  KILL_NODE,
+  KILL_TWO_NODES,
+  KILL_ALL_NODES,
+  WIPE_NODE,
+  OLD_DISK;
+
+  static final List<Fault> UPLINK_FAULTS =
+      List.of(CUT_UPLINK, CUT_UPLINK, FLAP_UPLINK, SLOW_UPLINK);
+  static final List<Fault> NODE_FAULTS =
+      List.of(
+          CUT_NODE,
+          DELAY_NODE,
+          PAUSE_NODE,
+          KILL_NODE,
+          KILL_TWO_NODES,
+          KILL_ALL_NODES,
+          WIPE_NODE,
+          OLD_DISK);
+
+  /** Names what this fault hits, given the site and its two chosen nodes. */
+  String describeTarget(String site, List<String> chosenNodes) {
+    return switch (this) {
+      case CUT_UPLINK, FLAP_UPLINK, SLOW_UPLINK, KILL_ALL_NODES -> site;
+      case KILL_TWO_NODES -> String.join(" ", chosenNodes);
+      default -> chosenNodes.getFirst();
+    };
+  }
+}

@@ -1,0 +1,167 @@
+package io.oxbow.bench.torture;
+
+import io.oxbow.bench.load.LoadDriver;
+import io.oxbow.bench.load.ProgressLog;
+import io.oxbow.bench.measure.WallClock;
+import io.oxbow.bench.scenario.DirectoryTrees;
+import io.oxbow.bench.scenario.LoadPlan;
+import io.oxbow.bench.scenario.LocalRun;
+import io.oxbow.checker.history.HistoryEvent.DiskLoss;
+import io.oxbow.checker.history.HistoryEvent.SiteOutage;
+import io.oxbow.cluster.ClusterNames;
+import io.oxbow.cluster.ClusterNode;
+import io.oxbow.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * Applies one fault after another to one site, or to the commit group, on the calling thread. Each
+ * is repaired, and all the site's nodes are ready, before the next. So at most one disk of a site
+ * is old or empty at a time, which is the bound of the promises. Injectors run side by side.
+ */
+final class FaultInjector {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
+
+  private final LocalRun run;
+  private final LocalCluster cluster;
+  private final LoadDriver driver;
+  private final LoadPlan load;
+  private final String site;
+  private final SplittableRandom random;
+
+  FaultInjector(LocalRun run, LoadPlan load, String site, SplittableRandom random) {
+    this.run = run;
+    this.cluster = run.getCluster();
+    this.driver = run.getDriver();
+    this.load = load;
+    this.site = site;
+    this.random = random;
+  }
+
+  /** Cycles through shuffled {@code faults}, so that each occurs, and returns those it applied. */
+  List<Fault> injectFaults(List<Fault> faults, long endMicros) {
+    List<Fault> applied = new ArrayList<>();
+    List<Fault> remaining = new ArrayList<>();
+    while (true) {
+      sleepRandomly(2, 5);
+      if (WallClock.getMicros() >= endMicros) {
+        return applied;
+      }
+      if (remaining.isEmpty()) {
+        remaining.addAll(faults);
+        Collections.shuffle(remaining, random);
+      }
+      applied.add(remaining.getLast());
+      applyFault(remaining.removeLast());
+    }
+  }
+
+  private void applyFault(Fault fault) {
+    List<ClusterNode> nodes = chooseNodes();
+    String node = nodes.getFirst().name();
+    List<String> pair = List.of(node, nodes.get(1).name());
+    ProgressLog.printMessage(
+        fault.name().toLowerCase(Locale.ROOT) + " " + fault.describeTarget(site, pair));
+    switch (fault) {
+      case CUT_UPLINK -> holdFault(List.of(site), cluster::cut, cluster::heal, 20);
+      case FLAP_UPLINK -> {
+        for (int count = 0; count < 4; count++) {
+          holdFault(List.of(site), cluster::cut, cluster::heal, 3);
+          sleepRandomly(0.5, 3);
+        }
+      }
+      case SLOW_UPLINK -> holdFault(List.of(site), this::slowUplink, this::restoreUplink, 10);
+      case CUT_NODE -> holdFault(List.of(node), cluster::cut, cluster::heal, 6);
+      case DELAY_NODE ->
+          holdFault(
+              List.of(node),
+              target -> cluster.delay(target, Duration.ofMillis(random.nextInt(20, 600))),
+              target -> cluster.delay(target, Duration.ZERO),
+              6);
+      case PAUSE_NODE -> holdFault(List.of(node), cluster::pause, cluster::resume, 6);
+      case KILL_NODE -> holdFault(List.of(node), cluster::kill, cluster::restart, 6);
+      case KILL_TWO_NODES -> holdFault(pair, cluster::kill, cluster::restart, 8);
+      case KILL_ALL_NODES -> killAllNodes();
+      case WIPE_NODE -> {
+        driver.recordEvent(new DiskLoss(site));
+        cluster.wipe(node);
+      }
+      case OLD_DISK -> rollBackDisk(nodes.getFirst());
+    }
+    if (!Fault.UPLINK_FAULTS.contains(fault)) {
+      cluster.waitUntilReady(site, READY_TIMEOUT);
+    }
+  }
+
+  /**
+   * Shuffles the nodes. Half of the time, the leader or the scanners' preferred node comes first.
+   */
+  private List<ClusterNode> chooseNodes() {
+    List<ClusterNode> nodes = new ArrayList<>(cluster.getNodes(site));
+    ClusterNode busiest =
+        site.equals(ClusterNames.HEADQUARTERS)
+            ? cluster.waitForLeader(READY_TIMEOUT)
+            : nodes.getFirst();
+    Collections.shuffle(nodes, random);
+    if (random.nextBoolean()) {
+      Collections.swap(nodes, 0, nodes.indexOf(busiest));
+    }
+    return nodes;
+  }
+
+  private void holdFault(
+      List<String> targets, Consumer<String> fault, Consumer<String> repair, double maxSeconds) {
+    targets.forEach(fault);
+    sleepRandomly(0.5, maxSeconds);
+    targets.forEach(repair);
+  }
+
+  private void slowUplink(String target) {
+    cluster.delay(target, Duration.ofMillis(random.nextInt(100, 1_000)));
+    cluster.throttle(target, random.nextLong(100_000, 2_000_000));
+  }
+
+  private void restoreUplink(String target) {
+    cluster.delay(target, load.roundTrip());
+    cluster.throttle(target, load.uplinkBitsPerSecond());
+  }
+
+  private void killAllNodes() {
+    long startMicros = WallClock.getMicros();
+    holdFault(List.of(site), cluster::kill, cluster::restart, 3);
+    cluster.waitUntilReady(site, READY_TIMEOUT);
+    driver.recordEvent(new SiteOutage(site, startMicros, WallClock.getMicros()));
+  }
+
+  /** Copies a node's disk, lets the node work for a while, and restarts it from the copy. */
+  private void rollBackDisk(ClusterNode node) {
+    Path copy = run.getDirectory().resolve("old-disk-" + node.name());
+    try {
+      cluster.kill(node.name());
+      DirectoryTrees.copyTree(node.dataDirectory(), copy);
+      cluster.restart(node.name());
+      cluster.waitUntilReady(site, READY_TIMEOUT);
+      sleepRandomly(2, 6);
+      driver.recordEvent(new DiskLoss(site));
+      cluster.kill(node.name());
+      DirectoryTrees.deleteTree(node.dataDirectory());
+      Files.move(copy, node.dataDirectory());
+      cluster.restart(node.name());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private void sleepRandomly(double minSeconds, double maxSeconds) {
+    driver.sleepSeconds(random.nextDouble(minSeconds, maxSeconds));
+  }
+}

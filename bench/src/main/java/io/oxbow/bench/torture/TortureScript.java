@@ -1,0 +1,86 @@
+package io.oxbow.bench.torture;
+
+import io.oxbow.bench.load.BacklogSampler;
+import io.oxbow.bench.load.ClientKind;
+import io.oxbow.bench.load.LoadDriver;
+import io.oxbow.bench.load.ParallelTasks;
+import io.oxbow.bench.load.SiteClient;
+import io.oxbow.bench.measure.LoadCounter;
+import io.oxbow.bench.measure.Measurements;
+import io.oxbow.bench.measure.WallClock;
+import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.bench.scenario.LoadPlan;
+import io.oxbow.bench.scenario.LocalRun;
+import io.oxbow.bench.workload.SiteWorkload;
+import io.oxbow.bench.workload.WorkloadShape;
+import io.oxbow.cluster.ClusterNames;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * Runs retrying and roaming scanners while every site's uplink, every site's nodes and the commit
+ * group fail independently. The seed fixes each injector's faults, not how they interleave.
+ */
+public record TortureScript(LoadPlan load, Duration duration) implements LocalRun.Script {
+  private static final double ROAMING_WRITES_PER_SECOND = 30;
+
+  @Override
+  public void runScript(LocalRun run) {
+    LoadDriver driver = run.getDriver();
+    WorkloadShape shape = load.shape();
+    for (int index : run.getSiteIndexes()) {
+      driver.addClient(
+          WorkloadShape.getSiteName(index), ClientKind.RETRYING, new SiteWorkload(shape, index));
+    }
+    List<SiteClient> residents = driver.getClients();
+    driver.loadInitialData(residents);
+    run.getSiteIndexes()
+        .forEach(index -> residents.get(index).startForeground(load.getWritesPerSecond(index)));
+    SiteClient roamers =
+        driver.addClient("roaming", ClientKind.ROAMING, SiteWorkload.createRoaming(shape));
+    roamers.setVerdictsFollowed(true);
+    roamers.startForeground(ROAMING_WRITES_PER_SECOND);
+
+    run.beginMeasurement();
+    CoverageSampler coverage = new CoverageSampler(driver.getObserver());
+    Map<String, Long> faultCounts;
+    try (coverage;
+        var _ = new BacklogSampler(driver, residents)) {
+      faultCounts = injectFaults(run);
+    }
+    Measurements measurements = run.endMeasurement();
+    BenchmarkReport report = run.getReport();
+    report.putField("faults", faultCounts);
+    report.putField("snapshots", coverage.getSnapshotCount());
+    report.putField("duplicates", coverage.getDuplicateCount());
+    report.putField("lone_node_writes", measurements.getCount(LoadCounter.SINGLE_DISK_WRITES));
+    report.putField("leader_changes", coverage.getLeaderChangeCount());
+  }
+
+  private Map<String, Long> injectFaults(LocalRun run) {
+    SplittableRandom random = new SplittableRandom(~load.shape().seed());
+    long endMicros = WallClock.getMicros() + duration.toMillis() * 1_000;
+    List<String> sites = new ArrayList<>(run.getCluster().getSiteNames());
+    sites.add(ClusterNames.HEADQUARTERS);
+    List<Supplier<List<Fault>>> tasks = new ArrayList<>();
+    for (String site : sites) {
+      FaultInjector nodeInjector = new FaultInjector(run, load, site, random.split());
+      tasks.add(() -> nodeInjector.injectFaults(Fault.NODE_FAULTS, endMicros));
+      if (!site.equals(ClusterNames.HEADQUARTERS)) {
+        FaultInjector uplinkInjector = new FaultInjector(run, load, site, random.split());
+        tasks.add(() -> uplinkInjector.injectFaults(Fault.UPLINK_FAULTS, endMicros));
+      }
+    }
+    Map<String, Long> counts = new TreeMap<>();
+    for (List<Fault> faults : ParallelTasks.mapAll(tasks, Supplier::get)) {
+      faults.forEach(fault -> counts.merge(fault.name().toLowerCase(Locale.ROOT), 1L, Long::sum));
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,18 @@
+package io.oxbow.cli.bench;
+
+import picocli.CommandLine.Command;
+
+/** The parent of all benchmarks. */
+@Command(
+    name = "bench",
+    description = "Runs a benchmark, and checks its answers.",
+    subcommands = {
+      StormCommand.class,
+      SteadyCommand.class,
+      SnapshotCommand.class,
+      LongTailCommand.class,
+      LoadCommand.class,
+      UplinksCommand.class,
+      CollectCommand.class,
+    })
+public final class BenchCommand {}

@@ -1,0 +1,46 @@
+package io.oxbow.cli.bench;
+
+import io.oxbow.bench.scenario.LocalSetup;
+import io.oxbow.cluster.ClusterOptions;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of a run that starts its own cluster. */
+final class LocalOptions {
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description =
+          "An empty directory for the cluster, history and timeline. Default: a temporary one.")
+  @Nullable Path directory;
+
+  @Option(
+      names = "--keep",
+      description = "Keeps the history and the nodes' files of a run that passes.")
+  boolean isEverythingKept;
+
+  @Option(names = "--base-port", paramLabel = "P", description = "Default: any free range.")
+  int basePort = ClusterOptions.ANY_BASE_PORT;
+
+  @Option(names = "--secure", description = "Uses TLS for clients and between nodes.")
+  boolean isSecure;
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of every node.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "TARGET=LIST",
+      description = "Pins a node, a site, `hq` or `sites` to CPUs, such as hq-1=0-7.")
+  Map<String, String> cpuLists = new LinkedHashMap<>();
+
+  /** Returns the setup, in which {@code --set} overrides {@code defaultSettings}. */
+  LocalSetup createSetup(Map<String, String> defaultSettings) {
+    Map<String, String> merged = new LinkedHashMap<>(defaultSettings);
+    merged.putAll(settings);
+    return new LocalSetup(directory, isEverythingKept, basePort, isSecure, merged, cpuLists);
+  }
+}

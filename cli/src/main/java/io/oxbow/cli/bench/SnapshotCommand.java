@@ -1,0 +1,44 @@
+package io.oxbow.cli.bench;
+
+import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.bench.scenario.LoadPlan;
+import io.oxbow.bench.scenario.LocalRun;
+import io.oxbow.bench.scenario.SnapshotBenchmark;
+import io.oxbow.bench.scenario.StormSteps;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "snapshot", description = "Times a site's return from behind the truncation point.")
+final class SnapshotCommand extends ReportCommand {
+  private static final Map<String, String> SETTINGS = Map.of("log.retention_bytes", "4194304");
+
+  @Option(names = "--sites", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int siteCount = 3;
+
+  @Option(
+      names = "--records",
+      paramLabel = "N",
+      description = "Records that change while the site is cut off. Default: ${DEFAULT-VALUE}.")
+  long recordCount = 1_000_000;
+
+  @Option(names = "--heal-timeout", paramLabel = "DURATION", description = "Default: 30m.")
+  Duration healTimeout = Duration.ofMinutes(30);
+
+  @Mixin LoadOptions loadOptions = new LoadOptions();
+  @Mixin LocalOptions localOptions = new LocalOptions();
+
+  @Override
+  BenchmarkReport createReport() throws IOException {
+    LoadPlan load = loadOptions.createPlan(siteCount);
+    return LocalRun.runBenchmark(
+        "snapshot",
+        localOptions.createSetup(SETTINGS),
+        load,
+        StormSteps.REFETCHED_VERDICT_COUNT,
+        new SnapshotBenchmark(load, recordCount, healTimeout));
+  }
+}

@@ -1,0 +1,44 @@
+package io.oxbow.cli.bench;
+
+import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.bench.scenario.LoadPlan;
+import io.oxbow.bench.scenario.LocalRun;
+import io.oxbow.bench.torture.TortureScript;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The fault test on real processes. */
+@Command(
+    name = "torture",
+    description = "Injects seeded faults under load, and checks the history.")
+public final class TortureCommand extends ReportCommand {
+  /** A cut of a few seconds is enough to fall behind the truncation point. */
+  private static final Map<String, String> SETTINGS = Map.of("log.retention_bytes", "65536");
+
+  @Option(names = "--sites", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int siteCount = 3;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "DURATION",
+      description = "Of the faults. Default: 3m.")
+  Duration duration = Duration.ofMinutes(3);
+
+  @Mixin LoadOptions loadOptions = new LoadOptions();
+  @Mixin LocalOptions localOptions = new LocalOptions();
+
+  @Override
+  BenchmarkReport createReport() throws IOException {
+    LoadPlan load = loadOptions.createPlan(siteCount);
+    return LocalRun.runBenchmark(
+        "torture",
+        localOptions.createSetup(SETTINGS),
+        load,
+        Long.MAX_VALUE,
+        new TortureScript(load, duration));
+  }
+}

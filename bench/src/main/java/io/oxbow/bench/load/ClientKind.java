@@ -6,10 +6,16 @@ public enum ClientKind {
   CONNECTED,
   /** At a site that will be cut off. */
   CUT,
+  /** Only submits writes in a closed loop. */
+  BULK,
   /** At a site under faults. It also repeats earlier writes at random nodes. */
   RETRYING,
   /** Moves between all sites, and also repeats earlier writes. */
   ROAMING;
+
+  boolean isBulkLoading() {
+    return this == CUT || this == BULK;
+  }
 
   boolean isRepeatingWrites() {
     return this == RETRYING || this == ROAMING;

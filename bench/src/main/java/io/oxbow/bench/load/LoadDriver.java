@@ -49,10 +49,11 @@ public final class LoadDriver implements AutoCloseable {
     this.fleet = fleet;
     this.history = new HistoryWriter(Files.newOutputStream(historyFile));
     this.scriptRecorder = history.createRecorder();
-    this.transport = new HttpTransport(threadCount + 1, fleet.caCertificateFile(), failureHandler);
+    this.transport =
+        new HttpTransport(2 * threadCount + 1, fleet.caCertificateFile(), failureHandler);
     this.observer = new FleetObserver(fleet, transport, transport.nextLoop());
     SplittableRandom random = new SplittableRandom(seed);
-    for (int index = 0; index < threadCount; index++) {
+    for (int index = 0; index < 2 * threadCount; index++) {
       Measurements measurements = Measurements.createEmpty();
       workers.add(
           new LoadWorker(
@@ -75,7 +76,11 @@ public final class LoadDriver implements AutoCloseable {
 
   /** Adds the scanners of {@code site}, which is only a label for roaming ones. */
   public synchronized SiteClient addClient(String site, ClientKind kind, SiteWorkload workload) {
-    LoadWorker worker = workers.get(clients.size() % workers.size());
+    // Encoding a batch blocks a loop for milliseconds, so bulk loads get the second half of the
+    // loops.
+    int threadCount = workers.size() / 2;
+    LoadWorker worker =
+        workers.get(clients.size() % threadCount + (kind.isBulkLoading() ? threadCount : 0));
     List<Fleet.Node> nodes =
         kind == ClientKind.ROAMING ? fleet.getSiteNodes() : fleet.getNodes(site);
     var endpoints =

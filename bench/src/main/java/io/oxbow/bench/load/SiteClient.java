@@ -85,7 +85,7 @@ public final class SiteClient {
     if (writesPerSecond > 0) {
       double meanGapMicros = WallClock.MICROS_PER_SECOND * WRITE_RATIO / writesPerSecond;
       worker.runTask(
-          () -> scheduleArrival(++foregroundEpoch, WallClock.getMicros(), meanGapMicros));
+          () -> issueDueOperations(++foregroundEpoch, WallClock.getMicros(), meanGapMicros));
     }
   }
 
@@ -149,17 +149,21 @@ public final class SiteClient {
     bulkLoader.startLoading();
   }
 
-  /** The schedule never depends on a response, or on when the previous timer actually ran. */
-  private void scheduleArrival(int epoch, long previousMicros, double meanGapMicros) {
-    long dueMicros = previousMicros + Math.round(worker.random().nextExponential() * meanGapMicros);
+  /** The schedule never depends on a response, or on when a timer actually ran. */
+  private void issueDueOperations(int epoch, long firstDueMicros, double meanGapMicros) {
+    if (epoch != foregroundEpoch) {
+      return;
+    }
+    long nowMicros = WallClock.getMicros();
+    long dueMicros = firstDueMicros;
+    while (dueMicros <= nowMicros) {
+      issueOperation(dueMicros);
+      dueMicros += (long) Math.ceil(worker.random().nextExponential() * meanGapMicros);
+    }
+    long nextDueMicros = dueMicros;
     worker.scheduleTask(
-        dueMicros - WallClock.getMicros(),
-        () -> {
-          if (epoch == foregroundEpoch) {
-            issueOperation(dueMicros);
-            scheduleArrival(epoch, dueMicros, meanGapMicros);
-          }
-        });
+        nextDueMicros - WallClock.getMicros(),
+        () -> issueDueOperations(epoch, nextDueMicros, meanGapMicros));
   }
 
   private void issueOperation(long scheduledMicros) {

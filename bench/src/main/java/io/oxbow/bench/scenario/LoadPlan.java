@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
  *
  * @param writesPerSecondPerSite the mean over all sites
  * @param uplinkBitsPerSecond 0 for no limit
- * @param threadCount the event loops of each load process
+ * @param threadCount each load process's event loops for connected sites; cut sites get as many
+ *     again
  */
 public record LoadPlan(
     WorkloadShape shape,

@@ -65,7 +65,7 @@ public record SnapshotBenchmark(LoadPlan load, long recordCount, Duration healTi
     SiteClient writer =
         driver.addClient(
             WorkloadShape.getSiteName(0),
-            ClientKind.CONNECTED,
+            ClientKind.BULK,
             SiteWorkload.createStream(load.shape(), 0, 1));
     writer.setVerdictsFollowed(true);
     writer.startBulkLoad(

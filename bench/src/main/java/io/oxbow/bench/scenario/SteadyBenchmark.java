@@ -129,7 +129,7 @@ public record SteadyBenchmark(LoadPlan load, Duration duration, Set<Part> parts)
             .mapToObj(stream -> SiteWorkload.createStream(shape, 0, stream))
             .map(
                 workload ->
-                    driver.addClient(WorkloadShape.getSiteName(0), ClientKind.CONNECTED, workload))
+                    driver.addClient(WorkloadShape.getSiteName(0), ClientKind.BULK, workload))
             .toList();
     driver.loadInitialData(clients);
     clients.forEach(client -> client.setVerdictsFollowed(false));

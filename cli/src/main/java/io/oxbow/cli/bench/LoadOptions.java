@@ -45,7 +45,8 @@ final class LoadOptions {
   @Option(
       names = "--load-threads",
       paramLabel = "N",
-      description = "Event loops of the load process. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Event loops for connected sites; cut sites get as many. Default: ${DEFAULT-VALUE}.")
   int threadCount =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREADS);
 

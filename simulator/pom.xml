@@ -30,5 +30,10 @@
       <artifactId>oxbow-freight</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.oxbow</groupId>
+      <artifactId>oxbow-testkit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -48,6 +48,7 @@ import picocli.CommandLine.ScopeType;
       BenchCommand.class,
       CheckCommand.class,
       TortureCommand.class,
+      SimulateCommand.class,
       HelpCommand.class,
     })
 public final class OxbowCommand {

@@ -1,0 +1,137 @@
+package io.oxbow.simulator;
+
+import io.oxbow.checker.history.Operation;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Draws freight operations on so few records that most of them conflict with others. */
+final class ContendedWorkload {
+  private static final Instant FIRST_SLOT = Instant.parse("2027-03-01T22:00:00Z");
+
+  private final RandomGenerator random;
+  private final String session;
+
+  ContendedWorkload(RandomGenerator random, String session) {
+    this.random = random;
+    this.session = session;
+  }
+
+  /** Returns the prefix of the stock records that only this session writes. */
+  String getExclusivePrefix() {
+    return "stock/own-" + session + "-";
+  }
+
+  /** Returns an operation on this session's own stock. Each prefix of them leaves another state. */
+  Operation drawExclusiveOperation(String partition) {
+    String sku = "own-" + session + "-";
+    if (random.nextBoolean()) {
+      return create(
+          "receive_stock", partition, "sku", sku + random.nextInt(2), "quantity", drawQuantity(9));
+    }
+    // Two lines, so that a view with half of the write matches no prefix.
+    return create(
+        "reserve_order",
+        partition,
+        "reservation_id",
+        sku + random.nextLong(1_000_000),
+        "lines",
+        List.of(
+            Map.of("sku", sku + 0, "quantity", drawQuantity(3)),
+            Map.of("sku", sku + 1, "quantity", drawQuantity(3))));
+  }
+
+  /** Returns an operation in {@code partition}, which may also reach into {@code other}. */
+  Operation drawSharedOperation(String partition, String other) {
+    String sku = drawName("sku", 3);
+    String reservation = drawName("r", 12);
+    String pallet = drawName("p", 4);
+    String booking = drawName("b", 6);
+    String holder = drawName("holder", 2);
+    return switch (random.nextInt(13)) {
+      case 0 -> create("receive_stock", partition, "sku", sku, "quantity", drawQuantity(12));
+      case 1, 2 ->
+          create(
+              "reserve_stock",
+              partition,
+              "sku",
+              sku,
+              "reservation_id",
+              reservation,
+              "quantity",
+              1 + drawQuantity(6),
+              "min_quantity",
+              drawQuantity(2));
+      case 3 ->
+          create(
+              "reserve_order",
+              partition,
+              "reservation_id",
+              reservation,
+              "lines",
+              List.of(
+                  Map.of("sku", sku, "quantity", drawQuantity(3)),
+                  Map.of("partition", other, "sku", drawName("sku", 3), "quantity", 1L)));
+      case 4 -> create("release_stock", partition, "reservation_id", reservation);
+      case 5 -> create("pick_stock", partition, "reservation_id", reservation);
+      case 6 -> create("create_pallet", partition, "pallet_id", pallet, "location", "bay-0");
+      case 7 ->
+          create(
+              "move_pallet",
+              partition,
+              "pallet_id",
+              pallet,
+              "from",
+              drawName("bay", 2),
+              "to",
+              drawName("bay", 2),
+              "holder",
+              holder,
+              "to_partition",
+              random.nextInt(4) == 0 ? other : partition);
+      case 8, 9 ->
+          create(
+              random.nextBoolean() ? "claim_pallet" : "release_pallet",
+              partition,
+              "pallet_id",
+              pallet,
+              "holder",
+              holder,
+              "alternatives",
+              List.of(drawName("p", 4)));
+      case 10 -> create("cancel_booking", partition, "booking_id", booking);
+      default -> {
+        Map<String, Object> arguments = new HashMap<>(drawSlot());
+        arguments.put("partition", partition);
+        arguments.put("booking_id", booking);
+        arguments.put("alternatives", List.of(drawSlot()));
+        yield new Operation(random.nextInt(3) == 0 ? "reschedule_booking" : "book_dock", arguments);
+      }
+    };
+  }
+
+  private Map<String, Object> drawSlot() {
+    Instant start = FIRST_SLOT.plusSeconds(1800L * random.nextInt(6));
+    Instant end = start.plusSeconds(1800 * drawQuantity(3));
+    return Map.of("dock", drawName("dock", 2), "start", start.toString(), "end", end.toString());
+  }
+
+  private String drawName(String prefix, int count) {
+    return prefix + "-" + random.nextInt(count);
+  }
+
+  private long drawQuantity(int maximum) {
+    return 1 + random.nextLong(maximum);
+  }
+
+  private static Operation create(String procedure, String partition, Object... namesAndValues) {
+    Map<String, Object> arguments = new HashMap<>();
+    arguments.put("partition", partition);
+    for (int index = 0; index < namesAndValues.length; index += 2) {
+      arguments.put((String) namesAndValues[index], namesAndValues[index + 1]);
+    }
+    return new Operation(procedure, arguments);
+  }
+}

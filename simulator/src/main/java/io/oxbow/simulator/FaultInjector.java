@@ -1,0 +1,286 @@
+package io.oxbow.simulator;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.service.NodeService;
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.testkit.SimulatedDisk;
+import io.oxbow.testkit.SimulatedNetwork;
+import io.oxbow.testkit.SimulatedNode;
+import io.oxbow.testkit.Simulation;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Injects overlapping faults within the bounds of the promises: any crashes, pauses and cuts, one
+ * lost disk per site, and one at a time in the commit group. Each run enables a random subset of
+ * the kinds, so that rare combinations are not drowned out by the common ones.
+ */
+final class FaultInjector {
+  private enum Kind {
+    SITE_CUT,
+    NODE_CUT,
+    ONE_WAY_CUT,
+    LINK_RESET,
+    SLOW_LINK,
+    PAUSE,
+    SLOW_DISK,
+    KILL,
+    POWER_LOSS,
+    POWER_LOSS_DURING_IO,
+    GROUP_POWER_LOSS,
+    LEADER_POWER_LOSS,
+    EMPTY_DISK,
+    OLD_DISK,
+    BIT_FLIP,
+    SYNC_ERROR,
+    FULL_DISK,
+    CLOCK_JUMP,
+    SUBSCRIPTION_CHANGE
+  }
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final SimulatedNetwork network;
+  private final RandomGenerator random;
+  private final Recorder recorder;
+  private final Administrator administrator;
+  private final Consumer<String> trace;
+  private final List<Kind> kinds = new ArrayList<>();
+  private final int meanGapMillis;
+  private final Map<String, SimulatedDisk> backups = new HashMap<>();
+  private final Set<String> nodesWithIoFault = new HashSet<>();
+  private final Set<String> nodesWithDamage = new HashSet<>();
+
+  /** For each site, the node that lost its disk; for headquarters, until it has caught up. */
+  private final Map<String, String> diskLosses = new HashMap<>();
+
+  private final List<Runnable> repairs = new ArrayList<>();
+  private boolean stopped;
+
+  FaultInjector(
+      SimulatedCluster cluster,
+      Recorder recorder,
+      Administrator administrator,
+      Consumer<String> trace) {
+    this.cluster = cluster;
+    this.simulation = cluster.getSimulation();
+    this.network = simulation.getNetwork();
+    this.random = simulation.getRandom();
+    this.recorder = recorder;
+    this.administrator = administrator;
+    this.trace = trace;
+    kinds.add(Kind.SITE_CUT);
+    for (Kind kind : Kind.values()) {
+      if (random.nextBoolean()) {
+        kinds.add(kind);
+      }
+    }
+    meanGapMillis = random.nextInt(200, 1500);
+    for (SimulatedNode node : simulation.getNodes()) {
+      node.setFailureHandler(cause -> handleFailure(node, cause));
+      simulation.schedule(
+          random.nextInt(8000), () -> backups.put(node.getName(), node.getDisk().copy()));
+    }
+    scheduleNextFault();
+  }
+
+  /** Ends every fault. A node that stops afterwards on damaged data is still replaced. */
+  void stop() {
+    stopped = true;
+    List.copyOf(repairs).forEach(Runnable::run);
+    repairs.clear();
+    network.healAll();
+    simulation.getNodes().forEach(this::repairNode);
+  }
+
+  private void scheduleNextFault() {
+    simulation.schedule(
+        random.nextInt(2 * meanGapMillis),
+        () -> {
+          if (!stopped) {
+            injectFault(kinds.get(random.nextInt(kinds.size())));
+            scheduleNextFault();
+          }
+        });
+  }
+
+  private void injectFault(Kind kind) {
+    SimulatedNode node = kind == Kind.LEADER_POWER_LOSS ? findLeader() : drawNode();
+    SimulatedNode other = drawNode();
+    String name = node.getName();
+    List<String> siteNodes = SimulatedCluster.getNodeNames(node.getSite());
+    trace.accept(kind + " " + name + " (other " + other.getName() + ")");
+    recorder.incrementCount("fault_" + kind.name().toLowerCase(Locale.ROOT));
+    switch (kind) {
+      case SITE_CUT -> isolateNodes(siteNodes);
+      case NODE_CUT -> isolateNodes(List.of(name));
+      case ONE_WAY_CUT -> {
+        List<String> targets = SimulatedCluster.getNodeNames(other.getSite());
+        targets.forEach(target -> network.cutOneWay(name, target));
+        scheduleRepair(name, () -> targets.forEach(target -> network.heal(name, target)));
+      }
+      case LINK_RESET ->
+          simulation.getNodes().forEach(peer -> network.resetLinks(name, peer.getName()));
+      case SLOW_LINK -> slowLinks(siteNodes, SimulatedCluster.getNodeNames(other.getSite()));
+      case PAUSE -> {
+        if (node.isRunning() && !node.isPaused()) {
+          node.pause();
+          scheduleRepair(name, () -> repairNode(node));
+        }
+      }
+      case SLOW_DISK -> {
+        node.setBackgroundDelayMillis(random.nextInt(5, 300));
+        scheduleRepair(name, () -> node.setBackgroundDelayMillis(0));
+      }
+      case KILL -> {
+        if (node.isRunning()) {
+          node.kill();
+        }
+        scheduleRepair(name, () -> repairNode(node));
+      }
+      case POWER_LOSS, LEADER_POWER_LOSS -> cutPower(node);
+      case POWER_LOSS_DURING_IO -> {
+        node.getDisk().crashAfterOperations(random.nextInt(1, 30));
+        scheduleRepair(name, () -> repairNode(node));
+      }
+      case GROUP_POWER_LOSS -> siteNodes.forEach(member -> cutPower(simulation.getNode(member)));
+      case EMPTY_DISK, OLD_DISK, BIT_FLIP -> loseDisk(node, kind);
+      case SYNC_ERROR, FULL_DISK -> {
+        nodesWithIoFault.add(name);
+        if (kind == Kind.SYNC_ERROR) {
+          node.getDisk().failNextSync();
+        } else {
+          node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes("") + random.nextInt(4096));
+        }
+        scheduleRepair(name, () -> repairNode(node));
+      }
+      case CLOCK_JUMP -> node.jumpWallClock(random.nextLong(-3_600_000, 3_600_000));
+      case SUBSCRIPTION_CHANGE -> {
+        if (!node.getSite().equals(Catalog.HEADQUARTERS)) {
+          administrator.putSite(node.getSite(), random.nextBoolean());
+        }
+      }
+    }
+  }
+
+  private void isolateNodes(List<String> names) {
+    network.isolate(names);
+    scheduleRepair(
+        names.toString(),
+        () ->
+            names.forEach(
+                name -> simulation.getNodes().forEach(peer -> network.heal(name, peer.getName()))));
+  }
+
+  private void slowLinks(List<String> firstNames, List<String> secondNames) {
+    Consumer<Long> setBandwidth =
+        bytesPerSecond ->
+            firstNames.forEach(
+                first ->
+                    secondNames.forEach(
+                        second -> network.setBandwidth(first, second, bytesPerSecond)));
+    setBandwidth.accept(random.nextLong(2_000, 50_000));
+    scheduleRepair(firstNames.toString(), () -> setBandwidth.accept(0L));
+  }
+
+  private void cutPower(SimulatedNode node) {
+    if (node.isRunning()) {
+      node.crash();
+    }
+    scheduleRepair(node.getName(), () -> repairNode(node));
+  }
+
+  private void loseDisk(SimulatedNode node, Kind kind) {
+    String site = node.getSite();
+    String previous = diskLosses.get(site);
+    if (previous != null
+        && (!site.equals(Catalog.HEADQUARTERS)
+            || nodesWithDamage.contains(previous)
+            || !cluster.isReady(previous))) {
+      return;
+    }
+    diskLosses.put(site, node.getName());
+    recorder.recordDiskLoss(cluster.getReplicaSet(site));
+    recorder.incrementCount("disk_losses");
+    trace.accept("disk loss at " + node.getName());
+    if (kind == Kind.BIT_FLIP) {
+      nodesWithDamage.add(node.getName());
+      trace.accept("flipped a bit in " + node.getDisk().flipRandomBit(""));
+      if (random.nextBoolean()) {
+        cutPower(node);
+      }
+      return;
+    }
+    cutPower(node);
+    SimulatedDisk backup = backups.get(node.getName());
+    if (kind == Kind.OLD_DISK && backup != null) {
+      node.getDisk().restoreFrom(backup);
+    } else {
+      node.getDisk().wipe();
+    }
+  }
+
+  /** Acts as the operator: restarts a node after an I/O error, and replaces a damaged disk. */
+  private void handleFailure(SimulatedNode node, Throwable failure) {
+    trace.accept(node.getName() + " stopped: " + failure);
+    if (hasCause(failure, DamagedDataException.class) && nodesWithDamage.remove(node.getName())) {
+      recorder.incrementCount("detected_damage");
+      node.getDisk().wipe();
+    } else if (!hasCause(failure, UncheckedIOException.class)
+        || !nodesWithIoFault.contains(node.getName())) {
+      throw new AssertionError(node.getName() + " stopped: " + failure, failure);
+    }
+    simulation.schedule(random.nextInt(10, 1000), () -> repairNode(node));
+  }
+
+  private void repairNode(SimulatedNode node) {
+    node.getDisk().clearFaults();
+    if (node.isRunning() && node.isPaused()) {
+      node.resume();
+    }
+    cluster.startNode(node.getName());
+  }
+
+  private void scheduleRepair(String target, Runnable repair) {
+    repairs.add(repair);
+    simulation.schedule(
+        random.nextInt(3) == 0 ? random.nextInt(300) : random.nextInt(8000),
+        () -> {
+          if (repairs.removeIf(pending -> pending.equals(repair))) {
+            trace.accept("repair " + target);
+            repair.run();
+          }
+        });
+  }
+
+  private SimulatedNode drawNode() {
+    return simulation.getNodes().get(random.nextInt(simulation.getNodes().size()));
+  }
+
+  private SimulatedNode findLeader() {
+    for (String name : SimulatedCluster.COMMIT_NODES) {
+      NodeService service = cluster.findService(name);
+      if (service != null && service.getStatus().leader()) {
+        return simulation.getNode(name);
+      }
+    }
+    return drawNode();
+  }
+
+  private static boolean hasCause(Throwable failure, Class<? extends Throwable> type) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (type.isInstance(cause)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,142 @@
+package io.oxbow.simulator;
+
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.settings.AdmissionSettings;
+import io.oxbow.commit.settings.FeedSettings;
+import io.oxbow.commit.settings.LogSettings;
+import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.consensus.ConsensusSettings;
+import io.oxbow.replay.ReplaySettings;
+import io.oxbow.replication.snapshot.SnapshotSettings;
+import io.oxbow.site.SiteSettings;
+import java.util.random.RandomGenerator;
+
+/**
+ * Draws limits that are often tiny, so that truncation, snapshots and spilling happen constantly.
+ */
+final class RandomSettings {
+  private final RandomGenerator random;
+
+  RandomSettings(RandomGenerator random) {
+    this.random = random;
+  }
+
+  SiteSettings drawSiteSettings() {
+    SiteSettings defaults = SiteSettings.DEFAULTS;
+    return new SiteSettings(
+        drawLimit(1 << 10, defaults.logRetentionBytes()),
+        drawLimit(500, defaults.logRetentionMillis()),
+        defaults.siteTailQuotaBytes(),
+        1 << 10,
+        defaults.siteFailureTimeoutMillis(),
+        defaults.siteSessionWaitMillis(),
+        defaults.siteAcknowledgeTimeoutMillis(),
+        defaults.siteMaxPendingReplies(),
+        drawLimit(100, defaults.siteBlockBytes()),
+        drawLimit(500, defaults.sitePeerWindowBytes()),
+        drawLimit(200, defaults.siteRebaseBytes()),
+        drawLimit(1, defaults.siteRebaseWrites()),
+        drawLimit(1, 64),
+        drawLimit(1, defaults.siteIdleSessions()),
+        "",
+        drawSnapshotSettings(),
+        random.nextBoolean() ? defaults.replay() : new ReplaySettings(16 << 10, 32 << 10));
+  }
+
+  CommitSettings drawCommitSettings() {
+    CommitSettings defaults = CommitSettings.DEFAULTS;
+    RetentionSettings retention = defaults.retention();
+    return new CommitSettings(
+        new LogSettings(
+            drawLimit(2 << 10, defaults.log().retentionBytes()), defaults.log().retentionMillis()),
+        drawAdmissionSettings(),
+        drawPipelineSettings(),
+        drawFeedSettings(),
+        drawSnapshotSettings(),
+        // Verdicts never expire, because the checker needs them all.
+        new RetentionSettings(
+            retention.acknowledgedVerdictMillis(),
+            retention.verdictMillis(),
+            drawLimit(500, retention.tombstoneMillis()),
+            retention.sweepMillis(),
+            drawLimit(2, retention.sweepRecordCount())),
+        defaults.requests(),
+        drawConsensusSettings(),
+        defaults.link());
+  }
+
+  private SnapshotSettings drawSnapshotSettings() {
+    SnapshotSettings defaults = SnapshotSettings.DEFAULTS;
+    return defaults.withChunkBytes(drawLimit(256, defaults.chunkBytes()));
+  }
+
+  private AdmissionSettings drawAdmissionSettings() {
+    AdmissionSettings defaults = AdmissionSettings.DEFAULTS;
+    int liveWindowBytes = drawLimit(500, defaults.liveWindowBytes());
+    int minPipelineBytes = drawLimit(500, (int) defaults.minPipelineBytes());
+    return new AdmissionSettings(
+        true,
+        liveWindowBytes,
+        drawLimit(2, defaults.liveMaxUnsentWrites()),
+        4 * liveWindowBytes,
+        drawLimit(1000, defaults.backlogTotalBytes()),
+        drawLimit(200, defaults.commandBytes()),
+        minPipelineBytes,
+        16L * minPipelineBytes,
+        defaults.targetLatencyMillis());
+  }
+
+  private PipelineSettings drawPipelineSettings() {
+    PipelineSettings defaults = PipelineSettings.DEFAULTS;
+    return new PipelineSettings(
+        random.nextInt(1, 5),
+        random.nextInt(1, 3),
+        drawLimit(8 << 10, 1L << 20),
+        defaults.storeMemoryBytes(),
+        drawLimit(1 << 10, defaults.generationBytes()),
+        drawLimit(1 << 10, defaults.generationPartitionBytes()),
+        drawLimit(100, defaults.generationMillis()),
+        drawLimit(500, defaults.ingestBytes()),
+        drawLimit(200, defaults.durableMillis()),
+        defaults.maxCompactionDebtBytes(),
+        defaults.minEpochMillis(),
+        defaults.maxEpochMillis());
+  }
+
+  private FeedSettings drawFeedSettings() {
+    FeedSettings defaults = FeedSettings.DEFAULTS;
+    return new FeedSettings(
+        drawLimit(200, defaults.frameBytes()),
+        drawLimit(1000, defaults.windowBytes()),
+        defaults.pacingMillis(),
+        defaults.idleMillis(),
+        drawLimit(10, defaults.recentMillis()),
+        random.nextInt(1, 3));
+  }
+
+  private ConsensusSettings drawConsensusSettings() {
+    ConsensusSettings defaults = ConsensusSettings.DEFAULTS;
+    return new ConsensusSettings(
+        defaults.leaderTimeoutMillis(),
+        drawLimit(4 << 10, defaults.retentionBytes()),
+        defaults.retentionMillis(),
+        drawLimit(2 << 10, defaults.segmentBytes()),
+        drawLimit(1 << 10, defaults.cacheBytes()),
+        drawLimit(1 << 10, defaults.maxBatchBytes()),
+        drawLimit(2 << 10, defaults.maxUnacknowledgedBytes()),
+        drawLimit(16, defaults.maxPendingEntries()),
+        drawLimit(8, defaults.markerIntervalEntries()),
+        drawLimit(2 << 10, defaults.checkpointChunkBytes()),
+        defaults.checkpointBytesPerSecond());
+  }
+
+  /** Returns the default a third of the time, and otherwise up to eight times the minimum. */
+  private long drawLimit(long minimum, long defaultValue) {
+    return random.nextInt(3) == 0 ? defaultValue : random.nextLong(minimum, 8 * minimum + 1);
+  }
+
+  private int drawLimit(int minimum, int defaultValue) {
+    return (int) drawLimit((long) minimum, (long) defaultValue);
+  }
+}

@@ -1,0 +1,106 @@
+package io.oxbow.simulator;
+
+import io.oxbow.checker.Check;
+import io.oxbow.checker.CheckResult;
+import io.oxbow.checker.HistoryChecker;
+import io.oxbow.checker.history.HistoryEvent;
+import io.oxbow.checker.history.Outcome;
+import io.oxbow.engine.value.Values;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.WriteStatus;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Collects one run's history for the checker, and the violations that need no model. */
+final class Recorder implements AutoCloseable {
+  private final HistoryChecker checker = new HistoryChecker();
+  private final List<String> violations = new ArrayList<>();
+  private final Map<String, Long> counts = new TreeMap<>();
+  private final Set<String> replicaSetsWithDiskLoss = new HashSet<>();
+  private long highestVerdictCsn;
+
+  void recordEvent(HistoryEvent event) {
+    checker.accept(event);
+  }
+
+  void recordVerdict(WriteStatus status, boolean isRetryResponse) {
+    highestVerdictCsn = Math.max(highestVerdictCsn, status.csn());
+    checker.accept(
+        new HistoryEvent.Verdict(
+            status.session(),
+            status.sequence(),
+            status.csn(),
+            !status.isRejected(),
+            Outcome.valueOf(status.outcome().name()),
+            status.detail() == null ? Map.of() : toJava(status.detail()),
+            isRetryResponse));
+  }
+
+  /** Returns the highest CSN that any client has been told. */
+  long getHighestVerdictCsn() {
+    return highestVerdictCsn;
+  }
+
+  void recordDiskLoss(String replicaSet) {
+    replicaSetsWithDiskLoss.add(replicaSet);
+  }
+
+  boolean hasDiskLoss(String replicaSet) {
+    return replicaSetsWithDiskLoss.contains(replicaSet);
+  }
+
+  void addViolation(Check check, String message) {
+    violations.add(check + ": " + message);
+  }
+
+  void incrementCount(String name) {
+    counts.merge(name, 1L, Long::sum);
+  }
+
+  Map<String, Long> getCounts() {
+    return counts;
+  }
+
+  List<String> getViolations() {
+    return violations;
+  }
+
+  /** Runs the checker, and adds what it finds and counts. */
+  void finishCheck() {
+    CheckResult result = checker.finishCheck();
+    violations.addAll(result.getMessages());
+    counts.put("verdicts", result.getCount(CheckResult.Counter.VERDICTS));
+    counts.put("exclusive_reads", result.getCount(CheckResult.Counter.EXCLUSIVE_READS));
+  }
+
+  static List<HistoryEvent.ReadRecord> toReadRecords(List<RecordResult> records) {
+    List<HistoryEvent.ReadRecord> converted = new ArrayList<>();
+    for (RecordResult record : records) {
+      if (record.value() != null) {
+        converted.add(
+            new HistoryEvent.ReadRecord(
+                record.key().getKey(),
+                toJava(record.value()),
+                record.version(),
+                record.tentative()));
+      }
+    }
+    return converted;
+  }
+
+  /** Returns the map as the checker takes it, with JSON null as a Java null. */
+  @SuppressWarnings("unchecked")
+  static Map<String, Object> toJava(byte[] value) {
+    return (Map<String, Object>) Objects.requireNonNull(Values.toJava(value));
+  }
+
+  @Override
+  public void close() {
+    checker.close();
+  }
+}

@@ -1,0 +1,198 @@
+package io.oxbow.simulator;
+
+import io.oxbow.commit.CommitNode;
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.Catalog;
+import io.oxbow.runtime.Environment;
+import io.oxbow.service.NodeService;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.Responder;
+import io.oxbow.service.SessionToken;
+import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.SiteNode;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.SimulatedNode;
+import io.oxbow.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Five commit nodes and three sites of three nodes: the production classes on a simulation. */
+final class SimulatedCluster {
+  static final List<String> SITES = List.of("site-001", "site-002", "site-003");
+  static final List<String> COMMIT_NODES =
+      IntStream.rangeClosed(1, 5).mapToObj(number -> "hq-" + number).toList();
+
+  /** Every site holds it. */
+  static final String SHARED_PARTITION = "global";
+
+  /** Every site may write it, and holds it only while a subscription change says so. */
+  static final String OPTIONAL_PARTITION = "region-01";
+
+  /** A response, a refusal, or neither after a timeout. */
+  record Answer<T>(@Nullable T value, SessionToken token, @Nullable Refusal refusal) {}
+
+  private final Simulation simulation;
+  private final SiteSettings siteSettings;
+  private final CommitSettings commitSettings;
+  private final boolean hasPeerSites;
+  private final Map<String, NodeService> services = new LinkedHashMap<>();
+
+  /** With {@code hasPeerSites}, the last two sites form one replica set. */
+  SimulatedCluster(
+      Simulation simulation,
+      SiteSettings siteSettings,
+      CommitSettings commitSettings,
+      boolean hasPeerSites) {
+    this.simulation = simulation;
+    this.siteSettings = siteSettings;
+    this.commitSettings = commitSettings;
+    this.hasPeerSites = hasPeerSites;
+    long historyId = simulation.getRandom().nextLong(1, Long.MAX_VALUE);
+    for (String name : COMMIT_NODES) {
+      CommitNode.createGroup(
+          simulation.addNode(name, Catalog.HEADQUARTERS).getDisk(), COMMIT_NODES, historyId);
+    }
+    for (String site : SITES) {
+      getNodeNames(site).forEach(name -> simulation.addNode(name, site));
+    }
+    for (SimulatedNode first : simulation.getNodes()) {
+      for (SimulatedNode second : simulation.getNodes()) {
+        if (!first.getSite().equals(second.getSite())) {
+          simulation.getNetwork().setDelayMillis(first.getName(), second.getName(), 25);
+        }
+      }
+    }
+  }
+
+  static List<String> getNodeNames(String site) {
+    return site.equals(Catalog.HEADQUARTERS)
+        ? COMMIT_NODES
+        : Stream.of("-a", "-b", "-c").map(suffix -> site + suffix).toList();
+  }
+
+  Simulation getSimulation() {
+    return simulation;
+  }
+
+  /** Returns the name of the site's replica set, which is also its own partition. */
+  String getReplicaSet(String site) {
+    return hasPeerSites && site.equals(SITES.get(2)) ? SITES.get(1) : site;
+  }
+
+  /** Returns the arguments of {@code put_site}. */
+  Map<String, Object> describeSite(String site, boolean holdsOptionalPartition) {
+    List<String> writable = List.of(SHARED_PARTITION, getReplicaSet(site), OPTIONAL_PARTITION);
+    return Map.of(
+        "site",
+        site,
+        "replica_set",
+        getReplicaSet(site),
+        "subscriptions",
+        writable.subList(0, holdsOptionalPartition ? 3 : 2),
+        "writable_partitions",
+        writable);
+  }
+
+  /** Starts the node unless it is running. */
+  void startNode(String name) {
+    SimulatedNode node = simulation.getNode(name);
+    if (node.isRunning()) {
+      return;
+    }
+    services.remove(name);
+    Environment environment = node.start();
+    environment.getMainLoop().execute(() -> services.put(name, createService(node, environment)));
+  }
+
+  /** Returns the node's service, or null while it is down. */
+  @Nullable NodeService findService(String name) {
+    return simulation.getNode(name).isRunning() ? services.get(name) : null;
+  }
+
+  boolean isReady(String name) {
+    NodeService service = findService(name);
+    return service != null && service.getStatus().ready();
+  }
+
+  /** Sends a client's request to a node, and calls {@code onAnswer} exactly once. */
+  <T> void sendRequest(
+      String name,
+      long timeoutMillis,
+      BiConsumer<NodeService, Responder<T>> request,
+      Consumer<Answer<T>> onAnswer) {
+    Call<T> call = new Call<>(onAnswer);
+    NodeService service = findService(name);
+    if (service != null) {
+      simulation
+          .getNode(name)
+          .getEnvironment()
+          .getMainLoop()
+          .execute(() -> request.accept(service, call));
+    }
+    simulation.schedule(
+        service == null ? 5 : timeoutMillis,
+        () -> call.deliver(new Answer<>(null, SessionToken.EMPTY, null)));
+  }
+
+  private NodeService createService(SimulatedNode node, Environment environment) {
+    if (node.getSite().equals(Catalog.HEADQUARTERS)) {
+      return new CommitNode(
+          environment, node.getDisk(), node.getName(), () -> COMMIT_NODES, commitSettings);
+    }
+    List<SiteIdentity.Peer> peers = new ArrayList<>();
+    for (String site : SITES) {
+      for (String name : getNodeNames(site)) {
+        if (getReplicaSet(site).equals(getReplicaSet(node.getSite()))
+            && !name.equals(node.getName())) {
+          peers.add(new SiteIdentity.Peer(name, site));
+        }
+      }
+    }
+    SiteIdentity identity =
+        new SiteIdentity(node.getName(), node.getSite(), peers, () -> COMMIT_NODES);
+    return new SiteNode(environment, node.getDisk(), identity, siteSettings);
+  }
+
+  private final class Call<T> implements Responder<T> {
+    private final Consumer<Answer<T>> onAnswer;
+    private boolean answered;
+    private boolean delivered;
+
+    Call(Consumer<Answer<T>> onAnswer) {
+      this.onAnswer = onAnswer;
+    }
+
+    @Override
+    public void respond(T value, SessionToken token) {
+      // A client holds only the token's text.
+      sendAnswer(new Answer<>(value, SessionToken.decode(token.encode()), null));
+    }
+
+    @Override
+    public void refuse(Refusal refusal) {
+      sendAnswer(new Answer<>(null, SessionToken.EMPTY, refusal));
+    }
+
+    private void sendAnswer(Answer<T> answer) {
+      if (answered) {
+        throw new IllegalStateException("a request was answered twice, now with " + answer);
+      }
+      answered = true;
+      simulation.schedule(0, () -> deliver(answer));
+    }
+
+    void deliver(Answer<T> answer) {
+      if (!delivered) {
+        delivered = true;
+        onAnswer.accept(answer);
+      }
+    }
+  }
+}

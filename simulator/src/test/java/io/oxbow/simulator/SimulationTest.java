@@ -1,0 +1,48 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = 60;
+
+  @Test
+  void fixedSeedsKeepEveryPromiseAndReachTheRarePaths() {
+    List<RunResult> results =
+        LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(SimulationTest::runSeed).toList();
+
+    Map<String, Long> totals = new TreeMap<>();
+    for (RunResult result : results) {
+      assertThat(result.violations()).as("seed %d", result.seed()).isEmpty();
+      result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
+    }
+    for (String name :
+        List.of(
+            "verdicts",
+            "exclusive_reads",
+            "replica_digests",
+            "disk_losses",
+            "site_changes",
+            "site_single_disk_writes",
+            "site_retried_writes")) {
+      assertThat(totals.get(name)).as(name).isPositive();
+    }
+    // Each of the nine site nodes installs one snapshot at its first start.
+    assertThat(totals.get("site_installed_snapshots")).isGreaterThan(9L * SEED_COUNT);
+  }
+
+  @Test
+  void seedReplaysExactly() {
+    assertThat(runSeed(1001)).isEqualTo(runSeed(1001));
+    assertThat(runSeed(1001).traceHash()).isNotEqualTo(runSeed(1002).traceHash());
+  }
+
+  private static RunResult runSeed(long seed) {
+    return SimulationRun.runSeed(seed, _ -> {});
+  }
+}

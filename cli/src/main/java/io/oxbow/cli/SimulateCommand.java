@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.logging.LogManager;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,7 +33,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "S", description = "The first seed. Default: 1.")
   private @Nullable Long firstSeed;
 
-  @Option(names = "--trace", description = "Prints each fault and repair.")
+  @Option(names = "--trace", description = "Prints each fault and repair, and the nodes' logs.")
   private boolean isTracing;
 
   @Option(names = "--json", description = "Ends the output with one JSON object.")
@@ -53,6 +54,10 @@ final class SimulateCommand implements Callable<Integer> {
     int count = seedCount != null ? seedCount : firstSeed == null ? 100 : 1;
     if (count < 1) {
       throw new CommandException("--seeds must be at least 1, but is " + count);
+    }
+    if (!isTracing) {
+      // Thousands of simulated nodes would otherwise log every fault that they notice.
+      LogManager.getLogManager().reset();
     }
     PrintWriter out = spec.commandLine().getOut();
     LongStream.range(0, count)

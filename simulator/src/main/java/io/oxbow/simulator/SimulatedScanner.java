@@ -143,9 +143,7 @@ final class SimulatedScanner {
       long sequence = writes.size() + 1L;
       boolean exclusive = !roaming && random.nextInt(3) == 0;
       Operation operation =
-          exclusive
-              ? workload.drawExclusiveOperation(getOwnPartition())
-              : drawSharedOperation();
+          exclusive ? workload.drawExclusiveOperation(getOwnPartition()) : drawSharedOperation();
       List<Long> requires =
           !exclusive && sequence > 1 && random.nextInt(8) == 0
               ? List.of(Math.max(1, sequence - random.nextLong(1, 6)))

@@ -158,7 +158,12 @@ class ProcedureTest {
   }
 
   @Test
-  void errorAfterAPutLeavesNoEffect() throws Exception {
+void manyNodesUnderOneLongKeyLinkInBoundedMemory() throws Exception {
+String value = "{`" + "k".repeat(100_000) + "`:[" + "[],".repeat(20_000) + "[]]}";
+assertLimitExceeded("result size", "{`update`:[{`result`:" + value + "}]}");
+}
+
+@Test void errorAfterAPutLeavesNoEffect() throws Exception {
     assertRejected(
         store.commitInline(
             "{`update`:[{`put`:{`partition`:`'p'`,`key`:`'k'`,`value`:{}}},{`result`:`1 / 0`}]}"),

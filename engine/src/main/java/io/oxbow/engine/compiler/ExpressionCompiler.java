@@ -79,7 +79,7 @@ final class ExpressionCompiler {
     int literalStart = 0;
     while (placeholder.find()) {
       parts.add(createConstant(text.substring(literalStart, placeholder.start())));
-      ValueNode source = new ValueNode(message.path(), placeholder.group(1));
+      ValueNode source = message.withValue(placeholder.group(1));
       parts.add(List.of("string", compileText(source, scope, false).code()));
       literalStart = placeholder.end();
     }

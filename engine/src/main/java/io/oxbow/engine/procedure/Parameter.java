@@ -50,7 +50,7 @@ public final class Parameter {
   Parameter(ValueNode declaration) {
     ValueNode options =
         declaration.value() instanceof String name
-            ? new ValueNode(declaration.path(), Map.of("type", name))
+            ? declaration.withValue(Map.of("type", name))
             : declaration;
     type = parseConstant(Type.values(), options.getField("type"));
     switch (type) {

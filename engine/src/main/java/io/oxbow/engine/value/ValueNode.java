@@ -9,12 +9,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Part of a decoded document, with its path. Accessors throw {@link InvalidFieldException} when the
  * document has another shape than expected. An absent field is a node whose value is null.
+ *
+ * <p>A node holds only its own segment of the path, so that many nodes under one long key take no more memory than the document does.
  */
-public record ValueNode(String path, @Nullable Object value) {
+public record ValueNode(@Nullable ValueNode parent, String segment, @Nullable Object value) {
   /** Decodes a valid encoded value. */
   public static ValueNode decode(String path, byte[] encoded) {
-    return new ValueNode(path, Values.toJava(encoded));
-  }
+    return new ValueNode(null, path, Values.toJava(encoded)); }
+
+public String getPath() { return parent == null ? segment : InvalidFieldException.joinPath(parent.getPath(), segment); }
+
+/** Returns a node with the same path and another value. */
+public ValueNode withValue(Object newValue) { return new ValueNode(parent, segment, newValue); }
 
   public boolean isPresent() {
     return value != null;
@@ -22,7 +28,7 @@ public record ValueNode(String path, @Nullable Object value) {
 
   public ValueNode getField(String name) {
     return new ValueNode(
-        InvalidFieldException.joinPath(path, name), cast(Map.class, "an object").get(name));
+        this, name, cast(Map.class, "an object").get(name));
   }
 
   public boolean hasField(String name) {
@@ -45,7 +51,7 @@ public record ValueNode(String path, @Nullable Object value) {
     List<ValueNode> elements = new ArrayList<>();
     if (isPresent()) {
       for (Object element : cast(List.class, "a list")) {
-        elements.add(new ValueNode(path + "[" + elements.size() + "]", element));
+        elements.add(new ValueNode(this, "[" + elements.size() + "]", element));
       }
     }
     return elements;
@@ -79,11 +85,11 @@ public record ValueNode(String path, @Nullable Object value) {
 
   /** Returns this node, or one with {@code defaultValue} if it is absent. */
   public ValueNode withDefault(Object defaultValue) {
-    return isPresent() ? this : new ValueNode(path, defaultValue);
+    return isPresent() ? this : withValue(defaultValue);
   }
 
   public InvalidFieldException createError(String problem) {
-    return new InvalidFieldException(path, problem);
+    return new InvalidFieldException(getPath(), problem);
   }
 
   private <T> T cast(Class<T> type, String description) {

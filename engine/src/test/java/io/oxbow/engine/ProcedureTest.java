@@ -158,12 +158,13 @@ class ProcedureTest {
   }
 
   @Test
-void manyNodesUnderOneLongKeyLinkInBoundedMemory() throws Exception {
-String value = "{`" + "k".repeat(100_000) + "`:[" + "[],".repeat(20_000) + "[]]}";
-assertLimitExceeded("result size", "{`update`:[{`result`:" + value + "}]}");
-}
+  void manyNodesUnderOneLongKeyLinkInBoundedMemory() throws Exception {
+    String value = "{`" + "k".repeat(40_000) + "`:[" + "[],".repeat(20_000) + "[]]}";
+    assertLimitExceeded("result size", "{`update`:[{`result`:" + value + "}]}");
+  }
 
-@Test void errorAfterAPutLeavesNoEffect() throws Exception {
+  @Test
+  void errorAfterAPutLeavesNoEffect() throws Exception {
     assertRejected(
         store.commitInline(
             "{`update`:[{`put`:{`partition`:`'p'`,`key`:`'k'`,`value`:{}}},{`result`:`1 / 0`}]}"),

@@ -171,19 +171,20 @@ final class ExecutorBenchmark {
     ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long[] nanos = new long[ROUND_COUNT];
     // On a shared machine, each block's fastest round is the only figure that repeats well.
-long[] fastestBlockNanos = new long[blocks.size()];
-Arrays.fill(fastestBlockNanos, Long.MAX_VALUE);
-long allocatedBytes = 0;
+    long[] fastestBlockNanos = new long[blocks.size()];
+    Arrays.fill(fastestBlockNanos, Long.MAX_VALUE);
+    long allocatedBytes = 0;
     for (int round = 0; round < ROUND_COUNT; round++) {
       long startBytes = thread.getCurrentThreadAllocatedBytes();
       long startNanos = thread.getCurrentThreadCpuTime();
       int[] readCount = {0};
       int conflicts = 0;
       for (int index = 0; index < blocks.size(); index++) {
-long blockStartNanos = System.nanoTime();
-conflicts += executeBlock(blocks.get(index), _ -> values[readCount[0]++]);
-fastestBlockNanos[index] = Math.min(fastestBlockNanos[index], System.nanoTime() - blockStartNanos);
-}
+        long blockStartNanos = System.nanoTime();
+        conflicts += executeBlock(blocks.get(index), _ -> values[readCount[0]++]);
+        fastestBlockNanos[index] =
+            Math.min(fastestBlockNanos[index], System.nanoTime() - blockStartNanos);
+      }
       nanos[round] = (thread.getCurrentThreadCpuTime() - startNanos) / WRITE_COUNT;
       allocatedBytes = (thread.getCurrentThreadAllocatedBytes() - startBytes) / WRITE_COUNT;
       Invariants.check(

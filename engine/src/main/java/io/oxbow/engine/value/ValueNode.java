@@ -10,25 +10,30 @@ import org.jspecify.annotations.Nullable;
  * Part of a decoded document, with its path. Accessors throw {@link InvalidFieldException} when the
  * document has another shape than expected. An absent field is a node whose value is null.
  *
- * <p>A node holds only its own segment of the path, so that many nodes under one long key take no more memory than the document does.
+ * <p>A node holds only its own segment of the path, so that many nodes under one long key take no
+ * more memory than the document does.
  */
 public record ValueNode(@Nullable ValueNode parent, String segment, @Nullable Object value) {
   /** Decodes a valid encoded value. */
   public static ValueNode decode(String path, byte[] encoded) {
-    return new ValueNode(null, path, Values.toJava(encoded)); }
+    return new ValueNode(null, path, Values.toJava(encoded));
+  }
 
-public String getPath() { return parent == null ? segment : InvalidFieldException.joinPath(parent.getPath(), segment); }
+  public String getPath() {
+    return parent == null ? segment : InvalidFieldException.joinPath(parent.getPath(), segment);
+  }
 
-/** Returns a node with the same path and another value. */
-public ValueNode withValue(Object newValue) { return new ValueNode(parent, segment, newValue); }
+  /** Returns a node with the same path and another value. */
+  public ValueNode withValue(Object newValue) {
+    return new ValueNode(parent, segment, newValue);
+  }
 
   public boolean isPresent() {
     return value != null;
   }
 
   public ValueNode getField(String name) {
-    return new ValueNode(
-        this, name, cast(Map.class, "an object").get(name));
+    return new ValueNode(this, name, cast(Map.class, "an object").get(name));
   }
 
   public boolean hasField(String name) {

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * What every run on one machine shares: it starts a cluster with shaped uplinks and a load driver,
@@ -71,7 +70,7 @@ public final class LocalRun {
   public static BenchmarkReport runBenchmark(
       String name, LocalSetup setup, LoadPlan load, long refetchedCount, Script script)
       throws IOException {
-    Path directory = createDirectory(name, setup);
+    Path directory = setup.createDirectory(name);
     Path clusterDirectory = directory.resolve("cluster");
     Path historyFile = directory.resolve("load" + HistoryWriter.FILE_SUFFIX);
     long seed = load.shape().seed();
@@ -81,7 +80,8 @@ public final class LocalRun {
     report.putField("rate", load.writesPerSecondPerSite());
     report.putField("processor_count", Runtime.getRuntime().availableProcessors());
     ProgressLog.printMessage("starting a cluster in " + directory + " with seed " + seed);
-    try (LocalCluster cluster = LocalCluster.start(createOptions(clusterDirectory, setup, load));
+    try (LocalCluster cluster =
+            LocalCluster.start(setup.createOptions(clusterDirectory, load.shape().siteCount()));
         LoadDriver driver =
             new LoadDriver(
                 Fleet.fromCluster(cluster),
@@ -169,28 +169,5 @@ public final class LocalRun {
       }
     }
     return rolesByProcessId;
-  }
-
-  private static ClusterOptions createOptions(Path directory, LocalSetup setup, LoadPlan load) {
-    ClusterOptions options =
-        new ClusterOptions(directory, load.shape().siteCount())
-            .setBasePort(setup.basePort())
-            .setSecure(setup.isSecure());
-    setup.settings().forEach(options::putSetting);
-    setup.cpuLists().forEach(options::putCpuList);
-    return options;
-  }
-
-  private static Path createDirectory(String name, LocalSetup setup) throws IOException {
-    Path requested = setup.outputDirectory();
-    if (requested == null) {
-      return Files.createTempDirectory("oxbow-" + name + "-");
-    }
-    try (Stream<Path> entries = Files.list(Files.createDirectories(requested))) {
-      if (entries.findAny().isPresent()) {
-        throw new IOException("the output directory " + requested + " is not empty");
-      }
-    }
-    return requested.toAbsolutePath();
   }
 }

@@ -1,7 +1,11 @@
 package io.oxbow.bench.scenario;
 
+import io.oxbow.cluster.ClusterOptions;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +22,26 @@ public record LocalSetup(
     int basePort,
     boolean isSecure,
     Map<String, String> settings,
-    Map<String, String> cpuLists) {}
+    Map<String, String> cpuLists) {
+
+  public ClusterOptions createOptions(Path directory, int siteCount) {
+    ClusterOptions options =
+        new ClusterOptions(directory, siteCount).setBasePort(basePort).setSecure(isSecure);
+    settings.forEach(options::putSetting);
+    cpuLists.forEach(options::putCpuList);
+    return options;
+  }
+
+  /** Returns the empty output directory of the benchmark {@code name}. */
+  public Path createDirectory(String name) throws IOException {
+    if (outputDirectory == null) {
+      return Files.createTempDirectory("oxbow-" + name + "-");
+    }
+    try (Stream<Path> entries = Files.list(Files.createDirectories(outputDirectory))) {
+      if (entries.findAny().isPresent()) {
+        throw new IOException("the output directory " + outputDirectory + " is not empty");
+      }
+    }
+    return outputDirectory.toAbsolutePath();
+  }
+}

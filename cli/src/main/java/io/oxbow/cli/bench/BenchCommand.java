@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
     description = "Runs a benchmark, and checks its answers.",
     subcommands = {
       StormCommand.class,
+      CommitCommand.class,
       SteadyCommand.class,
       SnapshotCommand.class,
       LongTailCommand.class,

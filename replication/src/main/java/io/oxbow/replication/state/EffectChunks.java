@@ -49,6 +49,14 @@ public final class EffectChunks {
     return builder.build();
   }
 
+  /** Returns the partition of {@code chunk}, without verifying or decompressing it. */
+  public static String readPartition(ByteString chunk) {
+    int headerBytes = Math.min(chunk.size(), MAX_PARTITION_BYTES + Integer.BYTES);
+    ByteReader input = new ByteReader(chunk.substring(0, headerBytes).toByteArray());
+    input.expectVersion(FORMAT_VERSION, "effect chunk");
+    return input.readString();
+  }
+
   public static List<Effect> decode(ByteString chunk) {
     return decode(chunk.toByteArray());
   }

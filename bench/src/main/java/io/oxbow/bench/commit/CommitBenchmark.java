@@ -1,0 +1,296 @@
+package io.oxbow.bench.commit;
+
+import io.oxbow.bench.commit.BlockSource.StampedBlock;
+import io.oxbow.bench.load.LoadException;
+import io.oxbow.bench.load.ProgressLog;
+import io.oxbow.bench.measure.Measurements.ResourceUse;
+import io.oxbow.bench.measure.ResourceSampler;
+import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.bench.report.Figure;
+import io.oxbow.bench.scenario.DirectoryTrees;
+import io.oxbow.bench.scenario.LocalSetup;
+import io.oxbow.bench.workload.WorkloadShape;
+import io.oxbow.cluster.ClusterNames;
+import io.oxbow.cluster.ClusterNode;
+import io.oxbow.cluster.LocalCluster;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.PartitionSet;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.freight.FreightPack;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Drains prepared backlogs into a commit group of real processes. The time runs from the first
+ * backlog block until every site has received its last verdict through the feed.
+ */
+public final class CommitBenchmark {
+  private static final long STALL_TIMEOUT_SECONDS = 60;
+  private static final String COMMIT_ROLE = "commit";
+  private static final String DRIVER_ROLE = "driver";
+
+  private final CommitPlan plan;
+  private final BenchmarkReport report = new BenchmarkReport("commit");
+  private final WriteSources sources;
+  private final List<PreparedSite> prepared;
+  private final List<RunningSite> sites = new ArrayList<>();
+  private final Histogram liveLatencyMicros = new ConcurrentHistogram(3);
+
+  private record PreparedSite(
+      int index,
+      BlockSource source,
+      int initialCount,
+      int backlogCount,
+      List<StampedBlock> initialBlocks,
+      List<StampedBlock> backlogBlocks) {
+
+    String getName() {
+      return WorkloadShape.getSiteName(index);
+    }
+  }
+
+  private record RunningSite(
+      PreparedSite prepared, EventLoop loop, StandInSite site, LiveLoad live) {}
+
+  private CommitBenchmark(CommitPlan plan) {
+    this.plan = plan;
+    sources = new WriteSources(plan);
+    prepared = prepareSites();
+  }
+
+  public static BenchmarkReport runBenchmark(CommitPlan plan, LocalSetup setup)
+      throws IOException, InterruptedException {
+    Path directory = setup.createDirectory("commit");
+    ProgressLog.printMessage("building the backlogs with seed " + plan.seed());
+    CommitBenchmark benchmark = new CommitBenchmark(plan);
+    ProgressLog.printMessage("starting a commit group in " + directory);
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            setup
+                .createOptions(directory.resolve("cluster"), plan.getTotalSiteCount())
+                .setSitesStarted(false))) {
+      SiteEnvironments environments = new SiteEnvironments(cluster);
+      try {
+        benchmark.runLoad(cluster, environments);
+      } finally {
+        environments.stop();
+      }
+    }
+    ProgressLog.printMessage("checking every verdict and record");
+    benchmark.checkAnswers();
+    if (benchmark.report.getViolationCount() == 0 && !setup.isEverythingKept()) {
+      DirectoryTrees.deleteTree(directory);
+    }
+    return benchmark.report;
+  }
+
+  private List<PreparedSite> prepareSites() {
+    Catalog catalog =
+        FreightPack.createCatalog(
+            IntStream.range(0, plan.getTotalSiteCount())
+                .mapToObj(CommitBenchmark::createSiteRecord)
+                .toList());
+    Map<RecordKey, byte[]> sharedRecords = new ConcurrentHashMap<>();
+    List<PreparedSite> result =
+        IntStream.range(0, plan.getTotalSiteCount())
+            .parallel()
+            .mapToObj(
+                index -> {
+                  WriteSources.Source writes = sources.openSource(index);
+                  String name = WorkloadShape.getSiteName(index);
+                  BlockSource source =
+                      new BlockSource(name, index + 1L, catalog, writes.writes(), sharedRecords);
+                  List<StampedBlock> initial = source.buildBlocks(writes.initialCount());
+                  source.publishSharedRecords();
+                  return new PreparedSite(
+                      index,
+                      source,
+                      writes.initialCount(),
+                      writes.backlogCount(),
+                      initial,
+                      new ArrayList<>());
+                })
+            .toList();
+    result.subList(0, plan.siteCount()).parallelStream()
+        .forEach(
+            site -> {
+              site.backlogBlocks().addAll(site.source().buildBlocks(site.backlogCount()));
+              site.source().discardState();
+            });
+    return result;
+  }
+
+  private static SiteRecord createSiteRecord(int index) {
+    String name = WorkloadShape.getSiteName(index);
+    PartitionSet partitions =
+        new PartitionSet(
+            List.of(name, WorkloadShape.getRegionName(index), WorkloadShape.GLOBAL_PARTITION));
+    return new SiteRecord(name, name, partitions, partitions, 0);
+  }
+
+  private void runLoad(LocalCluster cluster, SiteEnvironments environments) {
+    startSites(cluster, environments);
+    ProgressLog.printMessage("creating the records");
+    uploadAndWait(PreparedSite::initialBlocks);
+    ProgressLog.printMessage("draining the backlogs");
+    Map<Long, String> roles = new HashMap<>();
+    roles.put(ProcessHandle.current().pid(), DRIVER_ROLE);
+    cluster.getProcessIds().values().forEach(processId -> roles.put(processId, COMMIT_ROLE));
+    List<RunningSite> liveSites = sites.subList(plan.siteCount(), sites.size());
+    MemberCounters countersBefore = MemberCounters.fetchCounters(cluster);
+    long feedBytesBefore = countFeedBytes();
+    try (ResourceSampler resources = new ResourceSampler(() -> roles)) {
+      resources.resetCpuTime();
+      long startNanos = System.nanoTime();
+      liveSites.forEach(running -> running.loop().execute(running.live()::start));
+      uploadAndWait(PreparedSite::backlogBlocks);
+      double seconds = (System.nanoTime() - startNanos) / 1e9;
+      Map<String, ResourceUse> use = resources.measureUse();
+      Map<RunningSite, Long> lastTimestamps = new HashMap<>();
+      for (RunningSite running : liveSites) {
+        lastTimestamps.put(
+            running, CompletableFuture.supplyAsync(running.live()::stop, running.loop()).join());
+      }
+      waitUntil(
+          each -> each.site().getCommittedTimestamp() >= lastTimestamps.getOrDefault(each, 0L));
+      long finalCsn = sites.stream().mapToLong(each -> each.site().getCsn()).max().orElseThrow();
+      waitUntil(each -> each.site().getCsn() >= finalCsn);
+      reportFigures(seconds, use, countFeedBytes() - feedBytesBefore);
+      MemberCounters.fetchCounters(cluster).reportSince(countersBefore, report);
+    }
+  }
+
+  private void startSites(LocalCluster cluster, SiteEnvironments environments) {
+    List<String> members =
+        cluster.getNodes(ClusterNames.HEADQUARTERS).stream().map(ClusterNode::name).toList();
+    List<String> keptPartitions = new ArrayList<>();
+    for (PreparedSite site : prepared) {
+      List<String> kept =
+          new ArrayList<>(createSiteRecord(site.index()).subscriptions().getNames());
+      kept.removeAll(keptPartitions);
+      keptPartitions.addAll(kept);
+      Environment environment = environments.createEnvironment(site.getName());
+      EventLoop loop = environment.getMainLoop();
+      StandInSite standIn =
+          new StandInSite(
+              environment, site.getName(), site.index() + 1L, members, site.index(), kept);
+      LiveLoad live =
+          new LiveLoad(loop, standIn, site.source(), plan.liveWritesPerSecond(), liveLatencyMicros);
+      sites.add(new RunningSite(site, loop, standIn, live));
+    }
+  }
+
+  private void uploadAndWait(Function<PreparedSite, List<StampedBlock>> selectBlocks) {
+    for (RunningSite running : sites) {
+      running
+          .loop()
+          .execute(() -> running.site().addBlocks(selectBlocks.apply(running.prepared())));
+    }
+    waitUntil(
+        running -> {
+          List<StampedBlock> blocks = selectBlocks.apply(running.prepared());
+          return blocks.isEmpty()
+              || running.site().getCommittedTimestamp() >= blocks.getLast().timestamp();
+        });
+  }
+
+  /** Waits for {@code condition} at every site, and fails if the feed stalls. */
+  private void waitUntil(Predicate<RunningSite> condition) {
+    for (RunningSite running : sites) {
+      long progressNanos = System.nanoTime();
+      for (long timestamp = 0; !condition.test(running); ) {
+        if (running.site().getCommittedTimestamp() != timestamp) {
+          timestamp = running.site().getCommittedTimestamp();
+          progressNanos = System.nanoTime();
+        }
+        if (running.site().isTruncated()) {
+          throw new LoadException(
+              running.prepared().getName() + " fell behind the log; raise log.retention_bytes");
+        }
+        if (System.nanoTime() - progressNanos > TimeUnit.SECONDS.toNanos(STALL_TIMEOUT_SECONDS)) {
+          throw new LoadException(
+              running.prepared().getName() + " got no verdict for " + STALL_TIMEOUT_SECONDS + " s");
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+      }
+    }
+  }
+
+  private long countFeedBytes() {
+    return sites.stream().mapToLong(running -> running.site().getReceivedBytes()).sum();
+  }
+
+  private void reportFigures(double seconds, Map<String, ResourceUse> use, long feedBytes) {
+    double writeCount = prepared.stream().mapToLong(PreparedSite::backlogCount).sum();
+    long wireBytes =
+        prepared.stream()
+            .flatMap(site -> site.backlogBlocks().stream())
+            .mapToLong(each -> each.block().getSerializedSize())
+            .sum();
+    ResourceUse members = Objects.requireNonNull(use.get(COMMIT_ROLE));
+    report.putField("workload", plan.workload().name().toLowerCase(Locale.ROOT));
+    report.putField("seed", plan.seed());
+    report.putField("sites", plan.siteCount());
+    report.putField("writes", (long) writeCount);
+    report.putField("processor_count", Runtime.getRuntime().availableProcessors());
+    report.putFigure(Figure.HEAL_SECONDS, seconds);
+    report.putFigure(Figure.VERDICTS_PER_SECOND, writeCount / seconds);
+    if (liveLatencyMicros.getTotalCount() > 0) {
+      report.putField("live_verdict_p50_ms", liveLatencyMicros.getValueAtPercentile(50) / 1e3);
+      report.putFigure(
+          Figure.LIVE_VERDICT_P99_MS, liveLatencyMicros.getValueAtPercentile(99) / 1e3);
+    }
+    report.putFigure(Figure.WIRE_BYTES_PER_WRITE, wireBytes / writeCount);
+    report.putField("feed_bytes_per_write", feedBytes / writeCount);
+    report.putFigure(Figure.CPU_SECONDS, members.cpuSeconds());
+    report.putField(
+        "driver_cpu_seconds", Objects.requireNonNull(use.get(DRIVER_ROLE)).cpuSeconds());
+    report.putFigure(Figure.MAX_RSS_BYTES, members.maxRssBytes());
+  }
+
+  private void checkAnswers() {
+    AnswerCheck check = new AnswerCheck(report);
+    for (RunningSite running : sites) {
+      PreparedSite site = running.prepared();
+      check.addSite(
+          site.getName(),
+          sources.openSource(site.index()).writes(),
+          (long) site.initialCount() + site.backlogCount() + running.live().getWriteCount(),
+          running
+              .site()
+              .getChunksByPartition()
+              .getOrDefault(Catalog.getSetPartition(site.getName()), List.of()));
+    }
+    check.checkVerdicts();
+    for (RunningSite running : sites) {
+      running
+          .site()
+          .getChunksByPartition()
+          .forEach(
+              (partition, chunks) -> {
+                if (!partition.startsWith("_")) {
+                  check.checkRecords(partition, chunks);
+                }
+              });
+    }
+    report.putField("rejected_ratio", check.getRejectedRatio());
+  }
+}

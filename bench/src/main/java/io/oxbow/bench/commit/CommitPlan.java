@@ -1,0 +1,47 @@
+package io.oxbow.bench.commit;
+
+/**
+ * The sizes of one run.
+ *
+ * @param siteCount sites that upload a backlog
+ * @param writeCount the writes of all backlogs together
+ * @param keyCount the stock records of the workloads other than {@code STANDARD}
+ * @param liveSiteCount further sites without a backlog, whose verdict latency is measured
+ * @param liveWritesPerSecond the rate of each live site
+ */
+public record CommitPlan(
+    Workload workload,
+    long seed,
+    int siteCount,
+    int writeCount,
+    int keyCount,
+    int liveSiteCount,
+    int liveWritesPerSecond) {
+
+  /** What the backlogs consist of. */
+  public enum Workload {
+    /** Conditional stock reservations over keys that follow Zipf 0.99, each key at one site. */
+    RESERVATIONS,
+    /** The standard mix of freight procedures, with shared partitions. */
+    STANDARD,
+    /** Reservations over uniform keys, so that caches smaller than the data do not help. */
+    COLD
+  }
+
+  public CommitPlan {
+    if (siteCount < 1 || writeCount < siteCount || keyCount < siteCount) {
+      throw new IllegalArgumentException(
+          "siteCount %d must be positive, and at most writeCount %d and keyCount %d"
+              .formatted(siteCount, writeCount, keyCount));
+    }
+    if (liveSiteCount < 0 || liveWritesPerSecond < 1) {
+      throw new IllegalArgumentException(
+          "liveSiteCount %d must not be negative, and liveWritesPerSecond %d must be positive"
+              .formatted(liveSiteCount, liveWritesPerSecond));
+    }
+  }
+
+  int getTotalSiteCount() {
+    return siteCount + liveSiteCount;
+  }
+}

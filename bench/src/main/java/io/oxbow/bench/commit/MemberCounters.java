@@ -1,0 +1,55 @@
+package io.oxbow.bench.commit;
+
+import io.oxbow.bench.load.LoadException;
+import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.bench.report.Figure;
+import io.oxbow.cluster.ClusterNames;
+import io.oxbow.cluster.ClusterNode;
+import io.oxbow.cluster.LocalCluster;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The commit role's metrics, averaged over the members. */
+record MemberCounters(Map<String, Double> values) {
+  private static final Pattern SAMPLE =
+      Pattern.compile("^oxbow_commit_(\\w+?)(?:_total)?(?:\\{.*})? (\\S+)$", Pattern.MULTILINE);
+
+  static MemberCounters fetchCounters(LocalCluster cluster) {
+    Map<String, Double> values = new HashMap<>();
+    List<ClusterNode> members = cluster.getNodes(ClusterNames.HEADQUARTERS);
+    for (ClusterNode member : members) {
+      HttpResponse<String> response =
+          cluster
+              .getHttpClient()
+              .sendAsync(
+                  HttpRequest.newBuilder(member.url().resolve("/metrics")).build(),
+                  HttpResponse.BodyHandlers.ofString())
+              .join();
+      if (response.statusCode() != 200) {
+        throw new LoadException(member.name() + " answered /metrics with " + response.statusCode());
+      }
+      for (Matcher sample = SAMPLE.matcher(response.body()); sample.find(); ) {
+        values.merge(
+            sample.group(1), Double.parseDouble(sample.group(2)) / members.size(), Double::sum);
+      }
+    }
+    return new MemberCounters(values);
+  }
+
+  void reportSince(MemberCounters earlier, BenchmarkReport report) {
+    report.putFigure(Figure.EXECUTIONS, getValue("executions") - earlier.getValue("executions"));
+    for (String name : List.of("serial_executions", "store_reads", "flush_stalls")) {
+      report.putField(name, getValue(name) - earlier.getValue(name));
+    }
+    report.putField("compaction_debt_bytes", getValue("compaction_debt_bytes"));
+  }
+
+  private double getValue(String name) {
+    return values.getOrDefault(name, Double.NaN);
+  }
+}

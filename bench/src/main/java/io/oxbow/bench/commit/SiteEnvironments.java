@@ -1,0 +1,66 @@
+package io.oxbow.bench.commit;
+
+import io.oxbow.bench.load.LoadException;
+import io.oxbow.cluster.ClusterNode;
+import io.oxbow.cluster.LocalCluster;
+import io.oxbow.runtime.Environment;
+import io.oxbow.server.config.NodeConfiguration;
+import io.oxbow.server.config.ServerSettings;
+import io.oxbow.server.config.TlsFiles;
+import io.oxbow.server.config.Topology;
+import io.oxbow.server.process.NodeMetrics;
+import io.oxbow.server.process.NodeThreads;
+import io.oxbow.server.process.ProcessEnvironment;
+import io.oxbow.server.security.TlsContexts;
+import io.oxbow.server.transport.SocketNetwork;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The server's own transport under the identities of site nodes that are not running. */
+final class SiteEnvironments {
+  private static final int LOOP_COUNT = 2;
+  private static final long STOP_TIMEOUT_MILLIS = 10_000;
+
+  private final LocalCluster cluster;
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final List<NodeThreads> threads =
+      Stream.generate(() -> new NodeThreads(failure::set)).limit(LOOP_COUNT).toList();
+  private final NodeMetrics metrics = new NodeMetrics();
+  private int createdCount;
+
+  SiteEnvironments(LocalCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  Environment createEnvironment(String site) {
+    ClusterNode node = cluster.getNodes(site).getFirst();
+    Topology.Node self = cluster.getTopology().getNode(node.name());
+    TlsFiles files = NodeConfiguration.read(node.configurationFile()).tls();
+    TlsContexts tls = files == null ? null : TlsContexts.load(files, self);
+    NodeThreads shared = threads.get(createdCount++ % LOOP_COUNT);
+    SocketNetwork.Options options =
+        new SocketNetwork.Options(
+            self,
+            cluster::getTopology,
+            tls == null ? null : () -> tls,
+            null,
+            _ -> false,
+            ServerSettings.DEFAULTS.transport());
+    return new ProcessEnvironment(shared, new SocketNetwork(options, shared, metrics), metrics);
+  }
+
+  /** Stops the loops, and throws if one of their tasks failed. */
+  void stop() throws InterruptedException {
+    for (NodeThreads each : threads) {
+      if (!each.stopAll(STOP_TIMEOUT_MILLIS)) {
+        throw new LoadException("a site's loop did not stop");
+      }
+    }
+    Throwable cause = failure.get();
+    if (cause != null) {
+      throw new LoadException("a site failed: " + cause, cause);
+    }
+  }
+}

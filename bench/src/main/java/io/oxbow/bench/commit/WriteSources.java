@@ -1,0 +1,119 @@
+package io.oxbow.bench.commit;
+
+import io.oxbow.bench.workload.SiteWorkload;
+import io.oxbow.bench.workload.WorkloadShape;
+import io.oxbow.bench.workload.WorkloadWrite;
+import io.oxbow.bench.workload.ZipfSampler;
+import io.oxbow.checker.history.Operation;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Generates each site's writes, the same each time, so that the checker need not keep them. The
+ * reservations are those of the PostgreSQL comparison: 1 to 5 units from an initial 1,000, with the
+ * ranks of one fleet-wide distribution scattered over the sites. Thread-safe.
+ */
+final class WriteSources {
+  private static final long INITIAL_STOCK = 1_000;
+  private static final int MAX_QUANTITY = 5;
+  private static final int SESSIONS_PER_SITE = 30;
+
+  /** Near the golden ratio of a million, which scatters neighbouring ranks. */
+  private static final long RANK_MULTIPLIER = 618_033;
+
+  /** A site's writes: {@code initialCount} that create its records, and then the workload. */
+  record Source(int initialCount, int backlogCount, Iterator<WorkloadWrite> writes) {}
+
+  private final CommitPlan plan;
+  private final List<int[]> skusBySite;
+
+  WriteSources(CommitPlan plan) {
+    this.plan = plan;
+    skusBySite = plan.workload() == CommitPlan.Workload.STANDARD ? List.of() : drawSkus(plan);
+  }
+
+  /** Returns a site's writes from the start. Those of a live site never end. */
+  Source openSource(int siteIndex) {
+    if (siteIndex < skusBySite.size()) {
+      return openReservations(siteIndex);
+    }
+    SiteWorkload workload =
+        new SiteWorkload(
+            WorkloadShape.createStandard(plan.seed(), plan.getTotalSiteCount()), siteIndex);
+    List<WorkloadWrite> initial = workload.createInitialWrites();
+    return new Source(
+        initial.size(),
+        siteIndex < plan.siteCount() ? plan.writeCount() / plan.siteCount() : 0,
+        Stream.concat(initial.stream(), Stream.generate(workload::nextWrite)).iterator());
+  }
+
+  private Source openReservations(int siteIndex) {
+    String partition = WorkloadShape.getSiteName(siteIndex);
+    int firstSku = getFirstSku(siteIndex);
+    int skuCount = getFirstSku(siteIndex + 1) - firstSku;
+    int[] skus = skusBySite.get(siteIndex);
+    SplittableRandom random = new SplittableRandom(plan.seed() + siteIndex).split();
+    List<String> sessions =
+        IntStream.range(0, SESSIONS_PER_SITE).mapToObj(index -> partition + "-" + index).toList();
+    long[] sequences = new long[SESSIONS_PER_SITE];
+    Iterator<WorkloadWrite> writes =
+        IntStream.range(-skuCount, skus.length)
+            .mapToObj(
+                index -> {
+                  Operation operation =
+                      index < 0
+                          ? createReceipt(partition, firstSku + skuCount + index)
+                          : createReservation(partition, skus[index], index, random);
+                  int session = random.nextInt(SESSIONS_PER_SITE);
+                  return new WorkloadWrite(
+                      session, sessions.get(session), ++sequences[session], operation, 0, false);
+                })
+            .iterator();
+    return new Source(skuCount, skus.length, writes);
+  }
+
+  private static Operation createReceipt(String partition, int sku) {
+    return new Operation(
+        "receive_stock",
+        Map.of("partition", partition, "sku", "S" + sku, "quantity", INITIAL_STOCK));
+  }
+
+  private static Operation createReservation(
+      String partition, int sku, int index, SplittableRandom random) {
+    long quantity = random.nextInt(1, MAX_QUANTITY + 1);
+    return new Operation(
+        "reserve_stock",
+        Map.of(
+            "partition",
+            partition,
+            "sku",
+            "S" + sku,
+            "reservation_id",
+            Integer.toString(index + 1),
+            "quantity",
+            quantity));
+  }
+
+  private int getFirstSku(int siteIndex) {
+    return (int) Math.ceilDiv((long) siteIndex * plan.keyCount(), plan.siteCount());
+  }
+
+  private static List<int[]> drawSkus(CommitPlan plan) {
+    List<IntStream.Builder> skus =
+        Stream.generate(IntStream::builder).limit(plan.siteCount()).toList();
+    SplittableRandom random = new SplittableRandom(plan.seed());
+    ZipfSampler ranks = new ZipfSampler(plan.keyCount());
+    for (int index = 0; index < plan.writeCount(); index++) {
+      long sku =
+          plan.workload() == CommitPlan.Workload.COLD
+              ? random.nextInt(plan.keyCount())
+              : (ranks.nextRank(random) + 1) * RANK_MULTIPLIER % plan.keyCount();
+      skus.get((int) (sku * plan.siteCount() / plan.keyCount())).add((int) sku);
+    }
+    return skus.stream().map(builder -> builder.build().toArray()).toList();
+  }
+}

@@ -1,0 +1,89 @@
+package io.oxbow.cli.bench;
+
+import io.oxbow.bench.commit.CommitBenchmark;
+import io.oxbow.bench.commit.CommitPlan;
+import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.cli.CommandException;
+import java.io.IOException;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "commit",
+    description = "Measures how fast the commit group alone gives backlogs their verdicts.")
+final class CommitCommand extends ReportCommand {
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "One of reservations, standard and cold. Default: reservations.")
+  CommitPlan.Workload workload = CommitPlan.Workload.RESERVATIONS;
+
+  @Option(
+      names = "--sites",
+      paramLabel = "N",
+      description = "Sites with a backlog. Default: ${DEFAULT-VALUE}.")
+  int siteCount = 16;
+
+  @Option(
+      names = "--writes",
+      paramLabel = "N",
+      description = "Writes in all backlogs together. Default: ${DEFAULT-VALUE}.")
+  int writeCount = 6_000_000;
+
+  @Option(
+      names = "--keys",
+      paramLabel = "N",
+      description = "Stock records. Default: 1000000, or 10000000 for the cold workload.")
+  @Nullable Integer keyCount;
+
+  @Option(
+      names = "--live-sites",
+      paramLabel = "N",
+      description = "Further sites whose verdict latency is measured. Default: ${DEFAULT-VALUE}.")
+  int liveSiteCount = 2;
+
+  @Option(
+      names = "--live-rate",
+      paramLabel = "N",
+      description = "Writes a second at each live site. Default: ${DEFAULT-VALUE}.")
+  int liveWritesPerSecond = 133;
+
+  @Option(names = "--seed", paramLabel = "S", description = "Default: a new one.")
+  long seed = RandomGenerator.getDefault().nextInt(Integer.MAX_VALUE);
+
+  @Mixin LocalOptions localOptions = new LocalOptions();
+
+  @Override
+  BenchmarkReport createReport() throws IOException {
+    boolean isCold = workload == CommitPlan.Workload.COLD;
+    CommitPlan plan;
+    try {
+      plan =
+          new CommitPlan(
+              workload,
+              seed,
+              siteCount,
+              writeCount,
+              keyCount != null ? keyCount : isCold ? 10_000_000 : 1_000_000,
+              liveSiteCount,
+              liveWritesPerSecond);
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(String.valueOf(e.getMessage()), e);
+    }
+    // Small caches make the cold workload's data about ten times a member's memory for records.
+    Map<String, String> settings =
+        isCold
+            ? Map.of("pipeline.cache_bytes", "33554432", "pipeline.store_memory_bytes", "33554432")
+            : Map.of();
+    try {
+      return CommitBenchmark.runBenchmark(plan, localOptions.createSetup(settings));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CommandException("interrupted", e);
+    }
+  }
+}

@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
     description = "Runs whole clusters under faults, each on one thread from a seed.")
 final class SimulateCommand implements Callable<Integer> {
   private static final int MAX_REPORTED_SEEDS = 20;
-  private static final int MAX_REPORTED_VIOLATIONS = 3;
+  private static final int MAX_REPORTED_VIOLATIONS = 10;
 
   @Option(
       names = "--seeds",

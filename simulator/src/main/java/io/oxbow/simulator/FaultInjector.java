@@ -86,8 +86,7 @@ final class FaultInjector {
     meanGapMillis = random.nextInt(200, 1500);
     for (SimulatedNode node : simulation.getNodes()) {
       node.setFailureHandler(cause -> handleFailure(node, cause));
-      simulation.schedule(
-          random.nextInt(8000), () -> backups.put(node.getName(), node.getDisk().copy()));
+      simulation.schedule(random.nextInt(8000), () -> takeBackup(node));
     }
     scheduleNextFault();
   }
@@ -196,6 +195,13 @@ final class FaultInjector {
       node.crash();
     }
     scheduleRepair(node.getName(), () -> repairNode(node));
+  }
+
+  private void takeBackup(SimulatedNode node) {
+    // Restoring a damaged copy would be two faults counted as one.
+    if (!nodesWithDamage.contains(node.getName())) {
+      backups.put(node.getName(), node.getDisk().copy());
+    }
   }
 
   private void loseDisk(SimulatedNode node, Kind kind) {

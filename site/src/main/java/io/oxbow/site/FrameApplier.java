@@ -93,10 +93,7 @@ final class FrameApplier {
 
   /** Starts to apply the next durable frames, if there are any and there is room. */
   void applyNextFrames() {
-    if (applying
-        || queuedBytes >= maxQueuedBytes
-        || batches.size() >= MAX_QUEUED_BATCHES
-        || latest.getCsn() >= commitLog.getDurableCsn()) {
+    if (applying || isQueueFull() || latest.getCsn() >= commitLog.getDurableCsn()) {
       return;
     }
     applying = true;
@@ -111,6 +108,20 @@ final class FrameApplier {
                 addBatch(batch);
               });
         });
+  }
+
+  /**
+   * Empties a full queue by forgetting what changed, at the price of replaying the whole tail. The
+   * queue may be waiting for a peer's disk while that peer waits for a snapshot of a later prefix.
+   */
+  void collapseFullQueue() {
+    if (isQueueFull()) {
+      while (batches.size() > 1) {
+        batches.removeFirst().prefix().close();
+      }
+      queuedBytes = 0;
+      addSnapshot(batches.removeFirst().prefix());
+    }
   }
 
   /** Queues the prefix of a snapshot that was installed while this was idle. */
@@ -146,6 +157,10 @@ final class FrameApplier {
     return snapshot
         ? new Batch(prefix, null, null, 0)
         : new Batch(prefix, changes, verdictSequences, 0);
+  }
+
+  private boolean isQueueFull() {
+    return queuedBytes >= maxQueuedBytes || batches.size() >= MAX_QUEUED_BATCHES;
   }
 
   private void addBatch(Batch batch) {

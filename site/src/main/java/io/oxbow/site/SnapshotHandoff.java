@@ -138,6 +138,9 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   /** Continues whatever waited for frames to be applied. */
   void advance() {
+    if (state == State.DRAINING || !viewRequests.isEmpty()) {
+      applier.collapseFullQueue();
+    }
     MessageLink link = sourceLink;
     if (state == State.DRAINING && link != null && applier.isIdle()) {
       state = State.TRANSFERRING;

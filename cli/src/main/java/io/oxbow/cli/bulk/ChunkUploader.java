@@ -19,8 +19,9 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * Sends chunk n as write n of the import's session. Each write requires the one before it, so the
- * committed chunks are always a prefix, and the session itself is the restart checkpoint.
+ * One of an import's parallel sessions. Sends its chunk n as write n. Each write requires the one
+ * before it, so the committed chunks are always a prefix, and the session itself is the restart
+ * checkpoint.
  *
  * <p>The reading thread calls it. One batch is in flight on another thread meanwhile.
  */
@@ -37,11 +38,11 @@ final class ChunkUploader implements Consumer<Chunker.Chunk> {
   private List<WriteBody> batch = new ArrayList<>();
   private int batchCharacters;
   private long sequence;
-  private long recordCount;
+  private long batchRecordCount;
   private long skippedRecordCount;
   private CompletableFuture<?> inFlight = CompletableFuture.completedFuture(null);
 
-  /** {@code progress} receives the number of committed records. */
+  /** {@code progress} receives the number of records in each committed or skipped group. */
   ChunkUploader(OxbowClient client, String session, long committedSequence, LongConsumer progress) {
     this.client = client;
     this.session = session;
@@ -51,11 +52,12 @@ final class ChunkUploader implements Consumer<Chunker.Chunk> {
 
   @Override
   public void accept(Chunker.Chunk chunk) {
-    recordCount += chunk.recordCount();
     if (++sequence <= committedSequence) {
-      skippedRecordCount = recordCount;
+      skippedRecordCount += chunk.recordCount();
+      progress.accept(chunk.recordCount());
       return;
     }
+    batchRecordCount += chunk.recordCount();
     ObjectNode arguments =
         JsonNodeFactory.instance.objectNode().put("partition", chunk.partition());
     arguments.putRawValue("records", new RawValue(chunk.recordsJson()));
@@ -83,7 +85,8 @@ final class ChunkUploader implements Consumer<Chunker.Chunk> {
   private void startBatch() {
     awaitBatch();
     List<WriteBody> remaining = batch;
-    long countAfterBatch = recordCount;
+    long recordCount = batchRecordCount;
+    batchRecordCount = 0;
     batch = new ArrayList<>();
     batchCharacters = 0;
     inFlight =
@@ -95,7 +98,7 @@ final class ChunkUploader implements Consumer<Chunker.Chunk> {
                         + RETRY_TIMEOUT.toSeconds()
                         + " s; run the command again to resume");
               }
-              progress.accept(countAfterBatch);
+              progress.accept(recordCount);
             },
             Thread.ofPlatform().daemon()::start);
   }

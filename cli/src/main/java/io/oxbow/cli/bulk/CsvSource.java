@@ -1,15 +1,12 @@
 package io.oxbow.cli.bulk;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
 import io.oxbow.cli.JsonInput;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -27,7 +24,7 @@ import java.util.regex.Pattern;
  */
 final class CsvSource implements RecordSource {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
-  private static final int MAX_ROWS_BEFORE_HEADER = 50;
+  private static final int MAX_HEADER_LINE_NUMBER = 50;
   private static final Pattern NUMBER = Pattern.compile("[-+(]?[\\d.,' \u00A0]*\\d[-)%]?");
   private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
 
@@ -50,17 +47,12 @@ final class CsvSource implements RecordSource {
   public void readRecords(Consumer<ImportRecord> consumer) throws IOException {
     Header header = findHeader();
     RowConverter converter = new RowConverter(header);
-    long lineNumber = header.lineNumber();
-    try (CsvReader<CsvRecord> reader = openReader(header.delimiter())) {
-      for (CsvRecord row : reader) {
-        lineNumber = row.getStartingLineNumber();
-        if (lineNumber > header.lineNumber() && !isBlank(row)) {
+    try (CsvRows rows = new CsvRows(file, layout.encoding(), header.delimiter())) {
+      for (CsvRows.Row row = rows.readRow(); row != null; row = rows.readRow()) {
+        if (row.lineNumber() > header.lineNumber() && !isBlank(row)) {
           consumer.accept(converter.convertRow(row));
         }
       }
-    } catch (CsvParseException e) {
-      throw new InputException(
-          lineNumber + 1, Objects.requireNonNullElse(e.getCause(), e).getMessage() + "");
     }
     converter.checkUndeclaredColumns();
   }
@@ -71,18 +63,17 @@ final class CsvSource implements RecordSource {
     expectedNames.addAll(declaredTypes.keySet());
     Header best = null;
     for (char delimiter : DELIMITERS) {
-      try (CsvReader<CsvRecord> reader = openReader(delimiter)) {
-        Iterator<CsvRecord> rows = reader.iterator();
-        for (int index = 0; index <= MAX_ROWS_BEFORE_HEADER && rows.hasNext(); index++) {
-          CsvRecord row = rows.next();
-          List<String> names = row.getFields().stream().map(CsvSource::normalizeName).toList();
-          if (names.containsAll(expectedNames)
-              && (best == null || row.getStartingLineNumber() < best.lineNumber())) {
-            row.getFields().forEach(cell -> layout.checkDecoded(row.getStartingLineNumber(), cell));
-            best = new Header(delimiter, row.getStartingLineNumber(), names);
+      try (CsvRows rows = new CsvRows(file, layout.encoding(), delimiter)) {
+        long lastLineNumber = best == null ? MAX_HEADER_LINE_NUMBER : best.lineNumber() - 1;
+        CsvRows.Row row;
+        while ((row = rows.readRow()) != null && row.lineNumber() <= lastLineNumber) {
+          List<String> names = Arrays.stream(row.cells()).map(CsvSource::normalizeName).toList();
+          if (names.containsAll(expectedNames)) {
+            best = new Header(delimiter, row.lineNumber(), names);
+            break;
           }
         }
-      } catch (CsvParseException _) {
+      } catch (InputException _) {
         // With the wrong delimiter, quotes appear in the wrong places.
       }
     }
@@ -97,16 +88,8 @@ final class CsvSource implements RecordSource {
                       ? "; for other files pass a key such as --key 'stock/{sku}'"
                       : ""));
     }
+    layout.checkDecoded(best.lineNumber(), best.columnNames().toString());
     return best;
-  }
-
-  private CsvReader<CsvRecord> openReader(char delimiter) throws IOException {
-    return CsvReader.builder()
-        .fieldSeparator(delimiter)
-        .detectBomHeader(true)
-        .allowExtraFields(true)
-        .allowMissingFields(true)
-        .ofCsvRecord(file, layout.encoding());
   }
 
   /** Turns {@code " Pallet ID"} into {@code pallet_id}. */
@@ -131,9 +114,9 @@ final class CsvSource implements RecordSource {
     return Character.isWhitespace(character) || Character.isSpaceChar(character);
   }
 
-  private static boolean isBlank(CsvRecord row) {
-    for (int index = 0; index < row.getFieldCount(); index++) {
-      if (!trimCell(row.getField(index)).isEmpty()) {
+  private static boolean isBlank(CsvRows.Row row) {
+    for (int index = 0; index < row.cells().length; index++) {
+      if (!trimCell(row.cells()[index]).isEmpty()) {
         return false;
       }
     }
@@ -182,8 +165,8 @@ final class CsvSource implements RecordSource {
       generator = JsonInput.MAPPER.createGenerator(value).setRootValueSeparator(null);
     }
 
-    ImportRecord convertRow(CsvRecord row) throws IOException {
-      long lineNumber = row.getStartingLineNumber();
+    ImportRecord convertRow(CsvRows.Row row) throws IOException {
+      long lineNumber = row.lineNumber();
       readCells(row);
       String partition =
           layout.partition().expandFields(lineNumber, field -> getAddressCell(lineNumber, field));
@@ -221,18 +204,18 @@ final class CsvSource implements RecordSource {
           });
     }
 
-    private void readCells(CsvRecord row) {
-      long lineNumber = row.getStartingLineNumber();
-      if (row.getFieldCount() < columnCount) {
+    private void readCells(CsvRows.Row row) {
+      long lineNumber = row.lineNumber();
+      if (row.cells().length < columnCount) {
         throw new InputException(
             lineNumber,
             "the row has %d fields, but the header has %d"
-                .formatted(row.getFieldCount(), columnCount));
+                .formatted(row.cells().length, columnCount));
       }
-      for (int index = 0; index < row.getFieldCount(); index++) {
-        layout.checkDecoded(lineNumber, row.getField(index));
+      for (int index = 0; index < row.cells().length; index++) {
+        layout.checkDecoded(lineNumber, row.cells()[index]);
         // An exported file is exact, so its cells are not trimmed.
-        String cell = layout.key() == null ? row.getField(index) : trimCell(row.getField(index));
+        String cell = layout.key() == null ? row.cells()[index] : trimCell(row.cells()[index]);
         if (!cell.isEmpty() && header.columnNames().size() <= index) {
           throw new InputException(
               lineNumber,

@@ -20,11 +20,17 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -40,6 +46,9 @@ import picocli.CommandLine.Parameters;
         "%nExample: oxbow import stock.csv --partition region-01 --key 'stock/{sku}'"
             + " --type available=integer")
 public final class ImportCommand implements Callable<Integer> {
+  /** Chunks take turns in this many sessions, so that commit latency does not limit the rate. */
+  private static final int SESSION_COUNT = 4;
+
   private record Summary(long recordCount, long importedCount, double seconds) {}
 
   private record Checkpoint(String session, long committedSequence) {}
@@ -136,7 +145,11 @@ public final class ImportCommand implements Callable<Integer> {
       throws IOException, NoSuchAlgorithmException {
     OxbowClient client =
         new OxbowClient(connection.createOptions().setFailoverTimeout(Duration.ofSeconds(10)));
-    Checkpoint checkpoint = findCheckpoint(client, computeImportId());
+    String importId = computeImportId();
+    List<Checkpoint> checkpoints =
+        IntStream.range(0, SESSION_COUNT)
+            .mapToObj(index -> findCheckpoint(client, importId + "-" + index))
+            .toList();
     long totalCount =
         InputCheck.checkRecords(
             consumer ->
@@ -147,19 +160,28 @@ public final class ImportCommand implements Callable<Integer> {
                         meter.reportProgress("Checked %,d lines", record.lineNumber());
                       }
                     }));
-    ChunkUploader uploader =
-        new ChunkUploader(
-            client,
-            checkpoint.session(),
-            checkpoint.committedSequence(),
-            count -> meter.reportProgress("Committed %,d of %,d records", count, totalCount));
-    Chunker chunker = new Chunker(uploader);
+    AtomicLong committedCount = new AtomicLong();
+    LongConsumer progress =
+        count ->
+            meter.reportProgress(
+                "Committed %,d of %,d records", committedCount.addAndGet(count), totalCount);
+    Deque<ChunkUploader> uploaders = new ArrayDeque<>();
+    for (Checkpoint checkpoint : checkpoints) {
+      uploaders.add(
+          new ChunkUploader(
+              client, checkpoint.session(), checkpoint.committedSequence(), progress));
+    }
+    Chunker chunker =
+        new Chunker(
+            chunk -> {
+              uploaders.element().accept(chunk);
+              uploaders.add(uploaders.remove());
+            });
     source.readRecords(chunker);
     chunker.flushChunks();
-    uploader.finishUpload();
-    printSummary(
-        new Summary(
-            totalCount, totalCount - uploader.getSkippedRecordCount(), meter.getElapsedSeconds()));
+    uploaders.forEach(ChunkUploader::finishUpload);
+    long skippedCount = uploaders.stream().mapToLong(ChunkUploader::getSkippedRecordCount).sum();
+    printSummary(new Summary(totalCount, totalCount - skippedCount, meter.getElapsedSeconds()));
   }
 
   private void printSummary(Summary summary) {
@@ -210,9 +232,16 @@ public final class ImportCommand implements Callable<Integer> {
   private String computeImportId() throws IOException, NoSuchAlgorithmException {
     MessageDigest digest = MessageDigest.getInstance("SHA-256");
     String options =
-        "%d %s %s %s %s %s %s\n"
+        "%d %d %s %s %s %s %s %s\n"
             .formatted(
-                Chunker.VERSION, partition, key, new TreeMap<>(types), format, encoding, runName);
+                Chunker.VERSION,
+                SESSION_COUNT,
+                partition,
+                key,
+                new TreeMap<>(types),
+                format,
+                encoding,
+                runName);
     digest.update(options.getBytes(UTF_8));
     try (InputStream input = Files.newInputStream(file)) {
       input.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));

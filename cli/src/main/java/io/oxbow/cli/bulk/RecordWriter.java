@@ -2,51 +2,45 @@ package io.oxbow.cli.bulk;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import org.apache.commons.csv.CSVFormat;
 
 /** Writes a partition's records in an export format. The caller flushes and closes the writer. */
 final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
   private final Writer writer;
   private final String partition;
   private final List<String> fields;
-  private final @Nullable CsvWriter csv;
+  private final FileFormat format;
   private long recordCount;
 
   /** A CSV file has a column for each of {@code fields}, or without any, one of JSON values. */
-  RecordWriter(Writer writer, FileFormat format, String partition, List<String> fields) {
+  RecordWriter(Writer writer, FileFormat format, String partition, List<String> fields)
+      throws IOException {
     this.writer = writer;
     this.partition = partition;
     this.fields = fields;
-    this.csv = format == FileFormat.CSV ? CsvWriter.builder().bufferSize(0).build(writer) : null;
-    if (csv != null) {
+    this.format = format;
+    if (format == FileFormat.CSV) {
       List<String> header = new ArrayList<>(List.of("partition", "key"));
       header.addAll(fields.isEmpty() ? List.of(ImportLayout.EXPORTED_VALUE) : fields);
-      csv.writeRecord(header.stream().map(SpreadsheetText::protectText).toList());
+      CSVFormat.RFC4180.printRecord(
+          writer, header.stream().map(SpreadsheetText::protectText).toArray());
     }
   }
 
   @Override
   public void accept(PartitionSnapshot.Entry entry) {
     recordCount++;
-    if (csv != null) {
-      csv.writeRecord(formatRow(entry));
-      return;
-    }
-    JsonNode line =
-        JsonNodeFactory.instance
-            .objectNode()
-            .put("partition", partition)
-            .put("key", entry.key())
-            .set(ImportLayout.EXPORTED_VALUE, entry.value());
     try {
-      writer.write(line + "\n");
+      switch (format) {
+        case CSV -> CSVFormat.RFC4180.printRecord(writer, formatRow(entry).toArray());
+        case JSONL -> writer.write(formatLine(entry) + "\n");
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -54,6 +48,14 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
 
   long getRecordCount() {
     return recordCount;
+  }
+
+  private JsonNode formatLine(PartitionSnapshot.Entry entry) {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("partition", partition)
+        .put("key", entry.key())
+        .set(ImportLayout.EXPORTED_VALUE, entry.value());
   }
 
   private List<String> formatRow(PartitionSnapshot.Entry entry) {

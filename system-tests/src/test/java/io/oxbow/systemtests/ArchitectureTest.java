@@ -1,0 +1,168 @@
+package io.oxbow.systemtests;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class ArchitectureTest {
+  /** A module may use only those on the lines above its own. */
+  private static final List<List<String>> LAYERS =
+      List.of(
+          List.of("api", "runtime"),
+          List.of("client", "storage", "engine"),
+          List.of("freight", "replay", "replication", "consensus", "checker"),
+          List.of("service"),
+          List.of("site", "commit"),
+          List.of("server", "simulator"),
+          List.of("cluster"),
+          List.of("bench"),
+          List.of("cli"));
+
+  private static final String[] PROTOCOL_PACKAGES =
+      toPackages(List.of("site", "commit", "consensus", "replication", "replay", "service"));
+
+  private static final Pattern THREADS =
+      Pattern.compile(
+          "java\\.lang\\.Thread\\.(?!currentThread).*|java\\.lang\\.Object\\.wait\\(.*"
+              + "|java\\.util\\.Timer\\..*|.*\\.parallel(Stream|Sort)?\\(.*"
+              + "|java\\.util\\.concurrent\\.(Executors|\\w*ThreadPoolExecutor|ForkJoinPool)\\..*"
+              + "|java\\.util\\.concurrent\\.CompletableFuture\\.\\w+Async\\((?!.*Executor\\)).*");
+  private static final Pattern SYSTEM_TIME =
+      Pattern.compile(
+          "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(\\)|java\\.time\\.\\w+\\.now\\(\\)"
+              + "|java\\.time\\.(Clock|InstantSource)\\.system.*|java\\.util\\.Date\\.<init>\\(\\)");
+  private static final Pattern UNSEEDED_RANDOMNESS =
+      Pattern.compile(
+          "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)|java\\.lang\\.Math\\.random\\(\\)"
+              + "|java\\.util\\.concurrent\\.ThreadLocalRandom\\..*|java\\.security\\.SecureRandom\\..*"
+              + "|java\\.util\\.UUID\\.randomUUID\\(\\)|java\\.util\\.Collections\\.shuffle\\([^,]*\\)");
+
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("io.oxbow");
+
+  @Test
+  void everyModuleHasLayer() {
+    classes()
+        .that()
+        .resideOutsideOfPackage("io.oxbow.testkit..")
+        .should()
+        .resideInAnyPackage(toPackages(LAYERS.stream().flatMap(List::stream).toList()))
+        .check(CLASSES);
+  }
+
+  @Test
+  void dependenciesPointDownward() {
+    for (int layer = 0; layer < LAYERS.size(); layer++) {
+      for (String module : LAYERS.get(layer)) {
+        List<String> forbidden = new ArrayList<>();
+        LAYERS.subList(layer, LAYERS.size()).forEach(forbidden::addAll);
+        forbidden.remove(module);
+        noClasses()
+            .that()
+            .resideInAnyPackage(toPackages(List.of(module)))
+            .should()
+            .dependOnClassesThat()
+            .resideInAnyPackage(toPackages(forbidden))
+            .check(CLASSES);
+      }
+    }
+  }
+
+  @Test
+  void protocolLogicStartsNoThreads() {
+    checkProtocolLogicAvoids(THREADS);
+  }
+
+  @Test
+  void protocolLogicReadsNoSystemTime() {
+    checkProtocolLogicAvoids(SYSTEM_TIME);
+  }
+
+  @Test
+  void protocolLogicUsesOnlySeededRandomness() {
+    checkProtocolLogicAvoids(UNSEEDED_RANDOMNESS);
+  }
+
+  @Test
+  void protocolLogicOpensNoSockets() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PROTOCOL_PACKAGES)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "io.netty..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void checkerIsIndependentOfEngine() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.oxbow.checker..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toPackages(List.of("engine", "freight")))
+        .check(CLASSES);
+  }
+
+  @Test
+  void clientNeedsOnlyApiAndJackson() {
+    classes()
+        .that()
+        .resideInAnyPackage(toPackages(List.of("client", "api")))
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(
+            "io.oxbow.client..",
+            "io.oxbow.api..",
+            "java..",
+            "javax..",
+            "com.fasterxml.jackson..",
+            "org.jspecify..",
+            "")
+        .check(CLASSES);
+  }
+
+  @Test
+  void storeKnowsNothingOfFreight() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PROTOCOL_PACKAGES)
+        .or()
+        .resideInAPackage("io.oxbow.server..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.oxbow.freight..")
+        .check(CLASSES);
+  }
+
+  private static void checkProtocolLogicAvoids(Pattern methods) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(PROTOCOL_PACKAGES)
+        .or()
+        .resideInAPackage("io.oxbow.engine..")
+        .should()
+        .accessTargetWhere(
+            describe(
+                "the target matches " + methods,
+                (JavaAccess<?> access) ->
+                    methods.matcher(access.getTarget().getFullName()).matches()))
+        .check(CLASSES);
+  }
+
+  private static String[] toPackages(List<String> modules) {
+    return modules.stream().map(module -> "io.oxbow." + module + "..").toArray(String[]::new);
+  }
+}

@@ -1,0 +1,202 @@
+package io.oxbow.systemtests;
+
+import static io.oxbow.systemtests.Commands.runCommand;
+import static io.oxbow.systemtests.Commands.runForError;
+import static io.oxbow.systemtests.Commands.runForJson;
+import static io.oxbow.systemtests.Commands.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.client.Freight;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.View;
+import io.oxbow.cluster.LocalCluster;
+import io.oxbow.cluster.fleet.ProcessGroup;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class CommandLineTest {
+  private static final String IMPORT_STOCK =
+      "import %s --partition %s --key stock/{sku} --type available=integer --dir %s";
+
+  @TempDir private static Path files;
+  private static Path directory;
+
+  @BeforeAll
+  static void startCluster() {
+    directory = files.resolve("a cluster");
+    startDetachedCluster("--sites 1 --base-port 0");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    runForJson("cluster stop --dir %s", directory);
+  }
+
+  @Test
+  void writeAtCutSiteGetsItsVerdictAfterHealing() {
+    runForJson("fault cut site-001 --dir %s", directory);
+    JsonNode write =
+        runForJson(
+            "write receive_stock partition=region-01 sku=A100 quantity=5 --session cli --site site-001 --dir %s",
+            directory);
+    assertThat(write.path("status").asText()).isEqualTo("tentative");
+    assertThat(runCommand("get region-01 stock/A100 --site site-001 --dir %s", directory).output())
+        .isEqualTo("stock/A100  {\"available\":5}  (tentative)\n");
+    assertThat(runForError("get region-01/stock/A100 --dir %s", directory))
+        .contains("does not exist");
+    runForJson("fault heal site-001 --dir %s", directory);
+    JsonNode verdict = runForJson("verdict cli 1 --wait 60s --site site-001 --dir %s", directory);
+    assertThat(verdict.path("status").asText()).isEqualTo("committed");
+    JsonNode page =
+        runForJson("scan region-01 --prefix stock/A1 --view latest --dir %s", directory);
+    assertThat(page.at("/records/0/value/available").asInt()).isEqualTo(5);
+  }
+
+  @Test
+  void stopEndsPausedNodesAndStartKeepsData() {
+    runForJson(
+        "write create_pallet partition=global pallet_id=P1 location=yard --wait 60s --dir %s",
+        directory);
+    JsonNode status = runForJson("cluster status --dir %s", directory);
+    assertThat(status.at("/nodes/0").fieldNames())
+        .toIterable()
+        .containsExactly(
+            "name", "site", "url", "pid", "data_dir", "ready", "leader", "csn", "tentative_count");
+    List<ProcessHandle> processes =
+        status
+            .path("nodes")
+            .valueStream()
+            .map(node -> ProcessHandle.of(node.path("pid").asLong()).orElseThrow())
+            .toList();
+    runForJson("fault pause site-001-b --dir %s", directory);
+    runForJson("cluster stop --dir %s", directory);
+    assertThat(processes).hasSize(8).noneMatch(ProcessGroup::isRunning);
+    startDetachedCluster("--set log.retention_bytes=100000000");
+    JsonNode pallet =
+        runForJson("get global/pallet/P1 --view latest --site site-001 --dir %s", directory);
+    assertThat(pallet.at("/value/location").asText()).isEqualTo("yard");
+  }
+
+  @Test
+  void procedureRoundTripsThroughShowAndRegister() throws Exception {
+    JsonNode definition = runForJson("procedure show receive_stock --dir %s", directory);
+    Path file = files.resolve("procedure.json");
+    Files.writeString(file, definition.toString().replace("receive_stock", "restock"));
+    runForJson("procedure register %s --dir %s", file, directory);
+    waitUntil(
+        "the procedure is listed",
+        () -> runCommand("procedure list --dir %s", directory).output().contains("restock"));
+    runForJson("write restock partition=other sku=A quantity=1 --wait 60s --dir %s", directory);
+  }
+
+  @Test
+  void interruptedImportResumesAndExportRoundTrips() throws Exception {
+    int recordCount = 150_000;
+    Path input = createStockFile("resume.csv", recordCount, 7);
+    Process first = Commands.createProcess(files, IMPORT_STOCK, input, "resume", directory).start();
+    try (LocalCluster cluster = LocalCluster.attach(directory)) {
+      OxbowClient client = cluster.createAdminClient();
+      waitUntil(
+          "a chunk commits", () -> client.getRecord("resume", "stock/S0", View.LATEST).isPresent());
+      first.destroyForcibly().waitFor();
+      client.sendWrite(new Freight("resume").receiveStock("S0", 1), Duration.ofSeconds(60));
+    } finally {
+      first.destroyForcibly();
+    }
+    JsonNode summary = runForJson(IMPORT_STOCK, input, "resume", directory);
+    assertThat(summary.path("imported_count").asInt()).isLessThan(recordCount);
+    assertThat(runForJson(IMPORT_STOCK, input, "resume", directory).path("imported_count").asInt())
+        .isZero();
+
+    Path exported = files.resolve("resume.jsonl");
+    runForJson("export resume --output %s --dir %s", exported, directory);
+    assertThat(Files.readAllLines(exported))
+        .hasSize(recordCount)
+        .startsWith("{\"partition\":\"resume\",\"key\":\"stock/S0\",\"value\":{\"available\":8}}");
+    Path copy = files.resolve("copy.jsonl");
+    runForJson("import %s --partition copy --dir %s", exported, directory);
+    runForJson("export copy --output %s --dir %s", copy, directory);
+    assertThat(
+            Files.readString(copy)
+                .replace("\"copy\"", "\"resume\"")
+                .equals(Files.readString(exported)))
+        .isTrue();
+  }
+
+  @Test
+  void refusedFileLoadsNothing() throws Exception {
+    Path input = createStockFile("refused.csv", 5000, 1);
+    Files.writeString(input, Files.readString(input) + "\nLAST,many");
+    assertThat(runForError(IMPORT_STOCK, input, "refused", directory))
+        .contains("line 5002", "\"many\"");
+    assertThat(runForJson("scan refused --view latest --dir %s", directory).path("records"))
+        .isEmpty();
+  }
+
+  /** Each write changes a record on the first page and one on the last. */
+  @Test
+  void exportIsConsistentUnderWrites() throws Exception {
+    runForJson(IMPORT_STOCK, createStockFile("busy.csv", 30_000, 1_000_000), "busy", directory);
+    AtomicBoolean stopping = new AtomicBoolean();
+    try (LocalCluster cluster = LocalCluster.attach(directory)) {
+      OxbowClient client = cluster.createAdminClient();
+      CompletableFuture<Void> writer =
+          CompletableFuture.runAsync(
+              () -> {
+                List<Freight.OrderLine> lines =
+                    List.of(
+                        new Freight.OrderLine(null, "S0", 1),
+                        new Freight.OrderLine(null, "S9999", 1));
+                for (int index = 0; !stopping.get(); index++) {
+                  client.sendWrite(
+                      new Freight("busy").reserveOrder("r" + index, lines), Duration.ZERO);
+                }
+              });
+      waitUntil(
+          "writes commit",
+          () -> client.getRecord("busy", "reservation/r9", View.LATEST).isPresent());
+      Path exported = files.resolve("busy-export.csv");
+      try {
+        runForJson("export busy --fields available --output %s --dir %s", exported, directory);
+      } finally {
+        stopping.set(true);
+      }
+      writer.join();
+      List<String> rows = Files.readAllLines(exported);
+      long available =
+          1_000_000 - rows.stream().filter(row -> row.contains(",reservation/")).count();
+      assertThat(rows.stream().filter(row -> row.matches("busy,stock/S(0|9999),.*")))
+          .containsExactly("busy,stock/S0," + available, "busy,stock/S9999," + available);
+    }
+  }
+
+  private static void startDetachedCluster(String options) {
+    runForJson(
+        "cluster start --dir %s --jvm-option hq=%s --jvm-option sites=%s " + options,
+        directory,
+        TestClusters.QUICK_START_OPTION,
+        TestClusters.QUICK_START_OPTION);
+  }
+
+  private static Path createStockFile(String name, int recordCount, int available)
+      throws Exception {
+    return Files.writeString(
+        files.resolve(name),
+        IntStream.range(0, recordCount)
+            .mapToObj(index -> "S" + index + "," + available)
+            .collect(Collectors.joining("\n", "sku,available\n", "")));
+  }
+}

@@ -1,0 +1,261 @@
+package io.oxbow.systemtests;
+
+import static io.oxbow.systemtests.Commands.runCommand;
+import static io.oxbow.systemtests.Commands.runForError;
+import static io.oxbow.systemtests.Commands.runForJson;
+import static io.oxbow.systemtests.Commands.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.cluster.PortRanges;
+import io.oxbow.cluster.fleet.NodeDirectory;
+import io.oxbow.cluster.fleet.ProcessGroup;
+import io.oxbow.server.config.Topology;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/operations.md on one machine, with TLS. The site has one node, to save time. */
+@Timeout(900)
+class FleetOperationsTest {
+  private static final String SITE = "depot";
+  private static final String SITE_NODE = "depot-a";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  private final List<Topology.Node> nodes = new ArrayList<>();
+  private int nextPort = PortRanges.findFreeRange(14);
+  private List<Topology.Site> sites = List.of();
+  private Process machine;
+
+  @AfterEach
+  void stopMachine() throws Exception {
+    if (machine != null) {
+      machine.destroy();
+      machine.waitFor();
+      assertThat(getProcesses()).isEmpty();
+    }
+  }
+
+  @Test
+  void fleetGoesThroughItsLifeCycle() throws Exception {
+    createFleet();
+    addSite();
+    changeSubscription();
+    renewAndRevokeCredentials();
+    supervisorRestartsKilledNode();
+    replaceMember();
+    restoreBackup();
+    retireSite();
+  }
+
+  private void createFleet() throws Exception {
+    for (int number = 1; number <= 5; number++) {
+      addNode("hq-" + number, "hq");
+    }
+    writeTopology();
+    runForJson(
+        "admin issue-token operator --role admin --keys %s --output %s",
+        getKeys(), directory.resolve("admin.token"));
+    String createGroup = "admin create-group --topology %s --data %s --node hq-1";
+    runForJson(createGroup, getTopologyFile(), getData());
+    assertThat(runForError(createGroup, getTopologyFile(), getData())).contains("is not empty");
+    startMachine("");
+    waitUntilReady("hq");
+    runAdmin("procedure register --freight");
+  }
+
+  private void addSite() throws Exception {
+    addNode(SITE_NODE, SITE);
+    sites = List.of(new Topology.Site(SITE, SITE, List.of(SITE), List.of(SITE)));
+    writeTopology();
+    assertThat(runAdmin("admin apply-topology").path("added")).hasToString("[\"depot\"]");
+    waitUntilReady(SITE);
+    assertThat(receiveStock(SITE, 1, "60s").path("status").asText()).isEqualTo("committed");
+  }
+
+  private void changeSubscription() throws Exception {
+    receiveStock("hq", 7, "60s");
+    sites = List.of(new Topology.Site(SITE, SITE, List.of(SITE, "hq"), List.of(SITE)));
+    writeTopology();
+    assertThat(runAdmin("admin apply-topology").path("changed")).hasToString("[\"depot\"]");
+    waitUntil(
+        "the site has the partition", () -> readStock("hq", SITE).contains("\"available\":7"));
+    assertThat(runAdmin("admin apply-topology").path("changed")).isEmpty();
+  }
+
+  private void renewAndRevokeCredentials() {
+    runForJson(
+        "admin renew-certificates %s --topology %s --keys %s",
+        SITE_NODE, getTopologyFile(), getKeys());
+    Path tokenFile = directory.resolve("scanner.token");
+    String credentialId =
+        runForJson("admin issue-token ana --site depot --keys %s --output %s", getKeys(), tokenFile)
+            .path("credential_id")
+            .asText();
+    assertThat(runWithToken("get depot/stock/A --site depot", tokenFile).exitCode()).isZero();
+    runAdmin("admin revoke --credential-id " + credentialId);
+    waitUntil(
+        "the site refuses the token",
+        () ->
+            runWithToken("get depot/stock/A --site depot", tokenFile)
+                .errors()
+                .contains("unauthorized"));
+  }
+
+  private void supervisorRestartsKilledNode() throws IOException {
+    ProcessGroup.killProcesses(List.of(getProcesses().get(SITE_NODE)));
+    waitUntilReady(SITE);
+    assertThat(readStock(SITE, SITE)).contains("\"available\":1");
+  }
+
+  private void replaceMember() throws Exception {
+    addNode("hq-6", "hq");
+    writeTopology();
+    waitUntil("hq-6 runs", () -> runWithAdminToken("admin status --node hq-6").exitCode() == 0);
+    runAdmin("admin replace-member hq-5 hq-6");
+    nodes.removeIf(node -> node.name().equals("hq-5"));
+    writeTopology();
+    waitUntilReady("hq");
+    assertThat(readStock(SITE, "hq-6")).contains("\"available\":1");
+  }
+
+  /** The write committed after the backup is lost. The site's tentative write survives. */
+  private void restoreBackup() throws Exception {
+    Path backup = directory.resolve("backup");
+    runForJson(
+        "admin backup %s --node hq-2 --topology %s --ca-certificate %s --token-file %s",
+        backup, getTopologyFile(), getKeys().resolve("ca.crt"), directory.resolve("admin.token"));
+    receiveStock(SITE, 10, "60s");
+    stopMachine();
+    for (Topology.Node node : nodes) {
+      if (node.isCommitNode()) {
+        new NodeDirectory(getData(), node.name()).deleteData();
+      }
+    }
+    String historyId =
+        runForJson(
+                "admin restore %s --topology %s --data %s --node hq-1",
+                backup, getTopologyFile(), getData())
+            .path("history_id")
+            .asText();
+    startMachine("");
+    waitUntilReady("hq");
+    waitUntilReady(SITE);
+    assertThat(readStock(SITE, "hq")).contains("\"available\":1}");
+    assertThat(receiveStock(SITE, 100, "1s").path("status").asText()).isEqualTo("tentative");
+    assertThat(readStock(SITE, SITE)).contains("\"available\":111}");
+    assertThat(runWithAdminToken("admin retire-site depot").errors())
+        .contains("1 tentative writes");
+    stopMachine();
+    startMachine(" --set site.follow_history_id=" + historyId);
+    waitUntil(
+        "the site's write commits", () -> readStock(SITE, "hq").contains("\"available\":101}"));
+    waitUntil(
+        "the site follows", () -> readStock(SITE, SITE).contains("\"available\":101}  (version"));
+  }
+
+  private void retireSite() throws Exception {
+    runAdmin("admin retire-site depot");
+    assertThat(runWithAdminToken("admin retire-site depot").errors()).contains("not registered");
+    ProcessHandle siteNode = getProcesses().get(SITE_NODE);
+    nodes.removeIf(node -> !node.isCommitNode());
+    sites = List.of();
+    writeTopology();
+    waitUntil("the site's node stops", () -> !ProcessGroup.isRunning(siteNode));
+  }
+
+  private void startMachine(String options) throws IOException {
+    machine =
+        Commands.createProcess(
+                directory,
+                "machine --topology %s --host 127.0.0.1 --keys %s --data %s"
+                    + " --site-jvm-option=%s --commit-jvm-option=%s"
+                    + options,
+                getTopologyFile(),
+                getKeys(),
+                getData(),
+                TestClusters.QUICK_START_OPTION,
+                TestClusters.QUICK_START_OPTION)
+            .redirectOutput(Redirect.appendTo(directory.resolve("machine.log").toFile()))
+            .start();
+  }
+
+  private void addNode(String name, String site) {
+    nodes.add(new Topology.Node(name, site, "127.0.0.1", nextPort, nextPort + 1));
+    nextPort += 2;
+  }
+
+  private void writeTopology() throws IOException {
+    new Topology("fleet", nodes, sites).write(getTopologyFile());
+    runForJson("admin create-keys --topology %s --keys %s", getTopologyFile(), getKeys());
+  }
+
+  private void waitUntilReady(String site) {
+    for (Topology.Node node : nodes) {
+      if (node.site().equals(site)) {
+        waitUntil(
+            node.name() + " is ready",
+            () ->
+                runWithAdminToken("admin status --json --node " + node.name())
+                    .output()
+                    .contains("\"ready\":true"));
+      }
+    }
+  }
+
+  private JsonNode receiveStock(String site, int quantity, String verdictWait) {
+    return runAdmin(
+        "write receive_stock partition=%1$s sku=A quantity=%2$d --site %1$s --wait %3$s"
+            .formatted(site, quantity, verdictWait));
+  }
+
+  private String readStock(String partition, String target) {
+    return runWithAdminToken("get " + partition + "/stock/A --site " + target).output();
+  }
+
+  private JsonNode runAdmin(String command) {
+    return runForJson(
+        command + " --topology %s --ca-certificate %s --token-file %s --timeout 60s",
+        getTopologyFile(),
+        getKeys().resolve("ca.crt"),
+        directory.resolve("admin.token"));
+  }
+
+  private Commands.Result runWithAdminToken(String command) {
+    return runWithToken(command, directory.resolve("admin.token"));
+  }
+
+  private Commands.Result runWithToken(String command, Path tokenFile) {
+    return runCommand(
+        command + " --topology %s --ca-certificate %s --token-file %s",
+        getTopologyFile(),
+        getKeys().resolve("ca.crt"),
+        tokenFile);
+  }
+
+  private Map<String, ProcessHandle> getProcesses() throws IOException {
+    return new ProcessGroup(getData()).findProcesses();
+  }
+
+  private Path getTopologyFile() {
+    return directory.resolve("topology.json");
+  }
+
+  private Path getKeys() {
+    return directory.resolve("keys");
+  }
+
+  private Path getData() {
+    return directory.resolve("data");
+  }
+}

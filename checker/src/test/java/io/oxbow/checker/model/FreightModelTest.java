@@ -1,0 +1,91 @@
+package io.oxbow.checker.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.oxbow.checker.history.Operation;
+import io.oxbow.checker.history.Outcome;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Examples from docs/freight.md, chiefly the cases that the standard workload does not reach. */
+final class FreightModelTest {
+  private static final ObjectMapper MAPPER =
+      new ObjectMapper().enable(DeserializationFeature.USE_LONG_FOR_INTS);
+
+  private final ModelState state = new ModelState();
+  private final FreightModel model = new FreightModel(state);
+
+  @Test
+  void reservesAllLinesOrNone() throws IOException {
+    executeCall("receive_stock", "'sku':'A','quantity':5");
+    executeCall("transfer_stock", "'sku':'A','quantity':1,'to_partition':'q'");
+    assertThat(
+            executeCall(
+                "reserve_order",
+                "'reservation_id':'r','lines':[{'sku':'A','quantity':3},{'sku':'A','quantity':2}]"))
+        .isEqualTo(
+            createRejection(
+                "insufficient_stock", "'key':'stock/A','sku':'A','available':1,'requested':2"));
+    executeCall(
+        "reserve_order", "'reservation_id':'r','lines':[{'partition':'q','sku':'A','quantity':1}]");
+    assertThat(state.getValue("q", "stock/A")).isEqualTo(Map.of("available", 0L));
+    executeCall("release_stock", "'reservation_id':'r'");
+    assertThat(state.getValue("q", "stock/A")).isEqualTo(Map.of("available", 1L));
+    assertThat(
+            executeCall(
+                "reserve_stock", "'reservation_id':'r','sku':'A','quantity':9,'min_quantity':2"))
+        .isEqualTo(new ModelResult(Outcome.MERGED, Map.of("quantity", 4L)));
+  }
+
+  @Test
+  void movesHeldPalletOnlyWithItsHolder() throws IOException {
+    executeCall("create_pallet", "'pallet_id':'1','location':'a'");
+    assertThat(executeCall("claim_pallet", "'pallet_id':'0','holder':'ann','alternatives':['1']"))
+        .isEqualTo(new ModelResult(Outcome.MERGED, Map.of("pallet_id", "1")));
+    assertThat(executeCall("move_pallet", "'pallet_id':'1','from':'a','to':'b'"))
+        .isEqualTo(createRejection("pallet_held", "'key':'pallet/1','holder':'ann'"));
+    executeCall(
+        "move_pallet", "'pallet_id':'1','from':'a','to':'b','holder':'ann','to_partition':'q'");
+    assertThat(state.getValue("q", "pallet/1")).isEqualTo(Map.of("location", "b", "holder", "ann"));
+    assertThat(executeCall("move_pallet", "'pallet_id':'1','from':'b','to':'c'"))
+        .isEqualTo(createRejection("wrong_location", "'key':'pallet/1','location':null"));
+  }
+
+  @Test
+  void booksAcrossMidnightAndReschedulesOverOwnSlot() throws IOException {
+    executeCall(
+        "book_dock",
+        "'booking_id':'x','dock':'D','start':'2030-01-02T00:00:00+01:00','end':'2030-01-02T01:00:00Z'");
+    assertThat(
+            executeCall(
+                "book_dock",
+                "'booking_id':'y','dock':'D','start':'2030-01-02T00:30:00Z','end':'2030-01-02T02:00:00Z'"))
+        .isEqualTo(
+            createRejection(
+                "dock_unavailable",
+                "'key':'dock/D/2030-01-02','dock':'D','holder':'x','start':'2030-01-01T23:00:00Z','end':'2030-01-02T01:00:00Z'"));
+    String slot = "'dock':'D','start':'2030-01-01T22:00:00Z','end':'2030-01-02T00:00:00Z'";
+    assertThat(executeCall("reschedule_booking", "'booking_id':'x'," + slot))
+        .isEqualTo(new ModelResult(Outcome.APPLIED, parseFields(slot)));
+    assertThat(state.getValue("p", "dock/D/2030-01-02")).isNull();
+    executeCall("cancel_booking", "'booking_id':'x'");
+    assertThat(state.getDigest("p").getRecordCount()).isZero();
+  }
+
+  private ModelResult executeCall(String procedure, String arguments) throws IOException {
+    return model.executeOperation(
+        new Operation(procedure, parseFields("'partition':'p'," + arguments)), 1);
+  }
+
+  private static ModelResult createRejection(String code, String details) throws IOException {
+    return ModelResult.createRejection(code, parseFields("'partition':'p'," + details));
+  }
+
+  private static Map<String, Object> parseFields(String fields) throws IOException {
+    return MAPPER.readValue("{" + fields.replace('\'', '"') + "}", new TypeReference<>() {});
+  }
+}

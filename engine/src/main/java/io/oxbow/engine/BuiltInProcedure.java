@@ -1,6 +1,7 @@
 package io.oxbow.engine;
 
 import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,20 @@ abstract class BuiltInProcedure {
 
   final Procedure getSignature() {
     return signature;
+  }
+
+  /** Throws {@code InvalidFieldException} unless this procedure may run {@code write}. */
+  final void checkWrite(Catalog catalog, Write write) {
+    // A site vouches for its callers' roles, so a compromised one could otherwise grant itself
+    // any right.
+    if (changesCatalog() && !write.getSite().equals(Catalog.HEADQUARTERS)) {
+      throw InvalidFieldException.createForbidden("procedure", "must be sent to a commit node");
+    }
+    checkArguments(catalog, write);
+  }
+
+  boolean changesCatalog() {
+    return false;
   }
 
   /** Throws {@code InvalidFieldException} for rules that the signature cannot express. */

@@ -16,12 +16,23 @@ import org.jspecify.annotations.Nullable;
 final class CatalogProcedures {
   private CatalogProcedures() {}
 
+  private abstract static class CatalogProcedure extends BuiltInProcedure {
+    CatalogProcedure(String name, Role requiredRole, String parametersJson) {
+      super(name, requiredRole, parametersJson);
+    }
+
+    @Override
+    final boolean changesCatalog() {
+      return true;
+    }
+  }
+
   private static RecordKey createSystemKey(String key) {
     return RecordKey.of(Catalog.SYSTEM_PARTITION, key);
   }
 
   /** Stores the next version of a procedure, unless the latest one has the same definition. */
-  static final class RegisterProcedure extends BuiltInProcedure {
+  static final class RegisterProcedure extends CatalogProcedure {
     private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_]{0,63}");
     private static final int MAX_DEFINITION_BYTES = 128 << 10;
 
@@ -77,7 +88,7 @@ final class CatalogProcedures {
   }
 
   /** Adds or changes a site, and keeps the subscriptions of its replica set equal. */
-  static final class PutSite extends BuiltInProcedure {
+  static final class PutSite extends CatalogProcedure {
     PutSite() {
       super(
           "put_site",
@@ -141,7 +152,7 @@ final class CatalogProcedures {
   }
 
   /** Removes a site. Its writes that commit afterwards are rejected as forbidden. */
-  static final class RemoveSite extends BuiltInProcedure {
+  static final class RemoveSite extends CatalogProcedure {
     RemoveSite() {
       super("remove_site", Role.ADMIN, "{\"site\": \"name\"}");
     }
@@ -157,7 +168,7 @@ final class CatalogProcedures {
   }
 
   /** Revokes a credential or a principal, or undoes that. */
-  static final class SetRevocation extends BuiltInProcedure {
+  static final class SetRevocation extends CatalogProcedure {
     private final boolean isRevoked;
 
     SetRevocation(String name, boolean isRevoked) {

@@ -111,7 +111,7 @@ public final class WriteExecutor {
     }
     checkRole(write, procedure.getRequiredRole());
     bindArguments(procedure.getSignature(), write);
-    procedure.checkArguments(catalog, write);
+    procedure.checkWrite(catalog, write);
     if (!isCommitGroup && !procedure.canExecuteAtSite(write, reader)) {
       return Execution.DEFERRED;
     }

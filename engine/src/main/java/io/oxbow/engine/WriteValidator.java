@@ -87,7 +87,7 @@ public final class WriteValidator {
       procedure.bindArguments(
           transaction.getFrame(), write.getBuffer(), write.argsStart, write.argsEnd);
       if (builtIn != null) {
-        builtIn.checkArguments(catalog, write);
+        builtIn.checkWrite(catalog, write);
       }
     } catch (InvalidFieldException e) {
       throw createRefusal(e);

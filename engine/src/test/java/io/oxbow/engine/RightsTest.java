@@ -61,8 +61,13 @@ class RightsTest {
     Write write = acceptCreate("`partition`:`remote`,`source`:`own`");
     assertThat(store.predict(write).getOutcome()).isEqualTo(Outcome.DEFERRED);
     assertThat(store.commit(write).getOutcome()).isEqualTo(Outcome.APPLIED);
-    Write catalogWrite = store.accept(createCall("revoke", "{`principal`:`x`}"), ADMIN, "a");
-    assertThat(store.predict(catalogWrite).getOutcome()).isEqualTo(Outcome.DEFERRED);
+  }
+
+  @Test
+  void siteCannotChangeTheCatalog() throws Exception {
+    var request = createCall("revoke", "{`principal`:`x`}");
+    assertRefused(Kind.FORBIDDEN, "procedure", request, ADMIN, "a");
+    assertRejected(store.commit(Write.create(request, ADMIN, "a", 0)), "forbidden");
   }
 
   @Test

@@ -59,8 +59,8 @@ class DecoderFuzzTest {
             createCall("put_records", "{`partition`:`p`,`records`:{`a`:{`n`:1},`b`:null}}"),
             createCall("revoke", "{`principal`:`x`}"),
             createCall("clear_exception", "{`csn`:1}").withRequires(List.of(1999L)))) {
-      String site = "revoke".equals(request.procedure()) ? Catalog.HEADQUARTERS : "a";
-      WRITES.add(STORE.accept(request, ADMIN, site).getEncoded());
+      String acceptingSite = "revoke".equals(request.procedure()) ? Catalog.HEADQUARTERS : "a";
+      WRITES.add(STORE.accept(request, ADMIN, acceptingSite).getEncoded());
     }
     Write binding =
         STORE.accept(createCall("noop", "{}").withRejectOnPredictedConflict(true), ADMIN, "a");

@@ -4,6 +4,7 @@ import io.oxbow.bench.http.HttpReply;
 import io.oxbow.bench.measure.WallClock;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -39,10 +40,12 @@ public final class HealWatcher {
             lastSequences.forEach(
                 (session, sequence) ->
                     waitUntil(() -> hasVerdict(nodeIndex, session, sequence), deadlineMicros)));
-    long commitCsn = observer.fetchCommitCsn();
+    AtomicLong commitCsn = new AtomicLong();
+    waitUntil(() -> commitCsn.addAndGet(observer.fetchCommitCsn()) > 0, deadlineMicros);
     ParallelTasks.runAll(
         client.getNodes(),
-        node -> waitUntil(() -> observer.fetchStatus(node).csn() >= commitCsn, deadlineMicros));
+        node ->
+            waitUntil(() -> observer.fetchStatus(node).csn() >= commitCsn.get(), deadlineMicros));
   }
 
   private boolean hasVerdict(int nodeIndex, String session, long sequence) {

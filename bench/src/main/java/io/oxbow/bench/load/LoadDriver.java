@@ -108,6 +108,7 @@ public final class LoadDriver implements AutoCloseable {
   /** Attributes the following latency samples to the phase {@code name}. */
   public void beginPhase(String name) {
     long nowMicros = WallClock.getMicros();
+    clients.forEach(client -> client.recordUnfinishedWrites(nowMicros));
     workers.forEach(worker -> worker.runTask(() -> worker.latency().beginPhase(name, nowMicros)));
   }
 

@@ -2,6 +2,7 @@ package io.oxbow.bench.load;
 
 import io.oxbow.bench.http.JsonObject;
 import io.oxbow.bench.measure.LatencyKind;
+import io.oxbow.bench.measure.LatencyRecorder;
 import io.oxbow.bench.measure.LoadCounter;
 import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.checker.history.HistoryEvent.Acknowledgement;
@@ -120,6 +121,19 @@ final class Outbox {
       }
     }
     return verdict.csn();
+  }
+
+  void recordUnfinishedWrites(long nowMicros) {
+    LatencyRecorder latency = site.worker().latency();
+    for (Entry entry : entries.tailMap(acknowledgedSequence, false).values()) {
+      latency.recordUnfinished(site.name(), LatencyKind.ACK, entry.scheduledMicros(), nowMicros);
+    }
+    if (site.kind() == ClientKind.CONNECTED) {
+      for (Entry entry : entries.tailMap(verdictSequence, false).values()) {
+        latency.recordUnfinished(
+            site.name(), LatencyKind.LIVE_VERDICT, entry.scheduledMicros(), nowMicros);
+      }
+    }
   }
 
   /** Drops the writes that have verdicts. Call it once a token proves that to any node. */

@@ -140,6 +140,11 @@ public final class SiteClient {
     worker.scheduleTask(worker.random().nextLong(CHECK_INTERVAL_MICROS), this::checkSessions);
   }
 
+  void recordUnfinishedWrites(long nowMicros) {
+    worker.runTask(
+        () -> sessions.forEach(session -> session.outbox.recordUnfinishedWrites(nowMicros)));
+  }
+
   void recordStalls() {
     worker.runTask(() -> sessions.forEach(session -> session.writeSender.recordStall()));
   }

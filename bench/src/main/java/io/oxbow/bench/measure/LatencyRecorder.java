@@ -42,6 +42,17 @@ public final class LatencyRecorder {
         .addSample(latencyMicros);
   }
 
+  /**
+   * Records an operation that is unfinished at the end of a phase, if it has already missed its
+   * limit. Otherwise a site that starves for the whole phase would have no bad sample.
+   */
+  public void recordUnfinished(
+      String site, LatencyKind kind, long scheduledMicros, long nowMicros) {
+    if (nowMicros - scheduledMicros > getLimitMicros(kind)) {
+      Measurements.getSummary(windowsBySite, site, kind).addSample(nowMicros - scheduledMicros);
+    }
+  }
+
   private void closeWindows() {
     windowsBySite.forEach(
         (site, windows) ->

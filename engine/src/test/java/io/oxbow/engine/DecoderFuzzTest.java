@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -59,7 +60,11 @@ class DecoderFuzzTest {
             createCall("put_records", "{`partition`:`p`,`records`:{`a`:{`n`:1},`b`:null}}"),
             createCall("revoke", "{`principal`:`x`}"),
             createCall("clear_exception", "{`csn`:1}").withRequires(List.of(1999L)))) {
-      String acceptingSite = "revoke".equals(request.procedure()) ? Catalog.HEADQUARTERS : "a";
+      String acceptingSite =
+          Set.of("register_procedure", "put_site", "revoke")
+                  .contains(String.valueOf(request.procedure()))
+              ? Catalog.HEADQUARTERS
+              : "a";
       WRITES.add(STORE.accept(request, ADMIN, acceptingSite).getEncoded());
     }
     Write binding =

@@ -115,7 +115,7 @@ public record SessionToken(
   public SessionToken dropReadGuarantees() {
     List<Mark> kept = new ArrayList<>(marks.size());
     for (Mark mark : marks) {
-      kept.add(new Mark(mark.session(), mark.verdictSequence(), mark.verdictSequence()));
+      kept.add(new Mark(mark.session(), 0, mark.verdictSequence()));
     }
     return new SessionToken(0, VersionVector.EMPTY, VersionVector.EMPTY, kept);
   }

@@ -72,6 +72,6 @@ class SessionTokenTest {
   @Test
   void droppingReadGuaranteesKeepsTheVerdictSequence() {
     assertThat(TOKEN.dropReadGuarantees())
-        .isEqualTo(SessionToken.EMPTY.withMark(new Mark(SCANNER, 5, 5)));
+        .isEqualTo(SessionToken.EMPTY.withMark(new Mark(SCANNER, 0, 5)));
   }
 }

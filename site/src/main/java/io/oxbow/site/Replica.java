@@ -118,6 +118,10 @@ final class Replica implements AutoCloseable {
     return sessions.getSession(key);
   }
 
+  boolean hasDeferredWrite(SessionKey key) {
+    return sessions.hasDeferredWrite(key);
+  }
+
   /** Returns whether a first snapshot has been published. */
   boolean hasState() {
     return prefix.getPosition().getHistoryId() != 0;

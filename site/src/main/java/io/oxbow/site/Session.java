@@ -70,14 +70,9 @@ final class Session {
             || pending.findRow(sequence) >= 0);
   }
 
-  /**
-   * Returns whether the published view holds the effects of the writes through {@code sequence}.
-   */
-  boolean includesEffectsThrough(long sequence) {
-    return sequence <= verdictSequence
-        || (!inserting
-            && pending.findRow(sequence) >= 0
-            && lastDeferredSequence <= verdictSequence);
+  /** Returns whether the published view includes the writes through {@code sequence}. */
+  boolean isPublished(long sequence) {
+    return sequence <= verdictSequence || (!inserting && pending.findRow(sequence) >= 0);
   }
 
   boolean hasDeferredWrite() {

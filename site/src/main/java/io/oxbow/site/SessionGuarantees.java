@@ -27,10 +27,14 @@ final class SessionGuarantees {
       return false;
     }
     for (Mark mark : token.marks()) {
+      // A deferred write may be one whose reply was lost, and the view may hold its successors.
+      if (tentative && mark.writtenSequence() > 0 && replica.hasDeferredWrite(mark.session())) {
+        return false;
+      }
       if (!mark.isCommitted()) {
         Session session = replica.getSession(mark.session());
         if (tentative
-            ? !session.includesEffectsThrough(mark.writtenSequence())
+            ? !session.isPublished(mark.writtenSequence())
             : session.getVerdictSequence() < mark.writtenSequence()) {
           return false;
         }
@@ -66,9 +70,7 @@ final class SessionGuarantees {
   SessionToken issueVerdictToken(SessionToken token, SessionKey key) {
     long verdictSequence = replica.getSession(key).getVerdictSequence();
     SessionToken refreshed = issueReadToken(token, /* tentative= */ false);
-    return verdictSequence == 0
-        ? refreshed
-        : refreshed.withMark(new Mark(key, verdictSequence, verdictSequence));
+    return verdictSequence == 0 ? refreshed : refreshed.withMark(new Mark(key, 0, verdictSequence));
   }
 
   /** Returns the token after the writes that {@code written} names, which are in the view. */

@@ -275,6 +275,6 @@ final class SessionReads {
     return context
         .token()
         .advanceCsn(remoteToken.csn())
-        .withMark(new SessionToken.Mark(key, verdictSequence, verdictSequence));
+        .withMark(new SessionToken.Mark(key, 0, verdictSequence));
   }
 }

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpEndpoint {
   private static final AsciiString SESSION_TOKEN = AsciiString.cached("oxbow-session-token");
+  private static final int LATE_RESPONSE_SECONDS = 10;
   private static final int MAX_HEADER_BYTES = 64 << 10;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
@@ -75,7 +76,7 @@ public final class HttpEndpoint {
         bootstrap
             .config()
             .group()
-            .schedule(connection::abort, timeoutMillis, TimeUnit.MILLISECONDS);
+            .schedule(connection::abandonRequest, timeoutMillis, TimeUnit.MILLISECONDS);
     connection.writeRequest(createRequest(path, body, sessionTokens));
   }
 
@@ -158,6 +159,17 @@ public final class HttpEndpoint {
               bootstrap.config().group().execute(this::abort);
             }
           });
+    }
+
+    /**
+     * Fails the request but keeps the connection for a late response. Closing it would make a slow
+     * node slower, with a TLS handshake for every retry.
+     */
+    void abandonRequest() {
+      deliverReply(HttpReply.NO_RESPONSE);
+      onReply = _ -> {};
+      timeout =
+          bootstrap.config().group().schedule(this::abort, LATE_RESPONSE_SECONDS, TimeUnit.SECONDS);
     }
 
     void abort() {

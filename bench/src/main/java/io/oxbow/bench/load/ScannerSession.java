@@ -19,6 +19,6 @@ final class ScannerSession {
   }
 
   private void handleNodeChange() {
-    verdictReceiver.reopenStream();
+    verdictReceiver.handleNodeChange();
   }
 }

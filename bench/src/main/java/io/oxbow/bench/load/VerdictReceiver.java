@@ -25,6 +25,7 @@ final class VerdictReceiver {
   private final WriteSender sender;
   private boolean isEnabled;
   private @Nullable OpenStream stream;
+  private boolean hasMovedSinceCheck;
   private long checkedSequence;
   private int stalledCheckCount;
 
@@ -40,7 +41,17 @@ final class VerdictReceiver {
     reopenStream();
   }
 
-  void reopenStream() {
+  /**
+   * Follows the session at once, but only once between checks, since each move is a new connection.
+   */
+  void handleNodeChange() {
+    if (!hasMovedSinceCheck) {
+      hasMovedSinceCheck = true;
+      reopenStream();
+    }
+  }
+
+  private void reopenStream() {
     if (stream != null) {
       stream.closeAction.run();
     }
@@ -51,7 +62,10 @@ final class VerdictReceiver {
     if (!isEnabled) {
       return;
     }
-    if (stream == null || stream.countSilentChecks() > MAX_SILENT_CHECKS) {
+    hasMovedSinceCheck = false;
+    if (stream == null
+        || stream.nodeIndex != route.getNodeIndex()
+        || stream.countSilentChecks() > MAX_SILENT_CHECKS) {
       reopenStream();
     }
     long sequence = outbox.getVerdictSequence();
@@ -84,6 +98,7 @@ final class VerdictReceiver {
 
   private final class OpenStream {
     private final EventStreamParser parser = new EventStreamParser(this::handleEvent);
+    private final int nodeIndex = route.getNodeIndex();
     private List<String> supersededTokens = route.getTokens();
     private final Runnable closeAction =
         route

@@ -1,6 +1,7 @@
 package io.oxbow.bench.torture;
 
 import io.oxbow.bench.load.LoadDriver;
+import io.oxbow.bench.load.LoadException;
 import io.oxbow.bench.load.ProgressLog;
 import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.scenario.DirectoryTrees;
@@ -66,6 +67,10 @@ final class FaultInjector {
   }
 
   private void applyFault(Fault fault) {
+    boolean isNodeFault = !Fault.UPLINK_FAULTS.contains(fault);
+    if (isNodeFault) {
+      checkNodesRunning();
+    }
     List<ClusterNode> nodes = chooseNodes();
     String node = nodes.getFirst().name();
     List<String> pair = List.of(node, nodes.get(1).name());
@@ -97,7 +102,7 @@ final class FaultInjector {
       }
       case OLD_DISK -> rollBackDisk(nodes.getFirst());
     }
-    if (!Fault.UPLINK_FAULTS.contains(fault)) {
+    if (isNodeFault) {
       cluster.waitUntilReady(site, READY_TIMEOUT);
     }
   }
@@ -116,6 +121,15 @@ final class FaultInjector {
       Collections.swap(nodes, 0, nodes.indexOf(busiest));
     }
     return nodes;
+  }
+
+  /** The next restart would otherwise hide a crash. */
+  private void checkNodesRunning() {
+    for (ClusterNode node : cluster.getNodes(site)) {
+      if (!cluster.getProcessIds().containsKey(node.name())) {
+        throw new LoadException(node.name() + " exited without an injected fault");
+      }
+    }
   }
 
   private void holdFault(

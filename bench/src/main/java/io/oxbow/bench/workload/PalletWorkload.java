@@ -61,8 +61,10 @@ final class PalletWorkload {
   }
 
   WorkloadWrite nextCreation(Inventory inventory) {
+    // Consecutive ids would compress far better than a real store's changed records do.
+    String palletId = "N" + random.nextLong(100_000_000_000_000L, 1_000_000_000_000_000L);
     Map<String, Object> arguments =
-        createMap("partition", inventory.getPartition(), "pallet_id", sessions.nextId('N'));
+        createMap("partition", inventory.getPartition(), "pallet_id", palletId);
     arguments.put("location", LOCATIONS[random.nextInt(LOCATIONS.length)]);
     return sessions.createWrite(
         random.nextInt(sessions.getCount()), "create_pallet", arguments, false);

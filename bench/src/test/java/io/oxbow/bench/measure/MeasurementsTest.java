@@ -22,6 +22,19 @@ final class MeasurementsTest {
   }
 
   @Test
+  void countsOverdueOperationsThatNeverFinished() {
+    Measurements measurements = Measurements.createEmpty();
+    LatencyRecorder recorder = new LatencyRecorder(measurements, 50_000);
+    recorder.beginPhase("heal", 0);
+    recorder.recordUnfinished("site-001", LatencyKind.LIVE_VERDICT, 0, 5_000_000);
+    recorder.recordUnfinished("site-002", LatencyKind.LIVE_VERDICT, 4_990_000, 5_000_000);
+    recorder.beginPhase("audit", 5_000_000);
+    LatencySummary summary = measurements.getLatency("heal", LatencyKind.LIVE_VERDICT);
+    assertThat(summary.getSampleCount()).isEqualTo(1);
+    assertThat(summary.getExceededWindowCount()).isEqualTo(1);
+  }
+
+  @Test
   void mergesFilesOfSeveralProcesses(@TempDir Path directory) throws IOException {
     Measurements merged = recordMinute("site-001", 30_000);
     Path file = directory.resolve("other" + MeasurementFiles.FILE_SUFFIX);

@@ -1,0 +1,50 @@
+package io.oxbow.bench.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+final class HttpEndpointTest {
+  @Test
+  void neverGivesLateResponseToAnotherRequest() throws IOException {
+    CompletableFuture<Void> slowReplyPermit = new CompletableFuture<>();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setExecutor(Thread::startVirtualThread);
+    server.createContext(
+        "/",
+        exchange -> {
+          String path = exchange.getRequestURI().getPath();
+          if (path.equals("/slow")) {
+            slowReplyPermit.join();
+          }
+          try (exchange) {
+            exchange.getResponseHeaders().add("Oxbow-Session-Token", path);
+            exchange.sendResponseHeaders(204, -1);
+          }
+        });
+    server.start();
+    List<Throwable> failures = new CopyOnWriteArrayList<>();
+    try (HttpTransport transport = new HttpTransport(1, null, failures::add)) {
+      URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+      HttpEndpoint endpoint = transport.createEndpoint(transport.nextLoop(), url, "token");
+      assertThat(endpoint.fetchPath("/slow", 50).status()).isZero();
+      assertThat(endpoint.fetchPath("/other", 30_000).sessionToken()).isEqualTo("/other");
+      slowReplyPermit.complete(null);
+      for (int index = 0; index < 10; index++) {
+        assertThat(endpoint.fetchPath("/" + index, 30_000).sessionToken()).isEqualTo("/" + index);
+      }
+    } finally {
+      server.stop(0);
+    }
+    assertThat(failures).isEmpty();
+  }
+}

@@ -1,5 +1,6 @@
 package io.oxbow.server;
 
+import io.netty.channel.Channel;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Role;
 import io.oxbow.runtime.Environment;
@@ -24,6 +25,7 @@ import io.oxbow.storage.LocalDisk;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +59,7 @@ public final class NodeServer {
   private final InetSocketAddress httpAddress;
   private final @Nullable InetSocketAddress proxyAddress;
   private final NodeMetrics metrics = new NodeMetrics();
+  private final List<Channel> listeners = new ArrayList<>();
   private final Disk disk;
   private final NodeThreads threads;
   private volatile @Nullable NodeService service;
@@ -130,7 +133,7 @@ public final class NodeServer {
         callOnMainLoop(() -> roleFactory.createRole(environment, disk, self, topology));
     service = role.service();
     registerGauges(role.service());
-    network.bind(new InetSocketAddress(httpAddress.getAddress(), self.nodePort()));
+    listeners.add(network.bind(new InetSocketAddress(httpAddress.getAddress(), self.nodePort())));
     httpServer =
         new HttpServer(
             new ApiContext(
@@ -143,12 +146,15 @@ public final class NodeServer {
                 settings.http(),
                 threads,
                 metrics));
-    httpServer.bind(httpAddress);
+    listeners.add(httpServer.bind(httpAddress));
     scheduleReload(threads.createWorkerPool("reload", 1));
   }
 
   /** Answers the writes in progress, stops all threads, and releases the data directory. */
   public void stop() throws InterruptedException {
+    for (Channel listener : listeners) {
+      listener.close().await(DRAIN_TIMEOUT_MILLIS);
+    }
     if (httpServer != null) {
       CountDownLatch drained = new CountDownLatch(1);
       httpServer.drainRequests(drained::countDown);

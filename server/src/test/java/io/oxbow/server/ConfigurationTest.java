@@ -11,7 +11,6 @@ import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.config.TlsFiles;
 import io.oxbow.server.config.Topology;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,8 +105,10 @@ final class ConfigurationTest extends FleetTestBase {
   @Test
   void explainsAPortInUse() throws Exception {
     int port = fleet.topology.getNode(SITE_NODE).httpPort();
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      assertExplained(this::startSiteNode, "cannot listen for HTTP on 127.0.0.1:" + port);
+    try (var _ = new ServerSocket(port, 1, TestFleet.HOST)) {
+      assertExplained(
+          this::startSiteNode,
+          "cannot listen for HTTP on " + TestFleet.HOST.getHostAddress() + ":" + port);
     }
   }
 

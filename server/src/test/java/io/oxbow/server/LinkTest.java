@@ -120,7 +120,8 @@ final class LinkTest extends FleetTestBase {
             new BufferedReader(new InputStreamReader(tunnel.getInputStream(), US_ASCII));
         int nodePort = fleet.topology.getNode(COMMIT_NODE).nodePort();
         assertThat(request.lines().takeWhile(line -> !line.isEmpty()).toList())
-            .startsWith("CONNECT 127.0.0.1:" + nodePort + " HTTP/1.1");
+            .startsWith(
+                "CONNECT " + TestFleet.HOST.getHostAddress() + ":" + nodePort + " HTTP/1.1");
 
         tunnel.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
         assertThat(request.read()).as("first byte of the handshake's length").isZero();

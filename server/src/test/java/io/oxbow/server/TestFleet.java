@@ -25,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.condition.OS;
 
 /** The files of a small fleet, and real servers on loopback around {@link FakeService}s. */
 final class TestFleet {
@@ -33,6 +34,8 @@ final class TestFleet {
   static final String SITE_NODE = "site-001-a";
   static final String OTHER_SITE_NODE = "site-002-a";
   static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  static final InetAddress HOST = chooseLoopbackAddress();
 
   /** Below the ephemeral range, so that no outgoing connection takes a chosen port. */
   private static int nextPort = ThreadLocalRandom.current().nextInt(12_100, 12_800);
@@ -62,13 +65,13 @@ final class TestFleet {
   }
 
   static Topology.Node createNode(String name, String site) {
-    return new Topology.Node(name, site, "127.0.0.1", findFreePort(), findFreePort());
+    return new Topology.Node(name, site, HOST.getHostAddress(), findFreePort(), findFreePort());
   }
 
   static synchronized int findFreePort() {
     for (int attempt = 0; attempt < 900; attempt++) {
       nextPort = nextPort == 12_999 ? 12_100 : nextPort + 1;
-      try (ServerSocket socket = new ServerSocket(nextPort, 1, InetAddress.getLoopbackAddress())) {
+      try (ServerSocket socket = new ServerSocket(nextPort, 1, HOST)) {
         return socket.getLocalPort();
       } catch (IOException e) {
         assertThat(e).isInstanceOf(BindException.class);
@@ -141,6 +144,15 @@ final class TestFleet {
     }
     servers.clear();
     assertThat(failures).isEmpty();
+  }
+
+  /** Linux has all of 127/8, so concurrent test runs need not compete for one address's ports. */
+  private static InetAddress chooseLoopbackAddress() {
+    if (!OS.LINUX.isCurrentOs()) {
+      return InetAddress.getLoopbackAddress();
+    }
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    return InetAddress.ofLiteral("127.1." + random.nextInt(256) + "." + random.nextInt(1, 255));
   }
 
   private static Topology.Site createSite(String name) {

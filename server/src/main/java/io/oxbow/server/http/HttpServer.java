@@ -42,8 +42,7 @@ public final class HttpServer {
   }
 
   /** Starts to serve on {@code address}. It blocks, so no loop may call it. */
-  public void bind(InetSocketAddress address) {
-    IoThreads.bindListener(api.threads().getMainGroup(), address, "HTTP", this::acceptConnection);
+  public Channel bind(InetSocketAddress address) {
     long intervalMillis =
         Math.min(
             MAX_TIMEOUT_CHECK_INTERVAL_MILLIS,
@@ -52,6 +51,8 @@ public final class HttpServer {
         .getMainLoop()
         .scheduleRepeatedly(
             intervalMillis, () -> List.copyOf(connections).forEach(HttpConnection::checkTimeouts));
+    return IoThreads.bindListener(
+        api.threads().getMainGroup(), address, "HTTP", this::acceptConnection);
   }
 
   /** Refuses further requests, and calls {@code onDrained} when no write awaits its response. */

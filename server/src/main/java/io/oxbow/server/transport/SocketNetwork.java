@@ -86,8 +86,8 @@ public final class SocketNetwork implements Network {
   }
 
   /** Starts to accept links on {@code address}. It blocks, so no loop may call it. */
-  public void bind(InetSocketAddress address) {
-    IoThreads.bindListener(
+  public io.netty.channel.Channel bind(InetSocketAddress address) {
+    return IoThreads.bindListener(
         socketThreads,
         address,
         "node links",

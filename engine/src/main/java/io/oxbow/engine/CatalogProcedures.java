@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class CatalogProcedures {
   private CatalogProcedures() {}
 
-  private abstract static class CatalogProcedure extends BuiltInProcedure {
+  abstract static class CatalogProcedure extends BuiltInProcedure {
     CatalogProcedure(String name, Role requiredRole, String parametersJson) {
       super(name, requiredRole, parametersJson);
     }

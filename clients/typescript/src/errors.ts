@@ -1,0 +1,26 @@
+import type { Problem } from "./protocol.js";
+
+export class OxbowError extends Error {}
+
+/** A node refused the request, which had no effect. */
+export class RefusedError extends OxbowError {
+  override readonly name = "RefusedError";
+
+  constructor(readonly problem: Problem) {
+    super(`${problem.code}${problem.field ? ` (${problem.field})` : ""}: ${problem.detail}`);
+  }
+}
+
+/** No node answered in time, or the session was closed. A submitted write stays in the outbox. */
+export class UnavailableError extends OxbowError {
+  override readonly name = "UnavailableError";
+}
+
+/** Another tab or process has the session open. */
+export class OutboxInUseError extends OxbowError {
+  override readonly name = "OutboxInUseError";
+}
+
+export function hasErrorCode(error: unknown, code: string): error is RefusedError {
+  return error instanceof RefusedError && error.problem.code === code;
+}

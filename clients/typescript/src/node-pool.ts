@@ -1,0 +1,127 @@
+import type { NodeRequest } from "./request.js";
+import { SESSION_TOKEN_HEADER, SessionTokens, type TokenSnapshot } from "./session-tokens.js";
+
+const PROBE_INTERVAL_MILLIS = 5000;
+
+export interface ClientOptions {
+  /** Give all clients of a site the same order: they prefer the first node. */
+  nodeUrls: string[];
+  /** A function is called for each request, so that the token can be renewed. */
+  bearerToken: string | (() => string | Promise<string>);
+  /** How long a node may stay silent before the next one is asked too. Default 200. */
+  failoverTimeoutMillis?: number;
+  /** How long a call tries all nodes before it fails. Default 10,000. */
+  requestTimeoutMillis?: number;
+}
+
+/**
+ * A site's nodes, and which of them the client uses. After a failover it returns to the first ready
+ * node of the list, so that a site's scanners meet on one node again.
+ */
+export class NodePool {
+  readonly origins: string[];
+  readonly failoverTimeoutMillis: number;
+  readonly requestTimeoutMillis: number;
+  readonly sessionTokens = new SessionTokens();
+  /** Called when `currentIndex` has changed. */
+  readonly switchListeners = new Set<() => void>();
+  readonly #bearerToken: ClientOptions["bearerToken"];
+  #currentIndex = 0;
+  #lastProbeMillis = 0;
+
+  constructor(options: ClientOptions) {
+    if (options.nodeUrls.length === 0) {
+      throw new RangeError("nodeUrls is empty");
+    }
+    this.origins = options.nodeUrls.map(parseOrigin);
+    this.failoverTimeoutMillis = getTimeout(options, "failoverTimeoutMillis", 200);
+    this.requestTimeoutMillis = getTimeout(options, "requestTimeoutMillis", 10_000);
+    this.#bearerToken = options.bearerToken;
+  }
+
+  get currentIndex(): number {
+    return this.#currentIndex;
+  }
+
+  /** Does nothing if a concurrent request has left `previousIndex` already. */
+  switchNode(previousIndex: number, nextIndex: number): void {
+    if (this.#currentIndex === previousIndex && previousIndex !== nextIndex) {
+      this.#currentIndex = nextIndex;
+      this.#lastProbeMillis = performance.now();
+      this.switchListeners.forEach((listener) => listener());
+    }
+  }
+
+  async createHeaders(sent: TokenSnapshot): Promise<Record<string, string>> {
+    const source = this.#bearerToken;
+    const token = (typeof source === "string" ? source : await source()).trim();
+    // The error of `fetch` would print the token.
+    if (!/^[!-~]+$/.test(token)) {
+      throw new TypeError("bearerToken must be one line of printable ASCII");
+    }
+    return {
+      Authorization: `Bearer ${token}`,
+      ...(sent.tokens.length > 0 && { [SESSION_TOKEN_HEADER]: sent.tokens.join(",") }),
+    };
+  }
+
+  sendRequest(
+    nodeIndex: number,
+    { target, body }: NodeRequest,
+    headers: Record<string, string>,
+    signal: AbortSignal,
+  ): Promise<Response> {
+    return fetch(this.origins[nodeIndex] + target, {
+      method: body === undefined ? "GET" : "POST",
+      headers: body === undefined ? headers : { ...headers, "Content-Type": "application/json" },
+      body,
+      signal,
+      redirect: "error",
+    });
+  }
+
+  probePreferredNodes(): void {
+    if (performance.now() - this.#lastProbeMillis >= PROBE_INTERVAL_MILLIS) {
+      this.#lastProbeMillis = performance.now();
+      for (let nodeIndex = 0; nodeIndex < this.#currentIndex; nodeIndex++) {
+        // A node that is down is probed again after the next interval.
+        this.#probeNode(nodeIndex).catch(() => {});
+      }
+    }
+  }
+
+  async #probeNode(nodeIndex: number): Promise<void> {
+    const signal = AbortSignal.timeout(this.failoverTimeoutMillis);
+    const response = await this.sendRequest(nodeIndex, { target: "/health/ready" }, {}, signal);
+    await response.text();
+    if (response.ok) {
+      this.switchNode(this.#currentIndex, Math.min(this.#currentIndex, nodeIndex));
+    }
+  }
+}
+
+function parseOrigin(nodeUrl: string): string {
+  if (!/^https?:\/\//i.test(nodeUrl)) {
+    throw new TypeError(`node URL ${nodeUrl} is not https://HOST:PORT`);
+  }
+  const url = new URL(nodeUrl);
+  if (url.protocol === "http:" && !/^(localhost|127(\.\d+){3}|\[::1])$/.test(url.hostname)) {
+    throw new TypeError(
+      `node URL ${nodeUrl} would expose the token; http is allowed on loopback only`,
+    );
+  }
+  return url.origin;
+}
+
+function getTimeout(
+  options: ClientOptions,
+  name: "failoverTimeoutMillis" | "requestTimeoutMillis",
+  defaultMillis: number,
+): number {
+  const millis = options[name] ?? defaultMillis;
+  // A timer with a longer delay fires at once.
+  if (!Number.isInteger(millis) || millis < 1 || millis > 2 ** 30) {
+    throw new RangeError(`${name} is ${millis}, but must be an integer from 1 to 2^30`);
+  }
+  return millis;
+}

@@ -1,0 +1,27 @@
+/** Durable storage for outboxes. Implement it to keep them in a native shell's database. */
+export interface OutboxStore {
+  /**
+   * Takes exclusive ownership of the outbox of `session`, until it is closed or its owner dies.
+   * Rejects with `OutboxInUseError` if it has an owner.
+   */
+  openOutbox(session: string): Promise<StoredOutbox>;
+}
+
+/** One session's opaque strings. The client never makes two calls at a time. */
+export interface StoredOutbox {
+  /** The last committed `state` when the outbox was opened, or undefined for a new outbox. */
+  readonly initialState: string | undefined;
+  /** The writes that it held then, in sequence order. */
+  readonly initialWrites: readonly string[];
+  /** Resolves once all of `change` survives a power loss. If it rejects, nothing has changed. */
+  commitChange(change: OutboxChange): Promise<void>;
+  close(): Promise<void>;
+}
+
+export interface OutboxChange {
+  /** Replaces the previous state. */
+  state: string;
+  addedWrites: [sequence: number, write: string][];
+  /** Deletes the writes through this sequence. */
+  finishedSequence: number;
+}

@@ -1,0 +1,29 @@
+/** An idempotent HTTP request that any node can serve. It is a POST if it has a `body`. */
+export interface NodeRequest {
+  /** The encoded path and query. */
+  target: string;
+  body?: string;
+  /** How long a healthy node may take, beyond the failover timeout. */
+  serviceTimeMillis?: number;
+  signal?: AbortSignal;
+}
+
+/** `fetch` removes such a segment from a path, even if it is percent-encoded. */
+export function isDotSegment(segment: string | number): boolean {
+  return segment === "." || segment === "..";
+}
+
+/** Returns the path below `/v1`, with the parameters of `query` that have a value. */
+export function formatTarget(
+  segments: (string | number)[],
+  query: Record<string, string | number | boolean | undefined> = {},
+): string {
+  if (segments.some(isDotSegment)) {
+    throw new RangeError(`"." and ".." cannot be path segments: ${JSON.stringify(segments)}`);
+  }
+  const parameters = Object.entries(query).flatMap(([name, value]) =>
+    value === undefined || value === "" ? [] : `${name}=${encodeURIComponent(value)}`,
+  );
+  const path = `/v1/${segments.map(encodeURIComponent).join("/")}`;
+  return parameters.length === 0 ? path : `${path}?${parameters.join("&")}`;
+}

@@ -1,0 +1,102 @@
+// The client's side of the conformance protocol (see ClientDriver.java). Runs in Node.js and browsers.
+import {
+  OxbowClient,
+  RefusedError,
+  formatJson,
+  parseJson,
+  type OutboxStore,
+  type ProcedureCall,
+  type RecordReply,
+  type Session,
+  type SubmittedWrite,
+  type View,
+} from "../../src/index.js";
+
+type Command =
+  | {
+      command: "open";
+      node_urls: string[];
+      token: string;
+      session: string;
+      failover_ms: number;
+      timeout_ms: number;
+    }
+  | { command: "submit" | "write"; calls: ProcedureCall[] }
+  | { command: "read" | "scan"; partition: string; key: string; view: View }
+  | { command: "measure"; count: number; measured: Command }
+  | { command: "acknowledge" | "drain" | "events" | "close" };
+
+export class CommandHandler {
+  #client!: OxbowClient;
+  #session!: Session;
+  #lastWrite: SubmittedWrite<unknown> | undefined;
+  #events: string[] = [];
+
+  constructor(private readonly store: OutboxStore) {}
+
+  async handleLine(line: string): Promise<string> {
+    try {
+      return formatJson({ result: (await this.#runCommand(parseJson<Command>(line))) ?? null });
+    } catch (error) {
+      return formatJson({
+        error: error instanceof RefusedError ? error.problem.code : String(error),
+      });
+    }
+  }
+
+  async #runCommand(command: Command): Promise<unknown> {
+    switch (command.command) {
+      case "open": {
+        await this.#session?.close();
+        const events: string[] = (this.#events = []);
+        this.#client = new OxbowClient({
+          nodeUrls: command.node_urls,
+          bearerToken: command.token,
+          failoverTimeoutMillis: command.failover_ms,
+          requestTimeoutMillis: command.timeout_ms,
+        });
+        this.#session = await this.#client.openSession(command.session, this.store, {
+          onVerdict: (write, verdict) => events.push(`${write.sequence} ${verdict.status}`),
+          onRefusal: (write, problem) => events.push(`${write.sequence} ${problem.code}`),
+          onPredictionChanged: (write, prediction) =>
+            events.push(`${write.sequence} predicted ${prediction.outcome}`),
+        });
+        return this.#session.pendingCount;
+      }
+      case "submit":
+        this.#lastWrite = (await this.#session.submitWrites(command.calls)).at(-1);
+        return this.#lastWrite?.sequence;
+      case "acknowledge":
+        return this.#lastWrite?.acknowledgement;
+      case "write":
+        await this.#runCommand({ ...command, command: "submit" });
+        return this.#runCommand({ command: "acknowledge" });
+      case "drain":
+        await this.#session.waitForVerdicts();
+        return this.#events;
+      case "events":
+        return this.#events;
+      case "read":
+        return this.#client.getRecord(command.partition, command.key, command.view);
+      case "scan": {
+        const records: RecordReply[] = [];
+        const options = { prefix: command.key, view: command.view };
+        for await (const record of this.#client.scanRecords(command.partition, options)) {
+          records.push(record);
+        }
+        return records;
+      }
+      case "measure": {
+        const durationsMillis: number[] = [];
+        while (durationsMillis.length < command.count) {
+          const startMillis = performance.now();
+          await this.#runCommand(command.measured);
+          durationsMillis.push(performance.now() - startMillis);
+        }
+        return durationsMillis;
+      }
+      case "close":
+        return this.#session?.close();
+    }
+  }
+}

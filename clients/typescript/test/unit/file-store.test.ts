@@ -1,0 +1,71 @@
+import assert from "node:assert/strict";
+import { mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { OutboxInUseError } from "../../src/index.js";
+import { FileStore } from "../../src/node/file-store.js";
+
+/** Returns a store whose session `s` has committed `changeCount` writes, and finished none. */
+async function createStore(context: TestContext, changeCount: number) {
+  const directory = await mkdtemp(join(tmpdir(), "oxbow-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const store = new FileStore(directory);
+  const outbox = await store.openOutbox("s");
+  for (let sequence = 1; sequence <= changeCount; sequence++) {
+    await outbox.commitChange({
+      state: `state ${sequence}`,
+      addedWrites: [[sequence, `ü${sequence}`]],
+      finishedSequence: 0,
+    });
+  }
+  await outbox.close();
+  return { store, path: join(directory, "session-s", "outbox") };
+}
+
+test("a last line that is torn at any byte is dropped", async (context) => {
+  const { store, path } = await createStore(context, 2);
+  const content = await readFile(path);
+  for (let length = content.lastIndexOf("\n", -2) + 1; length < content.length; length++) {
+    await writeFile(path, content.subarray(0, length));
+    const outbox = await store.openOutbox("s");
+    assert.deepEqual([outbox.initialState, outbox.initialWrites], ["state 1", ["ü1"]]);
+    await outbox.close();
+  }
+  const outbox = await store.openOutbox("s");
+  await outbox.commitChange({ state: "next", addedWrites: [[2, "other"]], finishedSequence: 0 });
+  await outbox.close();
+  assert.deepEqual((await store.openOutbox("s")).initialWrites, ["ü1", "other"]);
+});
+
+test("a damaged file is refused and kept", async (context) => {
+  const { store, path } = await createStore(context, 2);
+  const damaged = (await readFile(path, "utf8")).replace("ü1", "ü7");
+  await writeFile(path, damaged);
+  await assert.rejects(store.openOutbox("s"), /line 2 has a wrong checksum/);
+  assert.equal(await readFile(path, "utf8"), damaged);
+});
+
+test("compaction bounds the file and keeps the unfinished writes", async (context) => {
+  const { store, path } = await createStore(context, 0);
+  const outbox = await store.openOutbox("s");
+  const formatWrite = (sequence: number) => String(sequence).padEnd(50_000);
+  for (let sequence = 1; sequence <= 40; sequence++) {
+    await outbox.commitChange({
+      state: "",
+      addedWrites: [[sequence, formatWrite(sequence)]],
+      finishedSequence: sequence - 2,
+    });
+  }
+  await outbox.close();
+  assert.ok((await stat(path)).size < 400_000);
+  assert.deepEqual((await store.openOutbox("s")).initialWrites, [39, 40].map(formatWrite));
+});
+
+test("a session has one owner in a process", async (context) => {
+  const { store } = await createStore(context, 0);
+  const outbox = await store.openOutbox("s");
+  await assert.rejects(store.openOutbox("s"), OutboxInUseError);
+  await outbox.close();
+  await (await store.openOutbox("s")).close();
+});

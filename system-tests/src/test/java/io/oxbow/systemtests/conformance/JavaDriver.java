@@ -1,0 +1,150 @@
+package io.oxbow.systemtests.conformance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.ApiJson;
+import io.oxbow.api.Problem;
+import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReply;
+import io.oxbow.client.ClientOptions;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.ProcedureCall;
+import io.oxbow.client.RefusedException;
+import io.oxbow.client.Session;
+import io.oxbow.client.SessionListener;
+import io.oxbow.client.SubmittedWrite;
+import io.oxbow.client.View;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** The Java client's side of the protocol of {@link ClientDriver}. */
+final class JavaDriver {
+  private final Path directory;
+  private Queue<String> events;
+  private OxbowClient client;
+  private Session session;
+  private SubmittedWrite lastWrite;
+
+  private JavaDriver(Path directory) {
+    this.directory = directory;
+  }
+
+  static void main(String[] arguments) throws IOException, InterruptedException {
+    JavaDriver driver = new JavaDriver(Path.of(arguments[0]));
+    BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      System.out.write(ApiJson.MAPPER.writeValueAsBytes(driver.handleLine(line)));
+      System.out.println();
+    }
+  }
+
+  private Map<String, ?> handleLine(String line) throws InterruptedException {
+    try {
+      return Collections.singletonMap("result", runCommand(ApiJson.MAPPER.readTree(line)));
+    } catch (RefusedException e) {
+      return Map.of("error", e.getProblem().code());
+    } catch (IOException | RuntimeException e) {
+      return Map.of("error", e.toString());
+    }
+  }
+
+  private Object runCommand(JsonNode command) throws IOException, InterruptedException {
+    String partition = command.path("partition").asText();
+    String key = command.path("key").asText();
+    View view = View.valueOf(command.path("view").asText("tentative").toUpperCase(Locale.ROOT));
+    return switch (command.path("command").asText()) {
+      case "open" -> openSession(command);
+      case "submit" -> submitWrites(command).getSequence();
+      case "acknowledge" -> lastWrite.awaitAcknowledgement(ClientDriver.TIMEOUT);
+      case "write" -> submitWrites(command).awaitAcknowledgement(ClientDriver.TIMEOUT);
+      case "drain" -> session.awaitVerdicts(ClientDriver.TIMEOUT) ? events : List.of("timeout");
+      case "events" -> events;
+      case "read" -> client.getRecord(partition, key, view).orElse(null);
+      case "scan" -> client.scanRecords(partition, key, view).toList();
+      case "measure" -> measureCommand(command.path("measured"), command.path("count").asInt());
+      case "close" -> {
+        closeSession();
+        yield null;
+      }
+      default -> throw new IllegalArgumentException("unknown command " + command);
+    };
+  }
+
+  private int openSession(JsonNode command) throws IOException {
+    closeSession();
+    List<URI> urls =
+        command.path("node_urls").valueStream().map(url -> URI.create(url.asText())).toList();
+    client =
+        new OxbowClient(
+            new ClientOptions(urls, command.path("token").asText())
+                .setFailoverTimeout(Duration.ofMillis(command.path("failover_ms").asLong()))
+                .setRequestTimeout(Duration.ofMillis(command.path("timeout_ms").asLong())));
+    events = new ConcurrentLinkedQueue<>();
+    String name = command.path("session").asText();
+    session = client.openSession(name, directory.resolve(name), new EventRecorder(events));
+    return session.getPendingCount();
+  }
+
+  private void closeSession() throws IOException {
+    if (session != null) {
+      session.close();
+    }
+  }
+
+  private SubmittedWrite submitWrites(JsonNode command) {
+    List<ProcedureCall> calls = new ArrayList<>();
+    for (JsonNode body : command.path("calls")) {
+      ProcedureCall call = ProcedureCall.of(body.path("procedure").asText(), body.path("args"));
+      for (JsonNode sequence : body.path("requires")) {
+        call = call.withDependency(sequence.asLong());
+      }
+      calls.add(call);
+    }
+    lastWrite = session.submitWrites(calls).getLast();
+    return lastWrite;
+  }
+
+  private double[] measureCommand(JsonNode command, int count)
+      throws IOException, InterruptedException {
+    double[] durationsMillis = new double[count];
+    for (int index = 0; index < count; index++) {
+      long startNanos = System.nanoTime();
+      runCommand(command);
+      durationsMillis[index] = (System.nanoTime() - startNanos) / 1e6;
+    }
+    return durationsMillis;
+  }
+
+  private record EventRecorder(Queue<String> events) implements SessionListener {
+    @Override
+    public void onVerdict(WriteBody write, WriteReply verdict) {
+      addEvent(write, verdict.status().name());
+    }
+
+    @Override
+    public void onRefusal(WriteBody write, Problem problem) {
+      addEvent(write, problem.code());
+    }
+
+    @Override
+    public void onPredictionChanged(WriteBody write, WriteReply prediction) {
+      addEvent(write, "predicted " + prediction.outcome());
+    }
+
+    private void addEvent(WriteBody write, String description) {
+      events.add(write.sequence() + " " + description.toLowerCase(Locale.ROOT));
+    }
+  }
+}

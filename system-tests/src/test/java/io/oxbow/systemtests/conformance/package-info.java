@@ -1,0 +1,2 @@
+/** One set of scenarios that every client library must pass on a real cluster. */
+package io.oxbow.systemtests.conformance;

@@ -31,7 +31,7 @@ import java.util.Map;
  */
 final class ClientDriver implements AutoCloseable {
   /** Generous, since a dozen processes may share two cores. No passing test waits for it. */
-  static final Duration TIMEOUT = Duration.ofSeconds(120);
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   static final Duration DEFAULT_FAILOVER_TIMEOUT = Duration.ofMillis(200);
 

@@ -45,7 +45,7 @@ final class ClientFixture implements AutoCloseable {
     JsonNode definition = ApiJson.MAPPER.readTree(PUT_RECORD);
     cluster
         .createAdminClient()
-        .sendWrite(ProcedureCall.of("register_procedure", definition), Duration.ofSeconds(60));
+        .sendWrite(ProcedureCall.of("register_procedure", definition), Duration.ofMinutes(1));
   }
 
   static Map<String, ?> createReceipt(String sku, long quantity) {

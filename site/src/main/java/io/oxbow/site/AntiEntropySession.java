@@ -21,7 +21,7 @@ final class AntiEntropySession {
   private static final long MAX_HELD_BYTES = 64 << 20;
 
   /** What this node tells its peers about its role. */
-  record Flags(boolean ready, boolean hasUplink, boolean receivingSnapshot) {}
+  record Flags(boolean ready, boolean hasUplink, boolean receivingSnapshot, boolean urgent) {}
 
   private final MessageLink link;
   private final PeerState peer;
@@ -48,6 +48,7 @@ final class AntiEntropySession {
   private VersionVector reportedDurable = VersionVector.EMPTY;
   private long reportedDurableCsn;
   private long reportedBlockBytes;
+  private long unreportedFrameBytes;
 
   AntiEntropySession(
       MessageLink link,
@@ -89,6 +90,7 @@ final class AntiEntropySession {
     } else if (message.hasBlock()) {
       handleBlock(message.getBlock());
     } else if (message.hasFrame()) {
+      unreportedFrameBytes += message.getFrame().getSerializedSize();
       boolean applicable =
           Replica.isSameLineage(peer.getPosition(), replica.getCommitLog().getPosition())
               && !handoff.isReceiving();
@@ -168,11 +170,16 @@ final class AntiEntropySession {
     boolean lineageChanged =
         reportedPosition == null || !Replica.isSameLineage(position, reportedPosition);
     // What was merely received is not worth a message, since its sync will cause one shortly.
+    boolean synced =
+        !reportedDurable.dominates(tail.getDurableVector())
+            || reportedDurableCsn != commitLog.getDurableCsn();
+    boolean windowHalfUsed =
+        consumedBlockBytes - reportedBlockBytes + unreportedFrameBytes
+            >= settings.sitePeerWindowBytes() / 2;
     if (!lineageChanged
         && flags.equals(reportedFlags)
-        && reportedDurable.dominates(tail.getDurableVector())
-        && reportedDurableCsn == commitLog.getDurableCsn()
-        && consumedBlockBytes - reportedBlockBytes < settings.sitePeerWindowBytes() / 2) {
+        && !(synced && peer.isUrgent())
+        && !windowHalfUsed) {
       return;
     }
     VersionVector newlyCommitted = replica.getCommittedVector().subtract(reportedCommitted);
@@ -187,6 +194,7 @@ final class AntiEntropySession {
                     .setDurable(Vectors.toWire(newlyCommitted.merge(tail.getDurableVector())))
                     .setConsumedBlockBytes(consumedBlockBytes)
                     .setReady(flags.ready())
+                    .setUrgent(flags.urgent())
                     .setHasUplink(flags.hasUplink())
                     .setReceivingSnapshot(flags.receivingSnapshot())));
     reportedPosition = position;
@@ -195,5 +203,6 @@ final class AntiEntropySession {
     reportedDurable = tail.getDurableVector();
     reportedDurableCsn = commitLog.getDurableCsn();
     reportedBlockBytes = consumedBlockBytes;
+    unreportedFrameBytes = 0;
   }
 }

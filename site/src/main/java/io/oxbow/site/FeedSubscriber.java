@@ -21,6 +21,9 @@ final class FeedSubscriber implements MessageLink.Handler {
    */
   private static final long STALL_TIMEOUT_MILLIS = 5000;
 
+  /** Less than this is acknowledged at the next tick, since it holds back no window. */
+  private static final long ACKNOWLEDGEMENT_BYTES = 16 << 10;
+
   private final Replica replica;
   private final SnapshotHandoff handoff;
   private final ReconnectingLink connection;
@@ -32,6 +35,8 @@ final class FeedSubscriber implements MessageLink.Handler {
   private boolean answered;
   private long receivedCsn;
   private long acknowledgedCsn;
+  private long unacknowledgedBytes;
+  private boolean acknowledgementDue;
   private long commitGroupCsn;
   private long stalledMillis;
 
@@ -76,6 +81,7 @@ final class FeedSubscriber implements MessageLink.Handler {
     if (link == null) {
       return;
     }
+    acknowledgementDue = true;
     // A member that is merely idle has nothing to add to what this node has received.
     boolean waiting = !handoff.isReceiving() && acknowledgedCsn == receivedCsn;
     stalledMillis = waiting && !link.isMessageArriving() ? stalledMillis + elapsedMillis : 0;
@@ -102,8 +108,11 @@ final class FeedSubscriber implements MessageLink.Handler {
       // A peer is sending the snapshot. Frames of this subscription may not fit its result.
       link.close();
     } else if (acknowledgedCsn < receivedCsn
+        && acknowledgementDue
         && commitLog.countBytesAfter(replica.getCsn()) < MAX_UNPUBLISHED_BYTES) {
       acknowledgedCsn = receivedCsn;
+      acknowledgementDue = false;
+      unacknowledgedBytes = 0;
       link.send(Envelope.newBuilder().setFeedAck(FeedAck.newBuilder().setCsn(acknowledgedCsn)));
     }
   }
@@ -151,6 +160,8 @@ final class FeedSubscriber implements MessageLink.Handler {
       return;
     }
     receivedCsn = frame.getToCsn();
+    unacknowledgedBytes += frame.getSerializedSize();
+    acknowledgementDue |= unacknowledgedBytes >= ACKNOWLEDGEMENT_BYTES;
     commitGroupCsn = frame.getSenderCsn();
   }
 

@@ -91,6 +91,10 @@ final class FrameApplier {
     return !applying && latest.getCsn() == commitLog.getCsn();
   }
 
+  boolean hasFullBatch() {
+    return commitLog.countBytesAfter(latest.getCsn()) >= MAX_BATCH_BYTES;
+  }
+
   /** Starts to apply the next durable frames, if there are any and there is room. */
   void applyNextFrames() {
     if (applying || isQueueFull() || latest.getCsn() >= commitLog.getDurableCsn()) {

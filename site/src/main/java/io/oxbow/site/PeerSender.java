@@ -29,6 +29,7 @@ final class PeerSender {
   private long sentCsn;
   private boolean snapshotOffered;
 
+  private long tickCount;
   private VersionVector vectorAtTick;
   private VersionVector overdueVector;
   private long csnAtTick;
@@ -50,11 +51,14 @@ final class PeerSender {
   }
 
   void handleTick() {
-    overdueVector = vectorAtTick;
-    vectorAtTick = replica.getTail().getReceivedVector();
-    overdueCsn = csnAtTick;
-    csnAtTick = replica.getCommitLog().getCsn();
     snapshotOffered = false;
+    // A peer reports at least once a tick, so what is two ticks old has had time to be reported.
+    if (++tickCount % 2 == 0) {
+      overdueVector = vectorAtTick;
+      vectorAtTick = replica.getTail().getReceivedVector();
+      overdueCsn = csnAtTick;
+      csnAtTick = replica.getCommitLog().getCsn();
+    }
   }
 
   /** Sends what the windows allow. {@code hasFeed} says that the commit group feeds this node. */

@@ -23,6 +23,9 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   private static final int TICKS_PER_FAILURE_TIMEOUT = 5;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 1000;
 
+  /** How long after a client's request the node keeps its view current without delay. */
+  private static final long URGENT_MILLIS = 10_000;
+
   /** A slice of replay ends after this long or this many steps, so that requests get the loop. */
   private static final long SLICE_NANOS = 1_000_000;
 
@@ -34,6 +37,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   private final EventLoop mainLoop;
   private final EventLoop storeLoop;
   private final Clock clock;
+  private final RequestWaiters waiters;
   private final SiteSettings settings;
   private final SiteStorage storage;
   private final FrameApplier applier;
@@ -50,6 +54,8 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   private boolean sliceQueued;
   private int consecutiveSlices;
   private boolean ready;
+  private boolean tickElapsed;
+  private long urgentMillis;
   private long uptimeMillis;
   private long millisSinceMaintenance;
 
@@ -61,6 +67,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
       RequestWaiters waiters,
       PredictionWatchers watchers) {
     this.settings = settings;
+    this.waiters = waiters;
     mainLoop = environment.getMainLoop();
     clock = environment.getClock();
     storeLoop = environment.createLoop("store");
@@ -145,6 +152,18 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
     return uplink.isSiteConnected();
   }
 
+  /** Notes a client's request, after which latency matters more than the count of messages. */
+  void markUrgent() {
+    if (urgentMillis == 0) {
+      requestRound();
+    }
+    urgentMillis = URGENT_MILLIS;
+  }
+
+  private boolean isUrgent() {
+    return urgentMillis > 0 || !ready;
+  }
+
   /** Queues a round, which the events of the loop's current turn then share. */
   void requestRound() {
     if (!roundQueued) {
@@ -202,12 +221,19 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
     durability.releaseWaiters();
     peerLinks.consumeBlocks();
     replica.getTail().requestSync();
-    applier.applyNextFrames();
+    // A node without clients applies the frames of a whole tick together.
+    if (isUrgent() || tickElapsed || applier.hasFullBatch()) {
+      applier.applyNextFrames();
+    }
+    tickElapsed = false;
     handoff.advance();
     ready = ready || checkReady();
     peerLinks.exchange(
         new AntiEntropySession.Flags(
-            ready && !peerLinks.isStalled(), uplink.isConnected(), handoff.isReceiving()),
+            ready && !peerLinks.isStalled(),
+            uplink.isConnected(),
+            handoff.isReceiving(),
+            isUrgent()),
         uplink.isReceivingFrames());
     uplink.exchange();
     if (!sliceQueued) {
@@ -240,6 +266,8 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   private void handleTick() {
     long tickMillis = Math.ceilDiv(settings.siteFailureTimeoutMillis(), TICKS_PER_FAILURE_TIMEOUT);
     uptimeMillis += tickMillis;
+    tickElapsed = true;
+    urgentMillis = waiters.size() > 0 ? URGENT_MILLIS : Math.max(0, urgentMillis - tickMillis);
     peerLinks.handleTick(tickMillis);
     uplink.handleTick(tickMillis);
     queries.handleTick(tickMillis);

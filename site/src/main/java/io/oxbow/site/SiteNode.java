@@ -198,6 +198,7 @@ public final class SiteNode implements NodeService {
   }
 
   private boolean admitRequest(Responder<?> responder) {
+    reconciler.markUrgent();
     if (!reconciler.isReady()) {
       responder.refuse(new Refusal(ErrorCode.NOT_READY, "the node is catching up"));
       return false;

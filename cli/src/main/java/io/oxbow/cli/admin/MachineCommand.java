@@ -38,6 +38,12 @@ public final class MachineCommand implements Callable<Integer> {
   @Option(names = "--listen-host", paramLabel = "H", description = "The address to bind, if not H.")
   private @Nullable String listenHost;
 
+  @Option(
+      names = "--link-proxy-offset",
+      paramLabel = "N",
+      description = "For benchmarks: sends each node's links through 127.0.0.1:node_port+N.")
+  private @Nullable Integer linkProxyOffset;
+
   @Option(names = "--plaintext", description = "Runs without TLS. Allowed on loopback only.")
   private boolean plaintext;
 
@@ -61,6 +67,7 @@ public final class MachineCommand implements Callable<Integer> {
                 new KeyDirectory(keyDirectory),
                 !plaintext,
                 listenHost,
+                linkProxyOffset,
                 settings,
                 siteJvmOptions,
                 commitJvmOptions),

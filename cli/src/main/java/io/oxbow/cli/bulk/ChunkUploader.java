@@ -1,5 +1,7 @@
 package io.oxbow.cli.bulk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -26,7 +28,7 @@ import java.util.function.LongConsumer;
  * <p>The reading thread calls it. One batch is in flight on another thread meanwhile.
  */
 final class ChunkUploader implements Consumer<Chunker.Chunk> {
-  private static final int MAX_BATCH_CHARACTERS = 1 << 20;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final int MAX_BATCH_CHUNKS = 256;
   private static final Duration VERDICT_WAIT = Duration.ofSeconds(30);
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
@@ -36,7 +38,7 @@ final class ChunkUploader implements Consumer<Chunker.Chunk> {
   private final long committedSequence;
   private final LongConsumer progress;
   private List<WriteBody> batch = new ArrayList<>();
-  private int batchCharacters;
+  private int batchBytes;
   private long sequence;
   private long batchRecordCount;
   private long skippedRecordCount;
@@ -60,13 +62,13 @@ final class ChunkUploader implements Consumer<Chunker.Chunk> {
     batchRecordCount += chunk.recordCount();
     ObjectNode arguments =
         JsonNodeFactory.instance.objectNode().put("partition", chunk.partition());
-    arguments.putRawValue("records", new RawValue(chunk.recordsJson()));
+    arguments.putRawValue("records", new RawValue(new String(chunk.recordsJson(), UTF_8)));
     List<Long> requires = sequence == 1 ? null : List.of(sequence - 1);
     batch.add(
         new WriteBody(
             session, sequence, "put_records", arguments, requires, null, null, null, null));
-    batchCharacters += chunk.recordsJson().length();
-    if (batchCharacters >= MAX_BATCH_CHARACTERS || batch.size() == MAX_BATCH_CHUNKS) {
+    batchBytes += chunk.recordsJson().length;
+    if (batchBytes >= MAX_BATCH_BYTES || batch.size() == MAX_BATCH_CHUNKS) {
       startBatch();
     }
   }
@@ -88,7 +90,7 @@ final class ChunkUploader implements Consumer<Chunker.Chunk> {
     long recordCount = batchRecordCount;
     batchRecordCount = 0;
     batch = new ArrayList<>();
-    batchCharacters = 0;
+    batchBytes = 0;
     inFlight =
         CompletableFuture.runAsync(
             () -> {

@@ -2,7 +2,6 @@ package io.oxbow.cli.bulk;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -12,8 +11,6 @@ import java.util.function.Consumer;
  * in equal order, which lets a restarted import skip chunks by their number.
  */
 final class Chunker implements Consumer<ImportRecord> {
-  /** Part of an import's identity. Increase it when the grouping changes. */
-  static final int VERSION = 1;
 
   /** Small enough that a chunk does not delay the live writes behind it. */
   private static final int MAX_CHUNK_RECORDS = 1000;
@@ -22,7 +19,7 @@ final class Chunker implements Consumer<ImportRecord> {
   private static final int MAX_BUFFERED_BYTES = 64 << 20;
 
   /** {@code recordsJson} is an object of values by key. */
-  record Chunk(String partition, String recordsJson, int recordCount) {}
+  record Chunk(String partition, byte[] recordsJson, int recordCount) {}
 
   private static final class Buffer {
     private final ByteArrayOutputStream json = new ByteArrayOutputStream();
@@ -64,7 +61,7 @@ final class Chunker implements Consumer<ImportRecord> {
 
   private void emitChunk(String partition, Buffer buffer) {
     bufferedBytes -= buffer.json.size();
-    String json = buffer.json.toString(StandardCharsets.UTF_8) + "}";
-    consumer.accept(new Chunk(partition, json, buffer.recordCount));
+    buffer.json.write('}');
+    consumer.accept(new Chunk(partition, buffer.json.toByteArray(), buffer.recordCount));
   }
 }

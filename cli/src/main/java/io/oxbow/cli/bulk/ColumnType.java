@@ -21,6 +21,9 @@ enum ColumnType {
   private static final Pattern DECIMAL_NUMBER =
       Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]?\\d{1,3})?");
 
+  /** Three zeros could be thousands, as in {@code 5.000}. */
+  private static final Pattern ZERO_FRACTION = Pattern.compile("[.,]00?$");
+
   private final String expectation;
 
   ColumnType(String expectation) {
@@ -29,6 +32,11 @@ enum ColumnType {
 
   String getExpectation() {
     return expectation;
+  }
+
+  private static long parseInteger(String cell) {
+    boolean plain = cell.indexOf('.') < 0 && cell.indexOf(',') < 0;
+    return Long.parseLong(plain ? cell : ZERO_FRACTION.matcher(cell).replaceFirst(""));
   }
 
   /** Returns false, and writes nothing, if {@code cell} is not of this type. */
@@ -40,7 +48,7 @@ enum ColumnType {
     try {
       switch (this) {
         case TEXT, SKIP -> generator.writeString(cell);
-        case INTEGER, OPTIONAL_INTEGER -> generator.writeNumber(Long.parseLong(cell));
+        case INTEGER, OPTIONAL_INTEGER -> generator.writeNumber(parseInteger(cell));
         case DECIMAL -> {
           if (!DECIMAL_NUMBER.matcher(cell).matches()) {
             return false;

@@ -28,6 +28,9 @@ final class CsvSource implements RecordSource {
   private static final Pattern NUMBER = Pattern.compile("[-+(]?[\\d.,' \u00A0]*\\d[-)%]?");
   private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
 
+  private static final List<String> TOTAL_LABELS =
+      List.of("total", "totals", "subtotal", "grand total", "sum");
+
   private record Header(char delimiter, long lineNumber, List<String> columnNames) {}
 
   private final Path file;
@@ -248,6 +251,16 @@ final class CsvSource implements RecordSource {
         throw new InputException(
             lineNumber,
             field + " is " + cell + ": the spreadsheet has rounded it; format the column as text");
+      }
+      for (String label : TOTAL_LABELS) {
+        if (layout.key() != null && cell.equalsIgnoreCase(label)) {
+          throw new InputException(
+              lineNumber,
+              field
+                  + " is "
+                  + cell
+                  + ": delete the row of totals, or use JSON Lines for such a key");
+        }
       }
       return cell;
     }

@@ -11,26 +11,19 @@ import io.oxbow.cli.TextTable;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.RefusedException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HexFormat;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -131,7 +124,7 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private void printRecords(RecordSource source) throws IOException {
-    long recordCount = InputCheck.checkRecords(source);
+    long recordCount = InputCheck.checkRecords(source, _ -> {});
     source.readRecords(
         record ->
             output
@@ -145,43 +138,48 @@ public final class ImportCommand implements Callable<Integer> {
       throws IOException, NoSuchAlgorithmException {
     OxbowClient client =
         new OxbowClient(connection.createOptions().setFailoverTimeout(Duration.ofSeconds(10)));
-    String importId = computeImportId();
-    List<Checkpoint> checkpoints =
-        IntStream.range(0, SESSION_COUNT)
-            .mapToObj(index -> findCheckpoint(client, importId + "-" + index))
-            .toList();
-    long totalCount =
-        InputCheck.checkRecords(
-            consumer ->
-                source.readRecords(
-                    record -> {
-                      consumer.accept(record);
-                      if (record.lineNumber() % 100_000 == 0) {
-                        meter.reportProgress("Checked %,d lines", record.lineNumber());
-                      }
-                    }));
-    AtomicLong committedCount = new AtomicLong();
-    LongConsumer progress =
-        count ->
-            meter.reportProgress(
-                "Committed %,d of %,d records", committedCount.addAndGet(count), totalCount);
+    // A wrong address or token should not wait for the check of a large file.
+    client.getStatus();
+    try (ChunkSpool spool = new ChunkSpool()) {
+      Chunker chunker = new Chunker(spool::addChunk);
+      long totalCount =
+          InputCheck.checkRecords(
+              source,
+              record -> {
+                chunker.accept(record);
+                if (record.lineNumber() % 100_000 == 0) {
+                  meter.reportProgress("Checked %,d lines", record.lineNumber());
+                }
+              });
+      chunker.flushChunks();
+      AtomicLong committedCount = new AtomicLong();
+      LongConsumer progress =
+          count ->
+              meter.reportProgress(
+                  "Committed %,d of %,d records", committedCount.addAndGet(count), totalCount);
+      long skippedCount = uploadChunks(client, spool, progress);
+      printSummary(new Summary(totalCount, totalCount - skippedCount, meter.getElapsedSeconds()));
+    }
+  }
+
+  /** Returns how many records an earlier run had committed. Changed records are a new import. */
+  private long uploadChunks(OxbowClient client, ChunkSpool spool, LongConsumer progress)
+      throws IOException {
+    String importId = spool.finishWriting(SESSION_COUNT + " " + runName);
     Deque<ChunkUploader> uploaders = new ArrayDeque<>();
-    for (Checkpoint checkpoint : checkpoints) {
+    for (int index = 0; index < SESSION_COUNT; index++) {
+      Checkpoint checkpoint = findCheckpoint(client, importId + "-" + index);
       uploaders.add(
           new ChunkUploader(
               client, checkpoint.session(), checkpoint.committedSequence(), progress));
     }
-    Chunker chunker =
-        new Chunker(
-            chunk -> {
-              uploaders.element().accept(chunk);
-              uploaders.add(uploaders.remove());
-            });
-    source.readRecords(chunker);
-    chunker.flushChunks();
+    spool.readChunks(
+        chunk -> {
+          uploaders.element().accept(chunk);
+          uploaders.add(uploaders.remove());
+        });
     uploaders.forEach(ChunkUploader::finishUpload);
-    long skippedCount = uploaders.stream().mapToLong(ChunkUploader::getSkippedRecordCount).sum();
-    printSummary(new Summary(totalCount, totalCount - skippedCount, meter.getElapsedSeconds()));
+    return uploaders.stream().mapToLong(ChunkUploader::getSkippedRecordCount).sum();
   }
 
   private void printSummary(Summary summary) {
@@ -226,26 +224,5 @@ public final class ImportCommand implements Callable<Integer> {
       }
       throw e;
     }
-  }
-
-  /** Covers everything that decides the chunks, so that a changed file is a new import. */
-  private String computeImportId() throws IOException, NoSuchAlgorithmException {
-    MessageDigest digest = MessageDigest.getInstance("SHA-256");
-    String options =
-        "%d %d %s %s %s %s %s %s\n"
-            .formatted(
-                Chunker.VERSION,
-                SESSION_COUNT,
-                partition,
-                key,
-                new TreeMap<>(types),
-                format,
-                encoding,
-                runName);
-    digest.update(options.getBytes(UTF_8));
-    try (InputStream input = Files.newInputStream(file)) {
-      input.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-    }
-    return HexFormat.of().formatHex(digest.digest(), 0, 12);
   }
 }

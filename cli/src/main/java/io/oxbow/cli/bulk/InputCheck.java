@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
@@ -19,8 +20,12 @@ final class InputCheck {
 
   private InputCheck() {}
 
-  /** Returns the number of records. It needs 16 bytes of memory for each, to find duplicates. */
-  static long checkRecords(RecordSource source) throws IOException {
+  /**
+   * Passes each valid record to {@code consumer}, and returns their number. It needs 16 bytes of
+   * memory for each, to find duplicates.
+   */
+  static long checkRecords(RecordSource source, Consumer<ImportRecord> consumer)
+      throws IOException {
     LongStream.Builder hashes = LongStream.builder();
     Set<String> validPartitions = new HashSet<>();
     source.readRecords(
@@ -30,6 +35,7 @@ final class InputCheck {
           }
           checkKeyAndValue(record);
           hashes.add(hashAddress(record));
+          consumer.accept(record);
         });
     long[] sortedHashes = hashes.build().toArray();
     Arrays.parallelSort(sortedHashes);
@@ -55,7 +61,7 @@ final class InputCheck {
 
   private static void checkKeyAndValue(ImportRecord record) {
     if (record.key().getBytes(UTF_8).length > RecordKey.MAX_KEY_BYTES
-        || record.key().chars().anyMatch(Character::isISOControl)) {
+        || hasControlCharacter(record.key())) {
       throw new InputException(
           record.lineNumber(),
           "the key has a control character or more than " + RecordKey.MAX_KEY_BYTES + " bytes");
@@ -69,6 +75,15 @@ final class InputCheck {
           "the record has %d bytes, more than %d"
               .formatted(record.value().length, MAX_RECORD_BYTES));
     }
+  }
+
+  private static boolean hasControlCharacter(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isISOControl(text.charAt(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Equal hashes are only candidates, so a second pass compares their keys. */

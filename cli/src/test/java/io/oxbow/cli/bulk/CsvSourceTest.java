@@ -42,7 +42,7 @@ class CsvSourceTest {
       strings = {
         "sku,available,item_name\n007,5,\"Café, large\"\nB2,0,\n",
         "\uFEFFsku,available,item_name\r\n007,5,\"Café, large\"\r\nB2,0,",
-        "sep=;\nSKU;Available; Item Name\n007; 5 ;Café, large\n;;\n\nB2\u00A0;0;\n",
+        "sep=;\nSKU;Available; Item Name\n007; 5,00 ;Café, large\n;;\n\nB2\u00A0;0;\n",
         "Stock, March\t\t\t\n\nsku\tavailable\titem_name\t\n'007\t5\tCafé, large\t\nB2\t0\t\t\n"
       })
   void readsSpreadsheetVariantsAlike(String content) throws IOException {
@@ -59,6 +59,8 @@ class CsvSourceTest {
     return List.of(
         arguments("sku,available\nA,1\nB,\"1,200\"", "line 3: available is \"1,200\""),
         arguments("sku,available\nA,1.200", "line 2: available is \"1.200\""),
+        arguments("sku,available\nA,1\nTotal,1", "line 3: sku is Total"),
+        arguments("sku,available\nA,5.000", "line 2: available is"),
         arguments("sku,available\nA,", "line 2: available is \"\""),
         arguments("sku,available\nA,9223372036854775808", "line 2: available is"),
         arguments("sku,available\nA,1,200", "line 2: field 3 has no column"),
@@ -103,9 +105,10 @@ class CsvSourceTest {
       throws IOException {
     Path file = Files.writeString(directory.resolve("input.csv"), content, encoding);
     CsvSource source = new CsvSource(file, layout);
-    InputCheck.checkRecords(source);
+
     List<String> records = new ArrayList<>();
-    source.readRecords(
+    InputCheck.checkRecords(
+        source,
         record ->
             records.add(
                 record.partition() + " " + record.key() + " " + new String(record.value(), UTF_8)));

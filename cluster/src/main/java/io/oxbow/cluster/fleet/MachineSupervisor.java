@@ -37,6 +37,7 @@ public final class MachineSupervisor {
    * What the nodes of one machine have in common.
    *
    * @param secure false for plaintext, which nodes allow on loopback only
+   * @param linkProxyOffset a node's link proxy is on loopback, at its node port plus this
    */
   public record Machine(
       Path topologyFile,
@@ -45,6 +46,7 @@ public final class MachineSupervisor {
       KeyDirectory keys,
       boolean secure,
       @Nullable String listenHost,
+      @Nullable Integer linkProxyOffset,
       Map<String, String> settings,
       List<String> siteJvmOptions,
       List<String> commitJvmOptions) {}
@@ -190,6 +192,7 @@ public final class MachineSupervisor {
   private Path writeConfiguration(Topology.Node node) throws IOException {
     NodeDirectory directory = new NodeDirectory(machine.directory().toAbsolutePath(), node.name());
     KeyDirectory keys = new KeyDirectory(machine.keys().path().toAbsolutePath());
+    Integer proxyOffset = machine.linkProxyOffset();
     new NodeConfiguration(
             NodeConfiguration.FORMAT_VERSION,
             machine.topologyFile().toAbsolutePath(),
@@ -198,7 +201,7 @@ public final class MachineSupervisor {
             keys.getTokenPublicKeyFile(),
             machine.secure() ? keys.getTlsFiles(node.name()) : null,
             machine.listenHost(),
-            null,
+            proxyOffset == null ? null : "127.0.0.1:" + (node.nodePort() + proxyOffset),
             machine.settings())
         .write(directory.getConfigurationFile());
     return directory.getConfigurationFile();

@@ -15,7 +15,7 @@ public final class BPlusTree {
   public static final int NOT_FOUND = 0;
 
   /** The longest key. Three such entries fit in a page, which guarantees that splits succeed. */
-  public static final int MAX_KEY_BYTES = 1344;
+  public static final int MAX_KEY_BYTES = 1024;
 
   private static final int MAX_HEIGHT = 64;
   private static final int SPLIT_THRESHOLD_BYTES = PageCache.PAGE_BYTES * 3 / 4;
@@ -36,14 +36,12 @@ public final class BPlusTree {
 
   /** Returns the value of {@code key}, or {@link #NOT_FOUND}. */
   public int find(byte[] key) {
-    return descend(IndexPage.toWords(key), key.length)
-        ? readPage(pathPages[0]).getValue(pathIndexes[0])
-        : NOT_FOUND;
+    return descend(IndexKey.of(key)) ? readPage(pathPages[0]).getValue(pathIndexes[0]) : NOT_FOUND;
   }
 
   /** Returns the value of the least key from {@code key} on with any of {@code flags}, if any. */
   public int findCeiling(byte[] key, int flags) {
-    descend(IndexPage.toWords(key), key.length);
+    descend(IndexKey.of(key));
     int level = 0;
     while (level <= rootLevel) {
       IndexPage page = readPage(pathPages[level]);
@@ -67,13 +65,13 @@ public final class BPlusTree {
 
   /** Adds {@code key}, which must be absent. */
   public void insert(byte[] key, int value, int flags) {
-    long[] keyWords = IndexPage.toWords(key);
-    if (key.length > MAX_KEY_BYTES || descend(keyWords, key.length)) {
+    IndexKey indexKey = IndexKey.of(key);
+    if (key.length > MAX_KEY_BYTES || descend(indexKey)) {
       throw new IllegalArgumentException(
           "key of " + key.length + " bytes is present or exceeds " + MAX_KEY_BYTES + " bytes");
     }
     updateAncestorFlags(0, flags, 0);
-    insertAtLevel(0, pathIndexes[0], new Entry(keyWords, key.length, value, flags));
+    insertAtLevel(0, pathIndexes[0], new Entry(indexKey, value, flags));
   }
 
   /** Replaces the flags of {@code key}, which must be present. */
@@ -104,23 +102,23 @@ public final class BPlusTree {
   }
 
   /** Sets the path to where the key is or belongs, and returns whether it is present. */
-  private boolean descend(long[] keyWords, int keyLength) {
+  private boolean descend(IndexKey key) {
     int pageNumber = rootPage;
     for (int level = rootLevel; level > 0; level--) {
       IndexPage page = readPage(pageNumber);
-      int result = page.search(keyWords, keyLength, 1);
+      int result = page.search(key, 1);
       pathPages[level] = pageNumber;
       pathIndexes[level] = result >= 0 ? result : -result - 2;
       pageNumber = page.getValue(pathIndexes[level]);
     }
-    int result = readPage(pageNumber).search(keyWords, keyLength, 0);
+    int result = readPage(pageNumber).search(key, 0);
     pathPages[0] = pageNumber;
     pathIndexes[0] = result >= 0 ? result : -result - 1;
     return result >= 0;
   }
 
   private void descendToPresentKey(byte[] key) {
-    if (!descend(IndexPage.toWords(key), key.length)) {
+    if (!descend(IndexKey.of(key))) {
       throw new IllegalArgumentException("key of " + key.length + " bytes is absent");
     }
   }
@@ -185,7 +183,7 @@ public final class BPlusTree {
 
   private Entry createInnerEntry(Entry firstEntry, int childPage) {
     int flags = readPage(childPage).findFlags(IndexPage.FLAG_MASK);
-    return new Entry(firstEntry.keyWords(), firstEntry.keyLength(), childPage, flags);
+    return new Entry(firstEntry.key(), childPage, flags);
   }
 
   private int createPage(List<Entry> entries) {
@@ -195,12 +193,10 @@ public final class BPlusTree {
   }
 
   private IndexPage readPage(int pageNumber) {
-    int frame = pages.getFrameForRead(pageNumber);
-    return new IndexPage(pages.getBuffer(frame), PageCache.getOffset(frame));
+    return new IndexPage(pages.getPointerForRead(pageNumber));
   }
 
   private IndexPage writePage(int pageNumber) {
-    int frame = pages.getFrameForWrite(pageNumber);
-    return new IndexPage(pages.getBuffer(frame), PageCache.getOffset(frame));
+    return new IndexPage(pages.getPointerForWrite(pageNumber));
   }
 }

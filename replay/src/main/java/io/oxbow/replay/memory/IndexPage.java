@@ -1,9 +1,10 @@
 package io.oxbow.replay.memory;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import static io.oxbow.replay.memory.NativeMemory.getInt;
+import static io.oxbow.replay.memory.NativeMemory.getLong;
+import static io.oxbow.replay.memory.NativeMemory.putInt;
+import static io.oxbow.replay.memory.NativeMemory.putLong;
+
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,62 +12,54 @@ import java.util.List;
  * One slotted page of a {@link BPlusTree}. An instance is valid until the next call to its {@link
  * PageCache}.
  *
- * <p>Sorted two-byte slots grow up from the header, and entries grow down from the end. A slot is
- * its entry's offset, a multiple of 8, plus the entry's flags. An entry is a value followed by a
- * key in the form of {@link #toWords}.
+ * <p>The header holds a prefix that all keys share. Sorted slots grow up from the header, and
+ * entries, each a value and a whole key, grow down from the end. A slot holds the key's
+ * <em>head</em>, which is its first six bytes after the prefix, then the entry's offset and flags.
+ * Cache misses dominate a search, and heads let it read one entry instead of six.
  */
-record IndexPage(ByteBuffer buffer, int start) {
+record IndexPage(long pointer) {
   static final int FLAG_MASK = 7;
 
-  private static final VarHandle BIG_ENDIAN_LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
+  // Offsets in the header.
   private static final int ENTRY_COUNT = 0;
-  private static final int LOWEST_ENTRY = 2;
-  private static final int SLOTS = 4;
+  private static final int LOWEST_ENTRY = 4;
+  private static final int PREFIX_LENGTH = 8;
+  private static final int PREFIX_WORDS = 16;
+  private static final int MAX_PREFIX_BYTES = 48;
+  private static final int SLOTS = PREFIX_WORDS + MAX_PREFIX_BYTES;
 
+  // Offsets in an entry.
   private static final int VALUE = 0;
   private static final int KEY_LENGTH = 4;
   private static final int KEY_WORDS = 8;
 
-  /** An entry outside any page. */
-  record Entry(long[] keyWords, int keyLength, int value, int flags) {
-    int getSizeBytes() {
-      return Short.BYTES + KEY_WORDS + keyWords.length * Long.BYTES;
-    }
-  }
+  private static final int HEAD_SHIFT = 16;
+  private static final int ENTRY_OFFSET_MASK = ((1 << HEAD_SHIFT) - 1) & ~FLAG_MASK;
+  private static final int SLOTS_PER_CACHE_LINE = 8;
 
-  /**
-   * Converts {@code key} to zero-padded big-endian words. Comparing these unsigned, then the
-   * lengths, gives the unsigned lexicographic order of the bytes.
-   */
-  static long[] toWords(byte[] key) {
-    long[] words = new long[Math.ceilDiv(key.length, Long.BYTES)];
-    int fullWordCount = key.length / Long.BYTES;
-    for (int index = 0; index < fullWordCount; index++) {
-      words[index] = (long) BIG_ENDIAN_LONGS.get(key, index * Long.BYTES);
+  /** An entry outside any page. */
+  record Entry(IndexKey key, int value, int flags) {
+    /** Returns the size with the slot. */
+    int getSizeBytes() {
+      return Long.BYTES + KEY_WORDS + key.words().length * Long.BYTES;
     }
-    for (int index = fullWordCount * Long.BYTES; index < key.length; index++) {
-      words[fullWordCount] |= (key[index] & 0xffL) << (56 - 8 * (index % Long.BYTES));
-    }
-    return words;
   }
 
   int getEntryCount() {
-    return buffer.getChar(start + ENTRY_COUNT);
+    return getInt(pointer + ENTRY_COUNT);
   }
 
   int getValue(int index) {
-    return buffer.getInt(getEntryOffset(index) + VALUE);
+    return getInt(getEntryPointer(index) + VALUE);
   }
 
   int getFlags(int index) {
-    return buffer.getChar(getSlotOffset(index)) & FLAG_MASK;
+    return (int) getLong(getSlotPointer(index)) & FLAG_MASK;
   }
 
   void setFlags(int index, int flags) {
-    int slot = getSlotOffset(index);
-    buffer.putChar(slot, (char) ((buffer.getChar(slot) & ~FLAG_MASK) | flags));
+    long slot = getSlotPointer(index);
+    putLong(slot, (getLong(slot) & ~FLAG_MASK) | flags);
   }
 
   /** Returns those of {@code mask} that any entry has. */
@@ -79,11 +72,28 @@ record IndexPage(ByteBuffer buffer, int start) {
   }
 
   /** Searches the entries from {@code low} on, with the result of {@code Arrays.binarySearch}. */
-  int search(long[] keyWords, int keyLength, int low) {
-    int high = getEntryCount() - 1;
+  int search(IndexKey key, int low) {
+    int count = getEntryCount();
+    int prefixOrder = comparePrefix(key);
+    if (prefixOrder != 0) {
+      return -(prefixOrder > 0 ? low : count) - 1;
+    }
+    long head = computeHead(key);
+    // The loads of this scan are independent, so their cache misses overlap.
+    int start = low;
+    for (int index = start + SLOTS_PER_CACHE_LINE; index < count; index += SLOTS_PER_CACHE_LINE) {
+      low += (int) ((getHead(index) - head) >> 63) & SLOTS_PER_CACHE_LINE;
+    }
+    while (low < count && getHead(low) < head) {
+      low++;
+    }
+    int high = low - 1;
+    while (high + 1 < count && getHead(high + 1) == head) {
+      high++;
+    }
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      int order = compareEntry(getEntryOffset(middle), keyWords, keyLength);
+      int order = compareEntry(getEntryPointer(middle), key);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -95,34 +105,49 @@ record IndexPage(ByteBuffer buffer, int start) {
     return -low - 1;
   }
 
-  private int compareEntry(int entry, long[] keyWords, int keyLength) {
-    int entryLength = buffer.getInt(entry + KEY_LENGTH);
-    int commonLength = Math.min(entryLength, keyLength);
+  private int comparePrefix(IndexKey key) {
+    int prefixLength = getInt(pointer + PREFIX_LENGTH);
+    for (int offset = 0; offset < prefixLength; offset += Long.BYTES) {
+      int ignoredBits = Math.max(0, offset + Long.BYTES - prefixLength) * Byte.SIZE;
+      long prefixWord = getLong(pointer + PREFIX_WORDS + offset) >>> ignoredBits;
+      long keyWord = key.getWordAt(offset) >>> ignoredBits;
+      if (prefixWord != keyWord) {
+        return Long.compareUnsigned(prefixWord, keyWord);
+      }
+    }
+    return 0;
+  }
+
+  private static int compareEntry(long entry, IndexKey key) {
+    int entryLength = getInt(entry + KEY_LENGTH);
+    int commonLength = Math.min(entryLength, key.length());
     for (int offset = 0; offset < commonLength; offset += Long.BYTES) {
-      long entryWord = buffer.getLong(entry + KEY_WORDS + offset);
-      long keyWord = keyWords[offset >>> 3];
+      long entryWord = getLong(entry + KEY_WORDS + offset);
+      long keyWord = key.words()[offset >>> 3];
       if (entryWord != keyWord) {
         return Long.compareUnsigned(entryWord, keyWord);
       }
     }
-    return entryLength - keyLength;
+    return entryLength - key.length();
   }
 
-  /** Inserts {@code entry} at {@code index}, or returns false if contiguous room is lacking. */
+  /** Inserts {@code entry} at {@code index}, unless it lacks the prefix or contiguous room. */
   boolean tryInsert(int index, Entry entry) {
     int count = getEntryCount();
-    int offset = buffer.getChar(start + LOWEST_ENTRY) - (entry.getSizeBytes() - Short.BYTES);
-    if (start + offset < getSlotOffset(count + 1)) {
+    int offset = getInt(pointer + LOWEST_ENTRY) - (entry.getSizeBytes() - Long.BYTES);
+    if (pointer + offset < getSlotPointer(count + 1) || comparePrefix(entry.key()) != 0) {
       return false;
     }
     moveSlots(index, index + 1, count - index);
-    buffer.putChar(getSlotOffset(index), (char) (offset | entry.flags()));
-    buffer.putChar(start + ENTRY_COUNT, (char) (count + 1));
-    buffer.putChar(start + LOWEST_ENTRY, (char) offset);
-    buffer.putInt(start + offset + VALUE, entry.value());
-    buffer.putInt(start + offset + KEY_LENGTH, entry.keyLength());
-    for (int word = 0; word < entry.keyWords().length; word++) {
-      buffer.putLong(start + offset + KEY_WORDS + word * Long.BYTES, entry.keyWords()[word]);
+    putLong(
+        getSlotPointer(index), (computeHead(entry.key()) << HEAD_SHIFT) | offset | entry.flags());
+    putInt(pointer + ENTRY_COUNT, count + 1);
+    putInt(pointer + LOWEST_ENTRY, offset);
+    putInt(pointer + offset + VALUE, entry.value());
+    putInt(pointer + offset + KEY_LENGTH, entry.key().length());
+    long[] words = entry.key().words();
+    for (int word = 0; word < words.length; word++) {
+      putLong(pointer + offset + KEY_WORDS + (long) word * Long.BYTES, words[word]);
     }
     return true;
   }
@@ -131,27 +156,36 @@ record IndexPage(ByteBuffer buffer, int start) {
   void remove(int index) {
     int count = getEntryCount() - 1;
     moveSlots(index + 1, index, count - index);
-    buffer.putChar(start + ENTRY_COUNT, (char) count);
+    putInt(pointer + ENTRY_COUNT, count);
   }
 
   List<Entry> copyEntries() {
     int count = getEntryCount();
     List<Entry> entries = new ArrayList<>(count + 1);
     for (int index = 0; index < count; index++) {
-      int entry = getEntryOffset(index);
-      int keyLength = buffer.getInt(entry + KEY_LENGTH);
-      long[] keyWords = new long[Math.ceilDiv(keyLength, Long.BYTES)];
-      for (int word = 0; word < keyWords.length; word++) {
-        keyWords[word] = buffer.getLong(entry + KEY_WORDS + word * Long.BYTES);
+      long entry = getEntryPointer(index);
+      int keyLength = getInt(entry + KEY_LENGTH);
+      long[] words = new long[Math.ceilDiv(keyLength, Long.BYTES)];
+      for (int word = 0; word < words.length; word++) {
+        words[word] = getLong(entry + KEY_WORDS + (long) word * Long.BYTES);
       }
-      entries.add(new Entry(keyWords, keyLength, getValue(index), getFlags(index)));
+      entries.add(new Entry(new IndexKey(words, keyLength), getValue(index), getFlags(index)));
     }
     return entries;
   }
 
+  /** Rewrites the page with the longest prefix that {@code entries} share. */
   void replaceEntries(List<Entry> entries) {
-    buffer.putChar(start + ENTRY_COUNT, (char) 0);
-    buffer.putChar(start + LOWEST_ENTRY, (char) PageCache.PAGE_BYTES);
+    int prefixLength = entries.size() < 2 ? 0 : MAX_PREFIX_BYTES;
+    for (Entry entry : entries) {
+      prefixLength = entry.key().countCommonBytes(entries.getFirst().key(), prefixLength);
+    }
+    for (int offset = 0; offset < prefixLength; offset += Long.BYTES) {
+      putLong(pointer + PREFIX_WORDS + offset, entries.getFirst().key().getWordAt(offset));
+    }
+    putInt(pointer + PREFIX_LENGTH, prefixLength);
+    putInt(pointer + ENTRY_COUNT, 0);
+    putInt(pointer + LOWEST_ENTRY, PageCache.PAGE_BYTES);
     for (int index = 0; index < entries.size(); index++) {
       if (!tryInsert(index, entries.get(index))) {
         throw new IllegalStateException("only " + index + " of " + entries.size() + " entries fit");
@@ -161,15 +195,24 @@ record IndexPage(ByteBuffer buffer, int start) {
 
   private void moveSlots(int fromIndex, int toIndex, int count) {
     if (count > 0) {
-      buffer.put(getSlotOffset(toIndex), buffer, getSlotOffset(fromIndex), count * Short.BYTES);
+      NativeMemory.copyBytes(
+          getSlotPointer(fromIndex), getSlotPointer(toIndex), count * Long.BYTES);
     }
   }
 
-  private int getSlotOffset(int index) {
-    return start + SLOTS + index * Short.BYTES;
+  private long computeHead(IndexKey key) {
+    return key.getWordAt(getInt(pointer + PREFIX_LENGTH)) >>> HEAD_SHIFT;
   }
 
-  private int getEntryOffset(int index) {
-    return start + (buffer.getChar(getSlotOffset(index)) & ~FLAG_MASK);
+  private long getHead(int index) {
+    return getLong(getSlotPointer(index)) >>> HEAD_SHIFT;
+  }
+
+  private long getSlotPointer(int index) {
+    return pointer + SLOTS + (long) index * Long.BYTES;
+  }
+
+  private long getEntryPointer(int index) {
+    return pointer + (getLong(getSlotPointer(index)) & ENTRY_OFFSET_MASK);
   }
 }

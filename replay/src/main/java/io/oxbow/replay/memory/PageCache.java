@@ -1,7 +1,6 @@
 package io.oxbow.replay.memory;
 
 import io.oxbow.storage.Disk;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -9,8 +8,8 @@ import java.util.BitSet;
  * Numbered pages that live in memory frames and spill to unsynced scratch files, with CLOCK
  * replacement. Owned by one thread.
  *
- * <p>Pages are never pinned: a frame is valid only until the next call that takes or returns a page
- * number. Page 0 is never allocated.
+ * <p>Pages are never pinned: a pointer to one is valid only until the next call to the cache. Page
+ * 0 is never allocated.
  */
 public final class PageCache implements AutoCloseable {
   public static final int PAGE_BYTES = 4096;
@@ -18,7 +17,11 @@ public final class PageCache implements AutoCloseable {
   /** All that the addresses of a {@link PagedHeap} can reach. */
   private static final int MAX_PAGE_COUNT = 1 << 24;
 
-  private static final int NO_FRAME = -1;
+  // A page's mapping is the pointer to its frame plus these bits, or 0 if it is not resident.
+  private static final long REFERENCED = 1;
+  private static final long DIRTY = 2;
+
+  private static final int MAX_SECOND_CHANCES = 256;
   private static final int SPARE_FRAME_COUNT = 8 * Slab.FRAME_COUNT;
   private static final int MAX_LOADS_PER_RECLAIM = 32;
 
@@ -27,6 +30,10 @@ public final class PageCache implements AutoCloseable {
   private final BitSet fullExtents = new BitSet();
   private final BitSet slabsWithRoom = new BitSet();
   private Extent[] extents = new Extent[0];
+
+  /** The page table by extent. An access that sets no bit reads nothing else. */
+  private long[][] mappings = new long[0][];
+
   private Slab[] slabs = new Slab[1];
   private int slabCount;
   private int clockHand;
@@ -43,10 +50,6 @@ public final class PageCache implements AutoCloseable {
     final BitSet allocatedPages = new BitSet(PAGE_COUNT);
     int allocatedCount;
     int spilledCount;
-
-    Extent() {
-      Arrays.fill(frameByPage, NO_FRAME);
-    }
   }
 
   public PageCache(Disk disk, PageCacheLimits limits) {
@@ -86,9 +89,7 @@ public final class PageCache implements AutoCloseable {
     }
     allocatedPageCount++;
     int page = (extentIndex << Extent.PAGE_BITS) + indexInExtent;
-    int frame = findFreeFrame();
-    bindFrame(frame, page);
-    getSlab(frame).dirtyMask |= 1L << frame;
+    bindFrame(findFreeFrame(), page, DIRTY);
     return page;
   }
 
@@ -98,15 +99,16 @@ public final class PageCache implements AutoCloseable {
     }
     extents = Arrays.copyOf(extents, extents.length + 1);
     extents[extents.length - 1] = new Extent();
+    mappings = Arrays.copyOf(mappings, extents.length);
+    mappings[extents.length - 1] = new long[Extent.PAGE_COUNT];
   }
 
   void freePage(int page) {
     Extent extent = getExtent(page);
-    int frame = extent.frameByPage[getIndexInExtent(page)];
-    if (frame == NO_FRAME) {
+    if (getMapping(page) == 0) {
       extent.spilledCount--;
     } else {
-      unbindFrame(frame);
+      unbindFrame(extent.frameByPage[getIndexInExtent(page)]);
     }
     extent.allocatedPages.clear(getIndexInExtent(page));
     extent.allocatedCount--;
@@ -114,28 +116,24 @@ public final class PageCache implements AutoCloseable {
     allocatedPageCount--;
   }
 
-  int getFrameForRead(int page) {
-    int frame = getExtent(page).frameByPage[getIndexInExtent(page)];
-    if (frame == NO_FRAME) {
-      frame = loadPage(page);
+  long getPointerForRead(int page) {
+    long mapping = getMapping(page);
+    return ((mapping & REFERENCED) != 0 ? mapping : markPage(page, REFERENCED)) & -PAGE_BYTES;
+  }
+
+  long getPointerForWrite(int page) {
+    long mapping = getMapping(page);
+    long bits = REFERENCED | DIRTY;
+    return ((mapping & bits) == bits ? mapping : markPage(page, bits)) & -PAGE_BYTES;
+  }
+
+  /** Makes {@code page} resident, sets {@code bits} in its mapping, and returns the mapping. */
+  private long markPage(int page, long bits) {
+    if (getMapping(page) == 0) {
+      loadPage(page);
     }
-    getSlab(frame).referencedMask |= 1L << frame;
-    return frame;
-  }
-
-  int getFrameForWrite(int page) {
-    int frame = getFrameForRead(page);
-    getSlab(frame).dirtyMask |= 1L << frame;
-    return frame;
-  }
-
-  ByteBuffer getBuffer(int frame) {
-    return getSlab(frame).buffer;
-  }
-
-  /** Returns where {@code frame} starts in {@link #getBuffer}. */
-  static int getOffset(int frame) {
-    return (frame & (Slab.FRAME_COUNT - 1)) * PAGE_BYTES;
+    setMapping(page, getMapping(page) | bits);
+    return getMapping(page);
   }
 
   /**
@@ -171,7 +169,7 @@ public final class PageCache implements AutoCloseable {
     long loadLimit = loadCount + MAX_LOADS_PER_RECLAIM;
     int index = allocatedPages.nextSetBit(0);
     for (; index >= 0 && loadCount < loadLimit; index = allocatedPages.nextSetBit(index + 1)) {
-      getFrameForWrite((extentIndex << Extent.PAGE_BITS) + index);
+      markPage((extentIndex << Extent.PAGE_BITS) + index, DIRTY);
     }
     return extents[extentIndex].spilledCount == 0 && index < 0;
   }
@@ -197,22 +195,20 @@ public final class PageCache implements AutoCloseable {
   }
 
   private void moveFrame(int source, int target) {
-    getBuffer(target).put(getOffset(target), getBuffer(source), getOffset(source), PAGE_BYTES);
-    getSlab(target).dirtyMask |= 1L << target;
-    bindFrame(target, unbindFrame(source));
+    NativeMemory.copyBytes(getFramePointer(source), getFramePointer(target), PAGE_BYTES);
+    bindFrame(target, unbindFrame(source), DIRTY);
   }
 
-  private int loadPage(int page) {
+  private void loadPage(int page) {
     Extent extent = getExtent(page);
     if (!extent.allocatedPages.get(getIndexInExtent(page))) {
       throw new IllegalStateException("page " + page + " is not allocated");
     }
     int frame = findFreeFrame();
-    files.read(page >>> Extent.PAGE_BITS, getFileOffset(page), sliceFrame(frame));
-    bindFrame(frame, page);
+    files.read(page >>> Extent.PAGE_BITS, getFileOffset(page), getFramePointer(frame));
+    bindFrame(frame, page, 0);
     extent.spilledCount--;
     loadCount++;
-    return frame;
   }
 
   private int findFreeFrame() {
@@ -236,36 +232,32 @@ public final class PageCache implements AutoCloseable {
     return (slabIndex << Slab.FRAME_BITS) + Long.numberOfTrailingZeros(~slabs[slabIndex].usedMask);
   }
 
-  /** Advances the clock hand, a slab at a time, past the next used and unreferenced frame. */
+  /** Advances the clock hand past an unreferenced frame, or a bounded number of referenced ones. */
   private int chooseVictim() {
+    int secondChanceCount = 0;
     while (true) {
-      if (clockHand >= slabCount * Slab.FRAME_COUNT) {
-        clockHand = 0;
+      int frame = clockHand < slabCount * Slab.FRAME_COUNT ? clockHand : 0;
+      clockHand = frame + 1;
+      if ((getSlab(frame).usedMask & (1L << frame)) != 0) {
+        int page = getPageInFrame(frame);
+        if ((getMapping(page) & REFERENCED) == 0 || secondChanceCount++ == MAX_SECOND_CHANCES) {
+          return frame;
+        }
+        setMapping(page, getMapping(page) & ~REFERENCED);
       }
-      Slab slab = getSlab(clockHand);
-      int firstFrame = clockHand & -Slab.FRAME_COUNT;
-      long aheadMask = -1L << clockHand;
-      long candidateMask = slab.usedMask & ~slab.referencedMask & aheadMask;
-      slab.referencedMask &= ~(aheadMask & (Long.lowestOneBit(candidateMask) - 1));
-      if (candidateMask != 0) {
-        int victim = firstFrame + Long.numberOfTrailingZeros(candidateMask);
-        clockHand = victim + 1;
-        return victim;
-      }
-      clockHand = firstFrame + Slab.FRAME_COUNT;
     }
   }
 
   private void evictFrame(int frame) {
-    boolean isDirty = (getSlab(frame).dirtyMask & (1L << frame)) != 0;
+    boolean isDirty = (getMapping(getPageInFrame(frame)) & DIRTY) != 0;
     int page = unbindFrame(frame);
     if (isDirty) {
-      files.write(page >>> Extent.PAGE_BITS, getFileOffset(page), sliceFrame(frame));
+      files.write(page >>> Extent.PAGE_BITS, getFileOffset(page), getFramePointer(frame));
     }
     getExtent(page).spilledCount++;
   }
 
-  private void bindFrame(int frame, int page) {
+  private void bindFrame(int frame, int page, long bits) {
     Slab slab = getSlab(frame);
     slab.pageByFrame[frame & (Slab.FRAME_COUNT - 1)] = page;
     slab.usedMask |= 1L << frame;
@@ -273,17 +265,16 @@ public final class PageCache implements AutoCloseable {
       slabsWithRoom.clear(frame >>> Slab.FRAME_BITS);
     }
     getExtent(page).frameByPage[getIndexInExtent(page)] = frame;
+    setMapping(page, getFramePointer(frame) | bits);
     residentPageCount++;
   }
 
   /** Marks {@code frame} unused and returns the page that it held. */
   private int unbindFrame(int frame) {
-    Slab slab = getSlab(frame);
-    int page = slab.pageByFrame[frame & (Slab.FRAME_COUNT - 1)];
-    slab.usedMask &= ~(1L << frame);
-    slab.dirtyMask &= ~(1L << frame);
+    int page = getPageInFrame(frame);
+    getSlab(frame).usedMask &= ~(1L << frame);
     slabsWithRoom.set(frame >>> Slab.FRAME_BITS);
-    getExtent(page).frameByPage[getIndexInExtent(page)] = NO_FRAME;
+    setMapping(page, 0);
     residentPageCount--;
     return page;
   }
@@ -292,8 +283,20 @@ public final class PageCache implements AutoCloseable {
     return limits.getFrameLimit(allocatedPageCount);
   }
 
-  private ByteBuffer sliceFrame(int frame) {
-    return getBuffer(frame).slice(getOffset(frame), PAGE_BYTES);
+  private long getMapping(int page) {
+    return mappings[page >>> Extent.PAGE_BITS][getIndexInExtent(page)];
+  }
+
+  private void setMapping(int page, long mapping) {
+    mappings[page >>> Extent.PAGE_BITS][getIndexInExtent(page)] = mapping;
+  }
+
+  private int getPageInFrame(int frame) {
+    return getSlab(frame).pageByFrame[frame & (Slab.FRAME_COUNT - 1)];
+  }
+
+  private long getFramePointer(int frame) {
+    return getSlab(frame).pointer + (long) (frame & (Slab.FRAME_COUNT - 1)) * PAGE_BYTES;
   }
 
   private Slab getSlab(int frame) {
@@ -315,6 +318,8 @@ public final class PageCache implements AutoCloseable {
   /** Frees all memory and deletes the scratch files. */
   @Override
   public void close() {
+    // A later access then throws, where a stale mapping would touch freed memory.
+    mappings = new long[0][];
     while (slabCount > 0) {
       slabs[--slabCount].free();
     }

@@ -1,7 +1,6 @@
 package io.oxbow.replay.memory;
 
 import io.oxbow.runtime.Invariants;
-import java.nio.ByteBuffer;
 
 /**
  * Allocates small objects in a {@link PageCache}. Owned by one thread.
@@ -56,13 +55,11 @@ public final class PagedHeap {
     if (header == NULL) {
       header = addPage(units);
     }
-    int frame = pages.getFrameForWrite(getPage(header));
-    ByteBuffer buffer = pages.getBuffer(frame);
-    int start = PageCache.getOffset(frame);
-    int address = buffer.getInt(start + FIRST_FREE);
-    int nextFree = buffer.getInt(start + getOffsetInPage(address));
-    buffer.putInt(start + FIRST_FREE, nextFree);
-    buffer.putInt(start + LIVE_COUNT, buffer.getInt(start + LIVE_COUNT) + 1);
+    long start = getPointerForWrite(header);
+    int address = NativeMemory.getInt(start + FIRST_FREE);
+    int nextFree = NativeMemory.getInt(start + getOffsetInPage(address));
+    NativeMemory.putInt(start + FIRST_FREE, nextFree);
+    NativeMemory.putInt(start + LIVE_COUNT, NativeMemory.getInt(start + LIVE_COUNT) + 1);
     if (nextFree == NULL) {
       unlinkPage(header, units);
     }
@@ -79,25 +76,21 @@ public final class PagedHeap {
 
   /** Sets the first {@code sizeBytes} of an object, a multiple of 8, to 0. */
   public void clearBytes(int address, int sizeBytes) {
-    int frame = pages.getFrameForWrite(getPage(address));
-    ByteBuffer buffer = pages.getBuffer(frame);
-    int start = getOffsetInBuffer(frame, address);
+    long start = getPointerForWrite(address);
     for (int offset = 0; offset < sizeBytes; offset += Long.BYTES) {
-      buffer.putLong(start + offset, 0);
+      NativeMemory.putLong(start + offset, 0);
     }
   }
 
   public void free(int address) {
     int header = address & -PAGE_UNITS;
-    int frame = pages.getFrameForWrite(getPage(header));
-    ByteBuffer buffer = pages.getBuffer(frame);
-    int start = PageCache.getOffset(frame);
-    int units = buffer.getInt(start + OBJECT_UNITS);
-    int nextFree = buffer.getInt(start + FIRST_FREE);
-    int liveCount = buffer.getInt(start + LIVE_COUNT) - 1;
-    buffer.putInt(start + getOffsetInPage(address), nextFree);
-    buffer.putInt(start + FIRST_FREE, address);
-    buffer.putInt(start + LIVE_COUNT, liveCount);
+    long start = getPointerForWrite(header);
+    int units = NativeMemory.getInt(start + OBJECT_UNITS);
+    int nextFree = NativeMemory.getInt(start + FIRST_FREE);
+    int liveCount = NativeMemory.getInt(start + LIVE_COUNT) - 1;
+    NativeMemory.putInt(start + getOffsetInPage(address), nextFree);
+    NativeMemory.putInt(start + FIRST_FREE, address);
+    NativeMemory.putInt(start + LIVE_COUNT, liveCount);
     objectCount--;
     if (nextFree == NULL) {
       linkPage(header, units);
@@ -111,20 +104,17 @@ public final class PagedHeap {
   }
 
   private int addPage(int units) {
-    int page = pages.allocatePage();
-    int header = page << PAGE_UNIT_BITS;
-    int frame = pages.getFrameForWrite(page);
-    ByteBuffer buffer = pages.getBuffer(frame);
-    int start = PageCache.getOffset(frame);
+    int header = pages.allocatePage() << PAGE_UNIT_BITS;
+    long start = getPointerForWrite(header);
     int firstFree = NULL;
     for (int index = USABLE_UNITS / units - 1; index >= 0; index--) {
       int address = header + HEADER_UNITS + index * units;
-      buffer.putInt(start + getOffsetInPage(address), firstFree);
+      NativeMemory.putInt(start + getOffsetInPage(address), firstFree);
       firstFree = address;
     }
-    buffer.putInt(start + OBJECT_UNITS, units);
-    buffer.putInt(start + LIVE_COUNT, 0);
-    buffer.putInt(start + FIRST_FREE, firstFree);
+    NativeMemory.putInt(start + OBJECT_UNITS, units);
+    NativeMemory.putInt(start + LIVE_COUNT, 0);
+    NativeMemory.putInt(start + FIRST_FREE, firstFree);
     linkPage(header, units);
     return header;
   }
@@ -153,37 +143,35 @@ public final class PagedHeap {
   }
 
   public int getInt(int address, int offset) {
-    int frame = pages.getFrameForRead(getPage(address));
-    return pages.getBuffer(frame).getInt(getOffsetInBuffer(frame, address) + offset);
+    return NativeMemory.getInt(getPointerForRead(address) + offset);
   }
 
   public void putInt(int address, int offset, int value) {
-    int frame = pages.getFrameForWrite(getPage(address));
-    pages.getBuffer(frame).putInt(getOffsetInBuffer(frame, address) + offset, value);
+    NativeMemory.putInt(getPointerForWrite(address) + offset, value);
   }
 
   public long getLong(int address, int offset) {
-    int frame = pages.getFrameForRead(getPage(address));
-    return pages.getBuffer(frame).getLong(getOffsetInBuffer(frame, address) + offset);
+    return NativeMemory.getLong(getPointerForRead(address) + offset);
   }
 
   public void putLong(int address, int offset, long value) {
-    int frame = pages.getFrameForWrite(getPage(address));
-    pages.getBuffer(frame).putLong(getOffsetInBuffer(frame, address) + offset, value);
+    NativeMemory.putLong(getPointerForWrite(address) + offset, value);
   }
 
   public void getBytes(int address, int offset, byte[] target, int targetOffset, int length) {
-    int frame = pages.getFrameForRead(getPage(address));
-    pages
-        .getBuffer(frame)
-        .get(getOffsetInBuffer(frame, address) + offset, target, targetOffset, length);
+    NativeMemory.getBytes(getPointerForRead(address) + offset, target, targetOffset, length);
   }
 
   public void putBytes(int address, int offset, byte[] source, int sourceOffset, int length) {
-    int frame = pages.getFrameForWrite(getPage(address));
-    pages
-        .getBuffer(frame)
-        .put(getOffsetInBuffer(frame, address) + offset, source, sourceOffset, length);
+    NativeMemory.putBytes(getPointerForWrite(address) + offset, source, sourceOffset, length);
+  }
+
+  private long getPointerForRead(int address) {
+    return pages.getPointerForRead(getPage(address)) + getOffsetInPage(address);
+  }
+
+  private long getPointerForWrite(int address) {
+    return pages.getPointerForWrite(getPage(address)) + getOffsetInPage(address);
   }
 
   private static int getPage(int address) {
@@ -192,9 +180,5 @@ public final class PagedHeap {
 
   private static int getOffsetInPage(int address) {
     return (address & (PAGE_UNITS - 1)) * UNIT_BYTES;
-  }
-
-  private static int getOffsetInBuffer(int frame, int address) {
-    return PageCache.getOffset(frame) + getOffsetInPage(address);
   }
 }

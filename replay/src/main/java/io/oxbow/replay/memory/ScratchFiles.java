@@ -2,7 +2,6 @@ package io.oxbow.replay.memory;
 
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.DiskFile;
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -27,14 +26,14 @@ final class ScratchFiles implements AutoCloseable {
     return filesByIndex.containsKey(fileIndex);
   }
 
-  void read(int fileIndex, long position, ByteBuffer page) {
+  void read(int fileIndex, long position, long framePointer) {
     DiskFile file = Objects.requireNonNull(filesByIndex.get(fileIndex));
     file.read(position, pageBytes, 0, pageBytes.length);
-    page.put(0, pageBytes);
+    NativeMemory.putBytes(framePointer, pageBytes, 0, pageBytes.length);
   }
 
-  void write(int fileIndex, long position, ByteBuffer page) {
-    page.get(0, pageBytes);
+  void write(int fileIndex, long position, long framePointer) {
+    NativeMemory.getBytes(framePointer, pageBytes, 0, pageBytes.length);
     filesByIndex
         .computeIfAbsent(fileIndex, _ -> disk.createScratchFile())
         .write(position, pageBytes);

@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>io.oxbow</groupId>
+      <artifactId>oxbow-freight</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.oxbow</groupId>
       <artifactId>oxbow-replay</artifactId>
       <version>${project.version}</version>
     </dependency>

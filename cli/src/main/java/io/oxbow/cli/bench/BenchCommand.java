@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       StormCommand.class,
       CommitCommand.class,
       SteadyCommand.class,
+      ReplayCommand.class,
       SnapshotCommand.class,
       LongTailCommand.class,
       LoadCommand.class,

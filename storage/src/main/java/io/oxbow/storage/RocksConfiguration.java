@@ -14,7 +14,7 @@ import org.rocksdb.Options;
 /** The native option objects of one store, derived from its {@link StoreOptions}. */
 final class RocksConfiguration implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
-  private static final int LEVEL0_COMPACTION_FILE_COUNT = 4;
+  private static final int BASE_LEVEL_FILE_COUNT = 4;
   private static final long MAX_INFO_LOG_BYTES = 1 << 20;
 
   private final Cache cache;
@@ -32,7 +32,7 @@ final class RocksConfiguration implements AutoCloseable {
             .setPartitionFilters(true)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
-            .setPinTopLevelIndexAndFilter(true);
+            .setPinL0FilterAndIndexBlocksInCache(true).setPinTopLevelIndexAndFilter(true);
     options
         .setTableFormatConfig(tables)
         .setCompressionPerLevel(
@@ -40,8 +40,10 @@ final class RocksConfiguration implements AutoCloseable {
         .setWriteBufferSize(settings.memtableBytes())
         .setMaxWriteBufferNumber(2)
         .setTargetFileSizeBase(settings.tableFileBytes())
-        .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
-        .setMaxBytesForLevelBase(LEVEL0_COMPACTION_FILE_COUNT * settings.tableFileBytes())
+        .setLevel0FileNumCompactionTrigger(settings.level0FileCount())
+.setLevel0SlowdownWritesTrigger(5 * settings.level0FileCount())
+.setLevel0StopWritesTrigger(9 * settings.level0FileCount())
+        .setMaxBytesForLevelBase(BASE_LEVEL_FILE_COUNT * settings.tableFileBytes())
         .setMaxBackgroundJobs(settings.backgroundThreadCount())
         .setMaxSubcompactions(Math.max(1, settings.backgroundThreadCount() / 2))
         .setMaxFileOpeningThreads(settings.backgroundThreadCount())

@@ -6,24 +6,26 @@ package io.oxbow.storage;
  * @param cacheBytes the block cache, which also holds the indexes and filters
  * @param memtableBytes the size of each of the two memtables
  * @param tableFileBytes the target size of a table file
+ * @param level0FileCount the new table files that start a compaction; an ingestion adds several
  * @param backgroundThreadCount threads for flushes and compactions, at least 2
  */
 public record StoreOptions(
-    long cacheBytes, long memtableBytes, long tableFileBytes, int backgroundThreadCount) {
+    long cacheBytes, long memtableBytes, long tableFileBytes, int level0FileCount, int backgroundThreadCount) {
   private static final long MIN_COMMIT_NODE_BYTES = 16 << 20;
 
   public StoreOptions {
-    if (cacheBytes <= 0 || memtableBytes <= 0 || tableFileBytes <= 0 || backgroundThreadCount < 2) {
+    if (cacheBytes <= 0 || memtableBytes <= 0 || tableFileBytes <= 0 || level0FileCount <= 0 || backgroundThreadCount < 2) {
       throw new IllegalArgumentException(
-          ("cacheBytes %d, memtableBytes %d and tableFileBytes %d must be positive,"
+          ("cacheBytes %d, memtableBytes %d, tableFileBytes %d and level0FileCount %d must be"
+ + " positive,"
                   + " and backgroundThreadCount %d at least 2")
-              .formatted(cacheBytes, memtableBytes, tableFileBytes, backgroundThreadCount));
+              .formatted(cacheBytes, memtableBytes, tableFileBytes, level0FileCount, backgroundThreadCount));
     }
   }
 
   /** Returns options with 14 MiB of cache and memtables, for many nodes on one machine. */
   public static StoreOptions forSiteNode() {
-    return new StoreOptions(6 << 20, 4 << 20, 16 << 20, 2);
+    return new StoreOptions(6 << 20, 4 << 20, 16 << 20, 4, 2);
   }
 
   /** Returns options whose cache and memtables together take {@code memoryBytes}, or 16 MiB. */
@@ -33,7 +35,6 @@ public record StoreOptions(
     return new StoreOptions(
         totalBytes - 2 * memtableBytes,
         memtableBytes,
-        128 << 20,
-        Math.max(2, backgroundThreadCount));
+        128 << 20, 32, Math.max(2, backgroundThreadCount));
   }
 }

@@ -1,5 +1,7 @@
 package io.oxbow.bench.commit;
 
+import io.oxbow.cluster.ClusterOptions;
+
 import io.oxbow.bench.commit.BlockSource.StampedBlock;
 import io.oxbow.bench.load.LoadException;
 import io.oxbow.bench.load.ProgressLog;
@@ -76,17 +78,15 @@ public final class CommitBenchmark {
     prepared = prepareSites();
   }
 
-  public static BenchmarkReport runBenchmark(CommitPlan plan, LocalSetup setup)
+  public static BenchmarkReport runBenchmark(CommitPlan plan, LocalSetup setup, List<String> jvmOptions)
       throws IOException, InterruptedException {
     Path directory = setup.createDirectory("commit");
     ProgressLog.printMessage("building the backlogs with seed " + plan.seed());
     CommitBenchmark benchmark = new CommitBenchmark(plan);
     ProgressLog.printMessage("starting a commit group in " + directory);
-    try (LocalCluster cluster =
-        LocalCluster.start(
-            setup
-                .createOptions(directory.resolve("cluster"), plan.getTotalSiteCount())
-                .setSitesStarted(false))) {
+    ClusterOptions options = setup.createOptions(directory.resolve("cluster"), plan.getTotalSiteCount()).setSitesStarted(false);
+    jvmOptions.forEach(option -> options.addJvmOption(ClusterNames.HEADQUARTERS, option));
+    try (LocalCluster cluster = LocalCluster.start(options)) {
       SiteEnvironments environments = new SiteEnvironments(cluster);
       try {
         benchmark.runLoad(cluster, environments);

@@ -1,5 +1,8 @@
 package io.oxbow.cli.bench;
 
+import java.util.ArrayList;
+import java.util.List;
+
 import io.oxbow.bench.commit.CommitBenchmark;
 import io.oxbow.bench.commit.CommitPlan;
 import io.oxbow.bench.report.BenchmarkReport;
@@ -55,6 +58,10 @@ final class CommitCommand extends ReportCommand {
   @Option(names = "--seed", paramLabel = "S", description = "Default: a new one.")
   long seed = RandomGenerator.getDefault().nextInt(Integer.MAX_VALUE);
 
+  @Option(names = "--jvm-options", split = " ", paramLabel = "OPTIONS",
+      description = "Of the members. By default they touch a 2 GiB heap at start, as a member that has run for a while has.")
+  List<String> jvmOptions = new ArrayList<>(List.of("-Xms2g", "-Xmx2g", "-XX:+AlwaysPreTouch"));
+
   @Mixin LocalOptions localOptions = new LocalOptions();
 
   @Override
@@ -80,7 +87,7 @@ final class CommitCommand extends ReportCommand {
             ? Map.of("pipeline.cache_bytes", "33554432", "pipeline.store_memory_bytes", "33554432")
             : Map.of();
     try {
-      return CommitBenchmark.runBenchmark(plan, localOptions.createSetup(settings));
+      return CommitBenchmark.runBenchmark(plan, localOptions.createSetup(settings), jvmOptions);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CommandException("interrupted", e);

@@ -1,5 +1,8 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.state.BatchReads;
+import io.oxbow.replication.state.StateView;
+
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.RecordCache;
@@ -92,12 +95,14 @@ final class WorkingSet {
     if (assumedSlots.isEmpty()) {
       return false;
     }
-    List<RecordKey> keys = new ArrayList<>(assumedSlots.size());
+    assumedSlots.sort((left, right) -> left.key.compareTo(right.key));
+ List<RecordKey> keys = new ArrayList<>(assumedSlots.size());
     assumedSlots.forEach(slot -> keys.add(slot.key));
-    List<@Nullable Effect> records = state.useStore(store -> store.multiGet(keys));
+    @Nullable Effect[] records = state.useStore(store -> {
+   try (StateView view = store.openView()) { return BatchReads.readRecords(view, keys); } });
     boolean anyPresent = false;
     for (int index = 0; index < keys.size(); index++) {
-      Effect record = records.get(index);
+      Effect record = records[index];
       setStoredBase(assumedSlots.get(index), record);
       anyPresent |= record != null;
     }

@@ -1,0 +1,77 @@
+package io.oxbow.commit.state;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
+import io.oxbow.replication.state.StateView;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads many keys from the store. Most cache misses ask whether a new id is absent, and ids that
+ * come from a counter or a clock are neighbours in key order. One seek then answers for all of
+ * them, where a point read costs a filter probe in every table file for each. Any thread may use it.
+ */
+public final class BatchReads {
+  /** Keys are neighbours if they differ only in this many final bytes. */
+  private static final int MAX_DIFFERING_BYTES = 3;
+
+  /** A seek reads a block of every table file, so it pays only for this many keys. */
+  private static final int MIN_SCANNED_KEYS = 6;
+
+  /** A scan gives up once it has passed this many other records for each key that it answered. */
+  private static final int MAX_RECORDS_PER_KEY = 4;
+
+  private BatchReads() {}
+
+  /** Returns the live record of each of the distinct, ascending {@code keys}, or null. */
+  public static @Nullable Effect[] readRecords(StateView view, List<RecordKey> keys) {
+    @Nullable Effect[] records = new Effect[keys.size()];
+    for (int start = 0, end; start < keys.size(); start = end) {
+      end = start + 1;
+      while (end < keys.size() && areNeighbours(keys.get(end - 1), keys.get(end))) {
+        end++;
+      }
+      int index = end - start >= MIN_SCANNED_KEYS ? scanKeys(view, keys, start, end, records) : start;
+      for (; index < end; index++) {
+        records[index] = view.get(keys.get(index));
+      }
+    }
+    return records;
+  }
+
+  private static boolean areNeighbours(RecordKey key, RecordKey next) {
+    int commonLength = Arrays.mismatch(key.getEncoded(), next.getEncoded());
+    return commonLength > key.getPartitionLength()
+        && next.getEncoded().length - commonLength <= MAX_DIFFERING_BYTES;
+  }
+
+  /** Answers the keys from {@code start} on, and returns the index of the first that it did not. */
+  private static int scanKeys(
+      StateView view, List<RecordKey> keys, int start, int end, @Nullable Effect[] records) {
+    KeyRange range =
+        KeyRange.ofPartition(keys.get(start).getPartition())
+            .startAt(keys.get(start))
+            .endAt(keys.get(end - 1));
+    int index = start;
+    try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
+      for (int recordCount = 0;
+          index < end && recordCount <= MAX_RECORDS_PER_KEY * (index - start + 1);
+          recordCount++) {
+        Effect record = cursor.readNext();
+        if (record == null) {
+          return end;
+        }
+        while (keys.get(index).compareTo(record.key()) < 0) {
+          index++;
+        }
+        if (keys.get(index).equals(record.key())) {
+          records[index++] = record.isDeletion() ? null : record;
+        }
+      }
+    }
+    return index;
+  }
+}

@@ -1,0 +1,46 @@
+package io.oxbow.commit.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.storage.StoreOptions;
+import io.oxbow.testkit.SimulatedDisk;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class BatchReadsTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void scansAndPointReadsAgreeAtEveryDensity() {
+    for (int round = 0; round < 200; round++) {
+      try (CommittedStore store =
+          new CommittedStore(new SimulatedDisk(1).openStore("state", StoreOptions.forSiteNode()))) {
+        List<Effect> effects =
+            drawKeys().stream()
+                .map(key -> new Effect(key, 1, random.nextInt(4) == 0 ? null : key.getKeyBytes()))
+                .toList();
+        store.apply(effects, Position.newBuilder().setCsn(1).build());
+        List<RecordKey> keys = drawKeys();
+        try (StateView view = store.openView()) {
+          assertThat(BatchReads.readRecords(view, keys))
+              .containsExactly(keys.stream().map(view::get).toArray(Effect[]::new));
+        }
+      }
+    }
+  }
+
+  private List<RecordKey> drawKeys() {
+    return Stream.generate(() -> RecordKey.of("p" + random.nextInt(2), "k" + random.nextInt(1_200)))
+        .limit(1L << random.nextInt(12))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+}

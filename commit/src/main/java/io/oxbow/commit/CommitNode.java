@@ -1,6 +1,7 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.admission.Admission;
+import io.oxbow.commit.admission.ProgressReporter;
 import io.oxbow.commit.admission.VerdictExpiry;
 import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.execution.ExecutionPipeline;
@@ -68,6 +69,7 @@ public final class CommitNode implements NodeService {
   private final ExecutionPipeline pipeline;
   private final Admission admission;
   private final WriteForwarder forwarder;
+  private final ProgressReporter progress;
   private final CommitReads reads;
   private final CommitWrites writes;
   private final ChangeReads changes;
@@ -134,6 +136,7 @@ public final class CommitNode implements NodeService {
                 pipeline::isStorageLagging));
     forwarder =
         new WriteForwarder(environment, settings.requests(), settings.link(), nodeName, admission);
+    progress = new ProgressReporter(environment, settings.link(), nodeName, state, readiness);
     ViewReads viewReads =
         new ViewReads(environment, readers, settings.requests(), state, log, readiness);
     reads = new CommitReads(viewReads);
@@ -317,6 +320,7 @@ public final class CommitNode implements NodeService {
               () -> {
                 admission.onLeaderChanged(leader);
                 forwarder.onLeaderChanged();
+                progress.onLeaderChanged(leader);
               });
     }
 
@@ -344,6 +348,7 @@ public final class CommitNode implements NodeService {
               () -> {
                 admission.onApplied(result);
                 forwarder.onApplied(result);
+                progress.onApplied();
               });
     }
   }

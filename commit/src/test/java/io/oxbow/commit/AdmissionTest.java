@@ -40,6 +40,19 @@ final class AdmissionTest {
   }
 
   @Test
+  void backlogWaitsForSlowFollowers() {
+    startStorm();
+    String leader = group.getLeader();
+    List<String> slow =
+        TestGroup.MEMBERS.stream().filter(name -> !name.equals(leader)).limit(2).toList();
+    slow.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(10));
+
+    group.waitUntil(() -> getCsn(leader) > (long) BACKLOG_SITE_COUNT * BACKLOG_WRITE_COUNT);
+    assertThat(getCsn(leader) - Math.max(getCsn(slow.get(0)), getCsn(slow.get(1))))
+        .isLessThan(BACKLOG_WRITE_COUNT);
+  }
+
+  @Test
   void pausedSiteDelaysNobody() {
     startStorm();
     group.simulation.getNode(backlogSites.removeFirst().nodeName).pause();
@@ -63,6 +76,10 @@ final class AdmissionTest {
 
     assertThat(site.closedUploadCount).isEqualTo(1);
     assertThat(site.getCommittedTimestamp()).isLessThan(2_000);
+  }
+
+  private long getCsn(String member) {
+    return group.getMember(member).getStatus().csn();
   }
 
   private void startStorm() {

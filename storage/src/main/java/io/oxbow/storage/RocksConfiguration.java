@@ -32,7 +32,8 @@ final class RocksConfiguration implements AutoCloseable {
             .setPartitionFilters(true)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
-            .setPinL0FilterAndIndexBlocksInCache(true).setPinTopLevelIndexAndFilter(true);
+            .setPinL0FilterAndIndexBlocksInCache(true)
+            .setPinTopLevelIndexAndFilter(true);
     options
         .setTableFormatConfig(tables)
         .setCompressionPerLevel(
@@ -41,8 +42,8 @@ final class RocksConfiguration implements AutoCloseable {
         .setMaxWriteBufferNumber(2)
         .setTargetFileSizeBase(settings.tableFileBytes())
         .setLevel0FileNumCompactionTrigger(settings.level0FileCount())
-.setLevel0SlowdownWritesTrigger(5 * settings.level0FileCount())
-.setLevel0StopWritesTrigger(9 * settings.level0FileCount())
+        .setLevel0SlowdownWritesTrigger(5 * settings.level0FileCount())
+        .setLevel0StopWritesTrigger(9 * settings.level0FileCount())
         .setMaxBytesForLevelBase(BASE_LEVEL_FILE_COUNT * settings.tableFileBytes())
         .setMaxBackgroundJobs(settings.backgroundThreadCount())
         .setMaxSubcompactions(Math.max(1, settings.backgroundThreadCount() / 2))

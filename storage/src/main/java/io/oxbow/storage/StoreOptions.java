@@ -10,16 +10,29 @@ package io.oxbow.storage;
  * @param backgroundThreadCount threads for flushes and compactions, at least 2
  */
 public record StoreOptions(
-    long cacheBytes, long memtableBytes, long tableFileBytes, int level0FileCount, int backgroundThreadCount) {
+    long cacheBytes,
+    long memtableBytes,
+    long tableFileBytes,
+    int level0FileCount,
+    int backgroundThreadCount) {
   private static final long MIN_COMMIT_NODE_BYTES = 16 << 20;
 
   public StoreOptions {
-    if (cacheBytes <= 0 || memtableBytes <= 0 || tableFileBytes <= 0 || level0FileCount <= 0 || backgroundThreadCount < 2) {
+    if (cacheBytes <= 0
+        || memtableBytes <= 0
+        || tableFileBytes <= 0
+        || level0FileCount <= 0
+        || backgroundThreadCount < 2) {
       throw new IllegalArgumentException(
           ("cacheBytes %d, memtableBytes %d, tableFileBytes %d and level0FileCount %d must be"
- + " positive,"
+                  + " positive,"
                   + " and backgroundThreadCount %d at least 2")
-              .formatted(cacheBytes, memtableBytes, tableFileBytes, level0FileCount, backgroundThreadCount));
+              .formatted(
+                  cacheBytes,
+                  memtableBytes,
+                  tableFileBytes,
+                  level0FileCount,
+                  backgroundThreadCount));
     }
   }
 
@@ -35,6 +48,8 @@ public record StoreOptions(
     return new StoreOptions(
         totalBytes - 2 * memtableBytes,
         memtableBytes,
-        128 << 20, 32, Math.max(2, backgroundThreadCount));
+        128 << 20,
+        32,
+        Math.max(2, backgroundThreadCount));
   }
 }

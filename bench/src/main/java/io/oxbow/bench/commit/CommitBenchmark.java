@@ -1,7 +1,5 @@
 package io.oxbow.bench.commit;
 
-import io.oxbow.cluster.ClusterOptions;
-
 import io.oxbow.bench.commit.BlockSource.StampedBlock;
 import io.oxbow.bench.load.LoadException;
 import io.oxbow.bench.load.ProgressLog;
@@ -14,6 +12,7 @@ import io.oxbow.bench.scenario.LocalSetup;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.cluster.ClusterNames;
 import io.oxbow.cluster.ClusterNode;
+import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.PartitionSet;
@@ -78,13 +77,17 @@ public final class CommitBenchmark {
     prepared = prepareSites();
   }
 
-  public static BenchmarkReport runBenchmark(CommitPlan plan, LocalSetup setup, List<String> jvmOptions)
+  public static BenchmarkReport runBenchmark(
+      CommitPlan plan, LocalSetup setup, List<String> jvmOptions)
       throws IOException, InterruptedException {
     Path directory = setup.createDirectory("commit");
     ProgressLog.printMessage("building the backlogs with seed " + plan.seed());
     CommitBenchmark benchmark = new CommitBenchmark(plan);
     ProgressLog.printMessage("starting a commit group in " + directory);
-    ClusterOptions options = setup.createOptions(directory.resolve("cluster"), plan.getTotalSiteCount()).setSitesStarted(false);
+    ClusterOptions options =
+        setup
+            .createOptions(directory.resolve("cluster"), plan.getTotalSiteCount())
+            .setSitesStarted(false);
     jvmOptions.forEach(option -> options.addJvmOption(ClusterNames.HEADQUARTERS, option));
     try (LocalCluster cluster = LocalCluster.start(options)) {
       SiteEnvironments environments = new SiteEnvironments(cluster);

@@ -1,13 +1,12 @@
 package io.oxbow.cli.bench;
 
-import java.util.ArrayList;
-import java.util.List;
-
 import io.oxbow.bench.commit.CommitBenchmark;
 import io.oxbow.bench.commit.CommitPlan;
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.cli.CommandException;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +57,12 @@ final class CommitCommand extends ReportCommand {
   @Option(names = "--seed", paramLabel = "S", description = "Default: a new one.")
   long seed = RandomGenerator.getDefault().nextInt(Integer.MAX_VALUE);
 
-  @Option(names = "--jvm-options", split = " ", paramLabel = "OPTIONS",
-      description = "Of the members. By default they touch a 2 GiB heap at start, as a member that has run for a while has.")
+  @Option(
+      names = "--jvm-options",
+      split = " ",
+      paramLabel = "OPTIONS",
+      description =
+          "Of the members. By default they touch a 2 GiB heap at start, as a member that has run for a while has.")
   List<String> jvmOptions = new ArrayList<>(List.of("-Xms2g", "-Xmx2g", "-XX:+AlwaysPreTouch"));
 
   @Mixin LocalOptions localOptions = new LocalOptions();

@@ -33,7 +33,8 @@ public final class JvmOptions {
           "-XX:TrimNativeHeapInterval=10000");
 
   private static final List<String> COMMIT =
-      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms512m", "-XX:+UseTransparentHugePages");
+      List.of(
+          "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-Xms512m", "-XX:+UseTransparentHugePages");
 
   /** Its buffers are off the heap, so young collections stay short. */
   private static final List<String> PROXY =

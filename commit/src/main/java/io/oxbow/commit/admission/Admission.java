@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entrance to the replicated log. It serves the UPLOAD links: sites send blocks on them, and
- * other members forward their clients' writes, each batch as a {@code Query} whose id is the
- * submitter id and which is answered only if it is not queued. Owned by the main loop.
+ * other members report their progress and forward their clients' writes, each batch as a {@code
+ * Query} whose id is the submitter id and which is answered only if it is not queued. Owned by the
+ * main loop.
  */
 public final class Admission {
   /** The largest section that a member may submit. */
@@ -44,6 +45,7 @@ public final class Admission {
   private final AdmissionSettings settings;
   private final Components components;
   private final SiteReports reports;
+  private final FollowerProgress followers;
   private @Nullable Leadership leadership;
   private @Nullable String leaderName;
 
@@ -56,6 +58,10 @@ public final class Admission {
     this.settings = settings;
     this.components = components;
     reports = new SiteReports(environment.getClock());
+    followers =
+        new FollowerProgress(
+            environment.getClock(),
+            settings.targetLatencyMillis() + ProgressReporter.REPORT_MILLIS);
     MessageLink.listen(
         environment, environment.getMainLoop(), timeouts, Channel.UPLOAD, _ -> new Handler());
   }
@@ -99,13 +105,14 @@ public final class Admission {
             environment.getMainLoop(),
             settings,
             components.maxCommandCount(),
-            components.isStorageLagging(),
+            () -> components.isStorageLagging().getAsBoolean() || followers.areFollowersLagging(),
             command -> components.log().propose(term, command));
     leadership = new Leadership(term, settings, proposer);
   }
 
   public void onApplied(CommandResult result) {
     if (leadership != null) {
+      followers.recordOwnCsn(components.state().getApplied().csn());
       leadership.onApplied(result);
     }
   }
@@ -126,8 +133,11 @@ public final class Admission {
 
     @Override
     public void onMessage(MessageLink link, Envelope message) {
-      if (message.hasQuery() && link.getPeerSite().equals(Catalog.HEADQUARTERS)) {
+      boolean fromMember = link.getPeerSite().equals(Catalog.HEADQUARTERS);
+      if (fromMember && message.hasQuery()) {
         submitForwarded(link, message.getQuery());
+      } else if (fromMember && message.hasSiteReport()) {
+        followers.recordReport(link.getPeerName(), message.getSiteReport().getCsn());
       } else if (message.hasUploadOpen() && upload == null) {
         openUpload(link, message.getUploadOpen());
       } else if (message.hasUpload() && upload != null) {

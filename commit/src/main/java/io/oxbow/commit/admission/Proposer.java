@@ -22,18 +22,19 @@ final class Proposer {
   /** While commands are in flight, submissions within this interval share one. */
   private static final long BATCH_DELAY_MILLIS = 1;
 
-  /** How often a backlog that waits for the store looks again. */
-  private static final long STORAGE_POLL_MILLIS = 5;
-
-  /** Stays far below the entries that the replicated log takes before it has committed them. */
-  private final int maxCommandCount;
+  /** How often a backlog that waits for the store or the followers looks again. */
+  private static final long LAG_POLL_MILLIS = 5;
 
   private record Proposal(long costBytes, long timeMillis) {}
 
   private final Clock clock;
   private final EventLoop loop;
   private final AdmissionSettings settings;
-  private final BooleanSupplier isStorageLagging;
+
+  /** Stays below the entries that the replicated log takes before it has committed them. */
+  private final int maxCommandCount;
+
+  private final BooleanSupplier isLaterStageLagging;
   private final Consumer<byte[]> propose;
   private final PipelineBudget budget;
   private final Deque<SubmissionQueue> liveLane = new ArrayDeque<>();
@@ -42,19 +43,20 @@ final class Proposer {
   private List<Command.Section> sections = new ArrayList<>();
   private long sectionBytes;
   private boolean dispatchScheduled;
+  private boolean lagPollScheduled;
 
   Proposer(
       Clock clock,
       EventLoop loop,
       AdmissionSettings settings,
       int maxCommandCount,
-      BooleanSupplier isStorageLagging,
+      BooleanSupplier isLaterStageLagging,
       Consumer<byte[]> propose) {
     this.clock = clock;
     this.loop = loop;
     this.settings = settings;
     this.maxCommandCount = maxCommandCount;
-    this.isStorageLagging = isStorageLagging;
+    this.isLaterStageLagging = isLaterStageLagging;
     this.propose = propose;
     this.budget = new PipelineBudget(settings);
   }
@@ -106,6 +108,18 @@ final class Proposer {
     }
   }
 
+  private void scheduleLagPoll() {
+    if (!lagPollScheduled) {
+      lagPollScheduled = true;
+      loop.schedule(
+          LAG_POLL_MILLIS,
+          () -> {
+            lagPollScheduled = false;
+            dispatchBacklog();
+          });
+    }
+  }
+
   private void dispatchLive() {
     while (!liveLane.isEmpty()
         && proposals.size() < maxCommandCount
@@ -119,8 +133,8 @@ final class Proposer {
     while (!backlogLane.isEmpty()
         && proposals.size() < maxCommandCount
         && budget.hasBacklogCapacity()) {
-      if (isStorageLagging.getAsBoolean()) {
-        loop.schedule(STORAGE_POLL_MILLIS, () -> scheduleDispatch(0));
+      if (isLaterStageLagging.getAsBoolean()) {
+        scheduleLagPoll();
         break;
       }
       SubmissionQueue queue = backlogLane.remove();

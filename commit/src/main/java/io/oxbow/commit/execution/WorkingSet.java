@@ -1,15 +1,14 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.commit.state.BatchReads;
-import io.oxbow.replication.state.StateView;
-
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.Slot.Source;
+import io.oxbow.commit.state.BatchReads;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -96,10 +95,15 @@ final class WorkingSet {
       return false;
     }
     assumedSlots.sort((left, right) -> left.key.compareTo(right.key));
- List<RecordKey> keys = new ArrayList<>(assumedSlots.size());
+    List<RecordKey> keys = new ArrayList<>(assumedSlots.size());
     assumedSlots.forEach(slot -> keys.add(slot.key));
-    @Nullable Effect[] records = state.useStore(store -> {
-   try (StateView view = store.openView()) { return BatchReads.readRecords(view, keys); } });
+    @Nullable Effect[] records =
+        state.useStore(
+            store -> {
+              try (StateView view = store.openView()) {
+                return BatchReads.readRecords(view, keys);
+              }
+            });
     boolean anyPresent = false;
     for (int index = 0; index < keys.size(); index++) {
       Effect record = records[index];

@@ -37,7 +37,7 @@ public record PipelineSettings(
 
   public static final PipelineSettings DEFAULTS =
       new PipelineSettings(
-          8, 4, 256 << 20, 512 << 20, 64 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 2, 20);
+          8, 4, 512 << 20, 512 << 20, 64 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 2, 20);
 
   public PipelineSettings {
     checkRange("workerThreadCount", workerThreadCount, 1, 1024);

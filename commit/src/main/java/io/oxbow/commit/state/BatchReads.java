@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads many keys from the store. Most cache misses ask whether a new id is absent, and ids that
  * come from a counter or a clock are neighbours in key order. One seek then answers for all of
- * them, where a point read costs a filter probe in every table file for each. Any thread may use it.
+ * them, where a point read costs a filter probe in every table file for each. Any thread may use
+ * it.
  */
 public final class BatchReads {
   /** Keys are neighbours if they differ only in this many final bytes. */
@@ -34,7 +35,8 @@ public final class BatchReads {
       while (end < keys.size() && areNeighbours(keys.get(end - 1), keys.get(end))) {
         end++;
       }
-      int index = end - start >= MIN_SCANNED_KEYS ? scanKeys(view, keys, start, end, records) : start;
+      int index =
+          end - start >= MIN_SCANNED_KEYS ? scanKeys(view, keys, start, end, records) : start;
       for (; index < end; index++) {
         records[index] = view.get(keys.get(index));
       }

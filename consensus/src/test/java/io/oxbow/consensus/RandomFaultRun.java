@@ -115,7 +115,7 @@ final class RandomFaultRun {
     String other =
         names.get((names.indexOf(name) + 1 + random.nextInt(names.size() - 1)) % names.size());
     SimulatedNode node = group.getNode(name);
-    switch (random.nextInt(18)) {
+    switch (random.nextInt(21)) {
       case 0 -> node.crash();
       case 1 -> node.kill();
       case 2 -> node.getDisk().crashAfterOperations(1 + random.nextInt(30));
@@ -131,6 +131,8 @@ final class RandomFaultRun {
         names.forEach(this::startIfStopped);
       }
       case 13 -> node.jumpWallClock(random.nextLong(-100_000, 100_000));
+      case 14, 15 ->
+          List.of(name, other).forEach(each -> group.getMember(each).environment.setStalled(true));
       default -> healAll();
     }
     if (random.nextBoolean()) {
@@ -160,6 +162,7 @@ final class RandomFaultRun {
     for (String name : names) {
       group.getNode(name).getDisk().crashAfterOperations(0);
       group.getNode(name).resume();
+      group.getMember(name).environment.setStalled(false);
       startIfStopped(name);
     }
   }

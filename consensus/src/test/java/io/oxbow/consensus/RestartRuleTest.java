@@ -4,6 +4,9 @@ import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.consensus.LogStatus.Phase;
+import io.oxbow.consensus.wire.Group;
+import io.oxbow.consensus.wire.Membership;
+import io.oxbow.consensus.wire.Report;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -76,6 +79,37 @@ class RestartRuleTest {
     assertThat(group.getMember(leader).isLeader()).isTrue();
     assertThat(group.getStatus(holder).lastIndex()).isEqualTo(group.history.getLastIndex() + 1);
     assertThat(group.history.getCommandCount()).isEqualTo(commandCount);
+  }
+
+  @Test
+  void highestReportedTermCountsAsVotedIn() {
+    Group description = Group.newBuilder().setHistoryId(1).addAllFounders(group.founders).build();
+    MetadataFile metadata = MetadataFile.createWithoutState(new SimulatedDisk(0), description);
+    RestartRule rule = new RestartRule(victim, metadata, group.simulation.getRandom(), 0);
+    Membership membership = metadata.getContent().getBase().getMembership();
+    Report.Builder report =
+        Report.newBuilder().setLatestMembership(membership).setCommittedMembership(membership);
+    rule.recordReport(leader, report.setTerm(7).build());
+    laggards.forEach(name -> rule.recordReport(name, report.setTerm(3).build()));
+
+    assertThat(rule.permitsVote(7, LogPosition.ZERO)).isFalse();
+    assertThat(rule.permitsVote(8, LogPosition.ZERO)).isTrue();
+  }
+
+  @Test
+  void unsyncedCopyIsNotCounted() {
+    long commandCount = group.history.getCommandCount();
+    long term = group.getMember(leader).getLeaderTerm();
+    List.of(leader, victim, holder)
+        .forEach(name -> group.getMember(name).environment.setStalled(true));
+    group.getMember(leader).propose(10);
+    group.simulation.runFor(5_000);
+    assertThat(group.history.getCommandCount()).isEqualTo(commandCount);
+
+    group.getMember(holder).environment.setStalled(false);
+    group.simulation.runFor(100);
+    assertThat(group.history.getCommandCount()).isEqualTo(commandCount + 1);
+    assertThat(group.getMember(leader).getLeaderTerm()).isEqualTo(term);
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
-import io.oxbow.runtime.Environment;
 import io.oxbow.storage.KeyValueStore;
 import io.oxbow.storage.StoreBatch;
 import io.oxbow.storage.StoreOptions;
@@ -20,6 +19,7 @@ final class TestMember implements LogListener, CheckpointStore {
   private static final int FLUSH_INTERVAL_ENTRIES = 16;
 
   final ReplicatedLog log;
+  final SyncStallingEnvironment environment;
   private final SimulatedNode node;
   private final CommittedHistory history;
   private final long committedIndexAtStart;
@@ -39,7 +39,7 @@ final class TestMember implements LogListener, CheckpointStore {
     this.node = node;
     this.history = history;
     this.committedIndexAtStart = history.getLastIndex();
-    Environment environment = node.start();
+    environment = new SyncStallingEnvironment(node.start());
     openStore();
     log =
         RaftGroup.open(
@@ -96,7 +96,7 @@ final class TestMember implements LogListener, CheckpointStore {
   /** Requests a read index, and stops the node if the answer omits a committed entry. */
   CompletableFuture<Long> requestCheckedReadIndex() {
     long minimumIndex = history.getLastIndex();
-    Environment environment = node.getEnvironment();
+
     return log.requestReadIndex()
         .whenComplete(
             (index, _) -> {

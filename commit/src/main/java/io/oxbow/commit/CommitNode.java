@@ -82,6 +82,7 @@ public final class CommitNode implements NodeService {
       String nodeName,
       Supplier<List<String>> commitNodeNames,
       CommitSettings settings) {
+    CommitIntegrity.checkNotDamaged(disk);
     this.environment = environment;
     EventLoop executorLoop = environment.createLoop("commit-executor");
     Executor readers =
@@ -145,6 +146,8 @@ public final class CommitNode implements NodeService {
     adminCommands = new AdminCommands(environment, disk, pipeline, reads, log);
     new VerdictExpiry(environment, settings.retention(), state, readers, admission).start();
     feed.start(settings.link());
+    new CommitIntegrity(state, readiness, readers)
+        .startDigests(environment, settings.digest(), nodeName, commitNodeNames);
     registerGauges(environment.getMetrics());
     listenerLoop.start();
   }

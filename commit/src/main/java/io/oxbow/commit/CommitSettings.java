@@ -8,6 +8,7 @@ import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.consensus.ConsensusSettings;
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.snapshot.SnapshotSettings;
 
 /** The settings of a commit node. None affects a verdict, so members may differ in them. */
@@ -20,7 +21,8 @@ public record CommitSettings(
     RetentionSettings retention,
     RequestSettings requests,
     ConsensusSettings consensus,
-    MessageLink.Timeouts link) {
+    MessageLink.Timeouts link,
+    DigestSettings digest) {
 
   public static final CommitSettings DEFAULTS =
       new CommitSettings(
@@ -32,5 +34,6 @@ public record CommitSettings(
           RetentionSettings.DEFAULTS,
           RequestSettings.DEFAULTS,
           ConsensusSettings.DEFAULTS,
-          MessageLink.Timeouts.DEFAULT);
+          MessageLink.Timeouts.DEFAULT,
+          DigestSettings.DEFAULTS);
 }

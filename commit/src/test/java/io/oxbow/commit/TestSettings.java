@@ -8,6 +8,7 @@ import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.consensus.ConsensusSettings;
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.snapshot.SnapshotSettings;
 import java.util.random.RandomGenerator;
 
@@ -45,7 +46,8 @@ final class TestSettings {
         retention,
         RequestSettings.DEFAULTS,
         consensus,
-        MessageLink.Timeouts.DEFAULT);
+        MessageLink.Timeouts.DEFAULT,
+        DigestSettings.DEFAULTS);
   }
 
   /** Makes the Raft log so short that a member that was down needs a checkpoint. */

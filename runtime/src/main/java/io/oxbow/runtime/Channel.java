@@ -11,7 +11,9 @@ public enum Channel {
   /** To the commit leader: upload blocks and credits. */
   UPLOAD(4),
   /** To any commit node: frames, snapshots and queries. */
-  FEED(5);
+  FEED(5),
+  /** To any commit node: one comparison of a key range. */
+  DIGEST(6);
 
   private final int wireId;
 

@@ -20,6 +20,7 @@ import io.oxbow.server.security.TlsContexts;
 import io.oxbow.server.security.TokenVerifier;
 import io.oxbow.server.transport.SocketNetwork;
 import io.oxbow.service.NodeService;
+import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
 import java.net.InetSocketAddress;
@@ -109,7 +110,15 @@ public final class NodeServer {
     }
     proxyAddress = configuration.linkProxy() == null ? null : parseProxy(configuration.linkProxy());
     disk = LocalDisk.open(configuration.dataDirectory());
-    threads = new NodeThreads(failureHandler);
+    threads =
+        new NodeThreads(
+            failure -> {
+              try {
+                DamageMarker.recordFailure(disk, failure);
+              } finally {
+                failureHandler.accept(failure);
+              }
+            });
   }
 
   /** Returns the base URL of the HTTP API. */
@@ -224,6 +233,7 @@ public final class NodeServer {
     try {
       return CompletableFuture.supplyAsync(task, threads.getMainLoop()).join();
     } catch (CompletionException e) {
+      DamageMarker.recordFailure(disk, e);
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }

@@ -2,7 +2,9 @@ package io.oxbow.simulator;
 
 import io.oxbow.engine.Catalog;
 import io.oxbow.service.NodeService;
+import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
+import io.oxbow.testkit.SimulatedCrash;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNetwork;
 import io.oxbow.testkit.SimulatedNode;
@@ -91,7 +93,7 @@ final class FaultInjector {
     scheduleNextFault();
   }
 
-  /** Ends every fault. A node that stops afterwards on damaged data is still replaced. */
+  /** Ends every fault. A node that stops afterwards on damaged data is still repaired. */
   void stop() {
     stopped = true;
     List.copyOf(repairs).forEach(Runnable::run);
@@ -234,17 +236,31 @@ final class FaultInjector {
     }
   }
 
-  /** Acts as the operator: restarts a node after an I/O error, and replaces a damaged disk. */
+  /** Acts as the operator: restarts a stopped node, and replaces a commit node's damaged disk. */
   private void handleFailure(SimulatedNode node, Throwable failure) {
     trace.accept(node.getName() + " stopped: " + failure);
-    if (hasCause(failure, DamagedDataException.class) && nodesWithDamage.remove(node.getName())) {
+    if (hasCause(failure, DamagedDataException.class) && nodesWithDamage.contains(node.getName())) {
       recorder.incrementCount("detected_damage");
-      node.getDisk().wipe();
+      if (node.getSite().equals(Catalog.HEADQUARTERS)) {
+        nodesWithDamage.remove(node.getName());
+        node.getDisk().wipe();
+      } else {
+        recordDamage(node, failure);
+      }
     } else if (!hasCause(failure, UncheckedIOException.class)
         || !nodesWithIoFault.contains(node.getName())) {
       throw new AssertionError(node.getName() + " stopped: " + failure, failure);
     }
     simulation.schedule(random.nextInt(10, 1000), () -> repairNode(node));
+  }
+
+  /** Does what the server does before it halts. */
+  private void recordDamage(SimulatedNode node, Throwable failure) {
+    try {
+      DamageMarker.recordFailure(node.getDisk(), failure);
+    } catch (SimulatedCrash e) {
+      trace.accept(node.getName() + " lost power while it wrote its damage marker");
+    }
   }
 
   private void repairNode(SimulatedNode node) {

@@ -8,6 +8,7 @@ import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.consensus.ConsensusSettings;
 import io.oxbow.replay.ReplaySettings;
+import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.snapshot.SnapshotSettings;
 import io.oxbow.site.SiteSettings;
 import java.util.random.RandomGenerator;
@@ -41,7 +42,8 @@ final class RandomSettings {
         drawLimit(1, defaults.siteIdleSessions()),
         "",
         drawSnapshotSettings(),
-        random.nextBoolean() ? defaults.replay() : new ReplaySettings(16 << 10, 32 << 10));
+        random.nextBoolean() ? defaults.replay() : new ReplaySettings(16 << 10, 32 << 10),
+        drawDigestSettings());
   }
 
   CommitSettings drawCommitSettings() {
@@ -63,7 +65,14 @@ final class RandomSettings {
             drawLimit(2, retention.sweepRecordCount())),
         defaults.requests(),
         drawConsensusSettings(),
-        defaults.link());
+        defaults.link(),
+        drawDigestSettings());
+  }
+
+  private DigestSettings drawDigestSettings() {
+    DigestSettings defaults = DigestSettings.DEFAULTS;
+    return new DigestSettings(
+        drawLimit(100, defaults.intervalMillis()), drawLimit(200, defaults.rangeBytes()));
   }
 
   private SnapshotSettings drawSnapshotSettings() {

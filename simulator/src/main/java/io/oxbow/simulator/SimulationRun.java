@@ -38,6 +38,10 @@ public final class SimulationRun {
           "site_retried_writes",
           "site_installed_snapshots",
           "snapshot_resumed_rounds",
+          "site_repairs",
+          "site_salvaged_writes",
+          "digest_matches",
+          "consensus_checkpoints_fetched",
           "commit_duplicates",
           "commit_skipped_blocks");
 
@@ -70,6 +74,13 @@ public final class SimulationRun {
         e.printStackTrace(new PrintWriter(stackTrace));
         recorder.getViolations().add("a node or the run failed: " + stackTrace);
       }
+      long mismatchCount = run.simulation.getCounterTotal("digest_mismatches");
+      if (mismatchCount > 0) {
+        recorder.addViolation(Check.IDENTICAL_PREFIX, mismatchCount + " range digests differed");
+      }
+      // The first election of a run is not a change.
+      long electionCount = run.simulation.getCounterTotal("consensus_elections_won");
+      recorder.getCounts().put("leader_changes", Math.max(0, electionCount - 1));
       for (String name : COUNTER_NAMES) {
         recorder.getCounts().put(name, run.simulation.getCounterTotal(name));
       }

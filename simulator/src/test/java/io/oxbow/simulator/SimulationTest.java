@@ -27,6 +27,10 @@ class SimulationTest {
             "exclusive_reads",
             "replica_digests",
             "disk_losses",
+            "digest_matches",
+            "site_repairs",
+            "leader_changes",
+            "consensus_checkpoints_fetched",
             "site_changes",
             "site_single_disk_writes",
             "site_retried_writes")) {

@@ -1,6 +1,8 @@
 package io.oxbow.site;
 
 import io.oxbow.replay.ScopedView;
+import io.oxbow.replication.digest.DigestAuditor;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
@@ -9,6 +11,7 @@ import io.oxbow.storage.Disk;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +51,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   private final PeerLinks peerLinks;
   private final Uplink uplink;
   private final CommitQueries queries;
+  private final TailSalvage salvage;
   private final boolean startedEmpty;
 
   private boolean roundQueued;
@@ -71,7 +75,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
     mainLoop = environment.getMainLoop();
     clock = environment.getClock();
     storeLoop = environment.createLoop("store");
-    storage = new SiteStorage(disk, settings);
+    storage = SiteRepair.openStorage(disk, settings, environment.getMetrics());
     CommitLog commitLog =
         new CommitLog(
             storage.getCommitSegments(),
@@ -124,6 +128,12 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
     uplink =
         new Uplink(environment, identity, peers, replica, handoff, settings, this::requestRound);
     queries = new CommitQueries(environment, identity, uplink::isSiteConnected);
+    salvage = new TailSalvage(environment, disk, storeLoop, this, settings.siteBlockBytes());
+    DigestAuditor.Subject subject =
+        new DigestAuditor.Subject(
+            identity.nodeName(), this::readState, view -> view.getPosition().getPartitionsList());
+    new DigestAuditor(environment, settings.digest(), subject, identity.commitNodeNames())
+        .scheduleComparison();
     peerLinks.start(environment, identity.nodeName());
     mainLoop.execute(this::handleTick);
   }
@@ -190,6 +200,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
     details.put("log_bytes", replica.getCommitLog().getSizeBytes());
     details.put("tentative_bytes", replica.getTail().getSizeBytes());
     details.put("oldest_accept_time_millis", replica.getTail().readOldestAcceptTimeMillis());
+    details.put("logs_to_salvage", salvage.getPendingLogCount());
     handoff.describe(details);
     details.put("peers", peers.stream().map(PeerState::describe).toList());
     return details;
@@ -213,6 +224,15 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   public void close() {
     replica.close();
     storage.close();
+  }
+
+  private void readState(Consumer<StateView> reader) {
+    storeLoop.execute(
+        () -> {
+          try (StateView view = storage.getStore().openView()) {
+            reader.accept(view);
+          }
+        });
   }
 
   private void runRound() {

@@ -1,6 +1,7 @@
 package io.oxbow.site;
 
 import io.oxbow.replay.ReplaySettings;
+import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.snapshot.SnapshotSettings;
 
 /**
@@ -40,7 +41,8 @@ public record SiteSettings(
     int siteIdleSessions,
     String siteFollowHistoryId,
     SnapshotSettings snapshot,
-    ReplaySettings replay) {
+    ReplaySettings replay,
+    DigestSettings digest) {
 
   public static final SiteSettings DEFAULTS =
       new SiteSettings(
@@ -60,7 +62,8 @@ public record SiteSettings(
           /* siteIdleSessions= */ 8192,
           /* siteFollowHistoryId= */ "",
           SnapshotSettings.DEFAULTS,
-          ReplaySettings.DEFAULTS);
+          ReplaySettings.DEFAULTS,
+          DigestSettings.DEFAULTS);
 
   public SiteSettings {
     requirePositive("log.retention_bytes", logRetentionBytes);

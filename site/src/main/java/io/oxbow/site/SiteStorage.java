@@ -3,14 +3,21 @@ package io.oxbow.site;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
+import io.oxbow.storage.KeyValueStore;
 import io.oxbow.storage.SegmentLog;
 import io.oxbow.storage.SegmentLogOptions;
 import io.oxbow.storage.StoreOptions;
+import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A site node's files, and the upkeep that bounds their size. Owned by the main loop. */
 final class SiteStorage implements AutoCloseable {
+  static final String STORE_NAME = "state";
+  static final String TAIL_DIRECTORY = "tentative-log";
+  static final String COMMIT_LOG_DIRECTORY = "commit-log";
+
   private static final long MAX_SEGMENT_BYTES = 8 << 20;
   private static final long MIN_SEGMENT_BYTES = 4 << 10;
   private static final int SWEEP_KEYS_PER_CALL = 2000;
@@ -35,10 +42,20 @@ final class SiteStorage implements AutoCloseable {
     SegmentLogOptions options =
         SegmentLogOptions.withSegmentBytes(
             Math.clamp(settings.logRetentionBytes() / 4, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
-    store = new CommittedStore(disk.openStore("state", StoreOptions.forSiteNode()));
-    SnapshotReceiver.recoverInstallation(disk, store);
-    tailSegments = SegmentLog.open(disk, "tentative-log", options);
-    commitSegments = SegmentLog.open(disk, "commit-log", options);
+    // A repair deletes the files in this process, so a failure must leave none of them open.
+    ArrayDeque<Runnable> closers = new ArrayDeque<>();
+    try {
+      KeyValueStore keyValueStore = disk.openStore(STORE_NAME, StoreOptions.forSiteNode());
+      closers.push(keyValueStore::close);
+      store = new CommittedStore(keyValueStore);
+      SnapshotReceiver.recoverInstallation(disk, store);
+      tailSegments = SegmentLog.open(disk, TAIL_DIRECTORY, options);
+      closers.push(tailSegments::close);
+      commitSegments = SegmentLog.open(disk, COMMIT_LOG_DIRECTORY, options);
+    } catch (DamagedDataException e) {
+      closers.forEach(Runnable::run);
+      throw e;
+    }
     freeBytes = disk.getFreeBytes();
   }
 

@@ -168,7 +168,7 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   @Override
   public void onRefused(String reason) {
-    LOG.info("the snapshot sender refused: {}", reason);
+    LOG.info("the snapshot transfer stopped: {}", reason);
     // Another sender may be able to serve, and closing the link is what finds one.
     if (sourceLink != null) {
       sourceLink.close();

@@ -245,7 +245,7 @@ final class TentativeLog {
     onDurable.run();
   }
 
-  private static Entry decodeEntry(byte[] record) {
+  static Entry decodeEntry(byte[] record) {
     ByteReader input = new ByteReader(record);
     input.expectVersion(FORMAT_VERSION, "tentative log record");
     return Entry.readBody(input.readLong(), input.readVarint(), input);

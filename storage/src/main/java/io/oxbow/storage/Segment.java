@@ -67,7 +67,7 @@ final class Segment implements AutoCloseable {
   /** Finds the last valid record, and removes what follows it. */
   void recoverTail(int readAheadBytes) {
     long markPosition = readMark();
-    endPosition = startPosition + fileBytes - HEADER_BYTES;
+    extendToFileEnd(Long.MAX_VALUE);
     SegmentReader reader = new SegmentReader(readAheadBytes);
     long position = startPosition;
     for (byte[] record; (record = reader.readRecord(this, position)) != null; ) {
@@ -86,6 +86,11 @@ final class Segment implements AutoCloseable {
     }
     file.sync();
     truncate(position);
+  }
+
+  /** Lets readers try every byte of the file below {@code maxPosition}, valid or not. */
+  void extendToFileEnd(long maxPosition) {
+    endPosition = Math.min(maxPosition, startPosition + fileBytes - HEADER_BYTES);
   }
 
   String getPath() {

@@ -213,10 +213,18 @@ public final class SegmentLog implements AutoCloseable {
     }
   }
 
+  static boolean isSegmentName(String name) {
+    return SEGMENT_NAME.matcher(name).matches();
+  }
+
+  static long parseStartPosition(String segmentName) {
+    return HexFormat.fromHexDigitsToLong(segmentName, 0, segmentName.indexOf('.'));
+  }
+
   private void recoverSegments() {
     for (String name : disk.listFiles(directory)) {
-      if (SEGMENT_NAME.matcher(name).matches()) {
-        long position = HexFormat.fromHexDigitsToLong(name, 0, name.indexOf('.'));
+      if (isSegmentName(name)) {
+        long position = parseStartPosition(name);
         segments.put(position, Segment.open(disk, getSegmentPath(position), position));
       } else if (name.endsWith(".log.tmp")) {
         disk.delete(directory + "/" + name);

@@ -20,6 +20,9 @@ import org.slf4j.LoggerFactory;
 final class SnapshotDownload {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
 
+  /** The installation writes the staged records to the store, where compaction copies them. */
+  private static final int FREE_BYTES_PER_STAGED_BYTE = 2;
+
   /** One attempt over one link. Its methods are called on the store loop. */
   interface Attempt {
     Position getTarget();
@@ -166,6 +169,17 @@ final class SnapshotDownload {
   private void stageChunk(Round current, StagedSnapshot snapshot, SnapshotChunk chunk) {
     Attempt attempt = current.attempt();
     Position target = attempt.getTarget();
+    long neededBytes =
+        FREE_BYTES_PER_STAGED_BYTE * (snapshot.getLog().getSizeBytes() + chunk.getSerializedSize());
+    long freeBytes = disk.getFreeBytes() - snapshot.getLog().getUnsyncedBytes();
+    if (freeBytes < neededBytes) {
+      String reason =
+          "staging and installing the snapshot needs at least %d free bytes, but the disk has %d"
+              .formatted(neededBytes, freeBytes);
+      LOG.warn("{}", reason);
+      refuseAttempt(attempt, reason);
+      return;
+    }
     try {
       if (chunk.getCsn() < snapshot.getMinimumCsn(target)
           || !target.getPartitionsList().contains(chunk.getRange().getPartition())) {

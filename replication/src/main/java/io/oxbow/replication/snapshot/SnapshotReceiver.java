@@ -33,7 +33,10 @@ public final class SnapshotReceiver {
      */
     void onInstalled(Position position);
 
-    /** The sender cannot serve the target, or sent invalid data. The store is unchanged. */
+    /**
+     * The sender cannot serve the target or sent invalid data, or the disk lacks space. The store
+     * is unchanged.
+     */
     void onRefused(String reason);
   }
 

@@ -162,6 +162,19 @@ final class SnapshotTransferTest {
   }
 
   @Test
+  void stopsBeforeTheDiskIsFullAndResumesOnceThereIsSpace() {
+    receiver.node.getDisk().setCapacityBytes(TOTAL_BYTES);
+    receiver.runTransfer(sender, createTarget("a"));
+    assertThat(receiver.refusals).singleElement().asString().contains("free bytes");
+    assertThat(receiver.node.getDisk().getFreeBytes()).isGreaterThan(TOTAL_BYTES / 2);
+
+    receiver.node.getDisk().clearFaults();
+    receiver.runTransfer(sender, createTarget("a"));
+    assertThat(receiver.installed).hasSize(1);
+    receiver.checkState();
+  }
+
+  @Test
   void refusesAPartitionThatIsNotAllowed() {
     sender.isAllowed = "a"::equals;
     receiver.runTransfer(sender, createTarget("a", "b"));

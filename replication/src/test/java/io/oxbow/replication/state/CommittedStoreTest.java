@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.digest.RangeScan;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
@@ -185,7 +186,8 @@ final class CommittedStoreTest {
 
   private long computeDigest() {
     try (StateView view = store.openView()) {
-      return PartitionDigests.computeDigest(view, "p");
+      return RangeScan.scanRange(view, KeyRange.ofPartition("p"), Long.MAX_VALUE, Long.MAX_VALUE)
+          .computeDigest(_ -> true);
     }
   }
 

@@ -1,0 +1,92 @@
+package io.oxbow.commit;
+
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.Readiness;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.Catalog;
+import io.oxbow.replication.digest.DigestAuditor;
+import io.oxbow.replication.digest.DigestServer;
+import io.oxbow.replication.digest.DigestSettings;
+import io.oxbow.replication.digest.DigestSource;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.runtime.Environment;
+import io.oxbow.storage.DamageMarker;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.UnusableDirectoryException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Keeps a member from serving damaged or diverged state. Any thread may use it. */
+final class CommitIntegrity implements DigestSource {
+  private final CommitState state;
+  private final Readiness readiness;
+  private final Executor readers;
+
+  CommitIntegrity(CommitState state, Readiness readiness, Executor readers) {
+    this.state = state;
+    this.readiness = readiness;
+    this.readers = readers;
+  }
+
+  /**
+   * Refuses a directory that is marked as damaged. A member does not empty its own disk, because
+   * the group tolerates one empty disk at a time and the member cannot know that it is the only
+   * one.
+   */
+  static void checkNotDamaged(Disk disk) {
+    String reason = DamageMarker.readReason(disk);
+    if (reason != null) {
+      throw new UnusableDirectoryException(
+          "the data directory is damaged ("
+              + reason
+              + "); once the other commit nodes are ready, replace it by an empty directory, and"
+              + " the node will fetch the state from them");
+    }
+  }
+
+  /** Starts to answer other nodes' comparisons, and to compare with the other members. */
+  void startDigests(
+      Environment environment,
+      DigestSettings settings,
+      String nodeName,
+      Supplier<List<String>> commitNodeNames) {
+    DigestServer.start(environment, settings, this, this::mayCompare);
+    DigestAuditor.Subject subject =
+        new DigestAuditor.Subject(nodeName, this, _ -> listPartitions());
+    new DigestAuditor(environment, settings, subject, commitNodeNames).scheduleComparison();
+  }
+
+  @Override
+  public void readState(Consumer<StateView> reader) {
+    readers.execute(
+        () ->
+            state.readView(
+                view -> {
+                  reader.accept(view);
+                  return true;
+                }));
+  }
+
+  private boolean mayCompare(String site, String partition) {
+    return readiness.isReady()
+        && (site.equals(Catalog.HEADQUARTERS)
+            || state.getApplied().catalog().getHeldPartitions(site).contains(partition));
+  }
+
+  private List<String> listPartitions() {
+    Set<String> partitions = new TreeSet<>();
+    partitions.add(Catalog.SYSTEM_PARTITION);
+    partitions.add(SessionRecord.PARTITION);
+    partitions.add(Catalog.getSetPartition(Catalog.HEADQUARTERS));
+    state
+        .getApplied()
+        .catalog()
+        .getSites()
+        .forEach(site -> partitions.addAll(site.getHeldPartitions()));
+    return List.copyOf(partitions);
+  }
+}

@@ -1,0 +1,10 @@
+package io.oxbow.replication.digest;
+
+import io.oxbow.replication.state.StateView;
+import java.util.function.Consumer;
+
+/** Gives access to a replica's committed state. */
+public interface DigestSource {
+  /** Calls {@code reader} with the latest state, on a thread that may block on the disk. */
+  void readState(Consumer<StateView> reader);
+}

@@ -1,0 +1,77 @@
+package io.oxbow.replication.digest;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.runtime.ByteWriter;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * A bounded part of a partition, summarized so that replicas at different CSNs can compare it.
+ *
+ * @param range the keys that were read, which may be fewer than were asked for
+ * @param hashes a hash of each live record that is unchanged since the CSN of the comparison.
+ *     Tombstones are left out, because each replica drops them at its own pace.
+ * @param changedKeys the keys that were written or deleted after that CSN
+ */
+public record RangeScan(KeyRange range, Map<RecordKey, Long> hashes, List<RecordKey> changedKeys) {
+  /** Bounds a reply, which may cross a slow uplink. */
+  private static final int MAX_CHANGED_KEYS = 256;
+
+  /** Reads {@code range} from its start, up to about {@code maxBytes}. It blocks on the disk. */
+  public static RangeScan scanRange(StateView view, KeyRange range, long csn, long maxBytes) {
+    Map<RecordKey, Long> hashes = new LinkedHashMap<>();
+    List<RecordKey> changedKeys = new ArrayList<>();
+    MessageDigest sha256 = createSha256();
+    long bytes = 0;
+    try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
+      for (Effect effect; (effect = cursor.readNext()) != null; ) {
+        if (bytes >= maxBytes || changedKeys.size() >= MAX_CHANGED_KEYS) {
+          KeyRange scanned = new KeyRange(range.startKey(), effect.key().getEncoded());
+          return new RangeScan(scanned, hashes, changedKeys);
+        }
+        bytes += effect.getSizeBytes();
+        if (effect.version() > csn) {
+          changedKeys.add(effect.key());
+        } else if (!effect.isDeletion()) {
+          hashes.put(effect.key(), hashRecord(sha256, effect));
+        }
+      }
+    }
+    return new RangeScan(range, hashes, changedKeys);
+  }
+
+  /** Returns the sum of the hashes of the records that {@code isIncluded} accepts. */
+  public long computeDigest(Predicate<RecordKey> isIncluded) {
+    return hashes.entrySet().stream()
+        .filter(entry -> isIncluded.test(entry.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  private static long hashRecord(MessageDigest sha256, Effect record) {
+    ByteWriter encoded = new ByteWriter(record.getSizeBytes() + 32);
+    encoded.writeBytes(record.key().getEncoded());
+    encoded.writeVarint(record.version());
+    encoded.writeBytes(record.getLiveValue());
+    sha256.update(encoded.getBuffer(), 0, encoded.getLength());
+    return ByteBuffer.wrap(sha256.digest()).getLong();
+  }
+
+  private static MessageDigest createSha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK lacks SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.service.NodeService;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.View;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.simulator.SimulatedCluster.Answer;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.storage.DamageMarker;
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.StoreOptions;
+import io.oxbow.storage.UnusableDirectoryException;
+import io.oxbow.testkit.SimulatedNode;
+import io.oxbow.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage and divergence, each in a cluster that has no other fault. */
+class RepairTest {
+  private static final String SITE = "site-001";
+  private static final String NODE = "site-001-a";
+  private static final RecordKey STOCK_KEY = RecordKey.of(SITE, "stock/bolt");
+  private static final RequestContext CONTEXT =
+      new RequestContext(Administrator.CALLER, SessionToken.EMPTY);
+
+  /** Enough for a commit node to compare each of its partitions at the default pace. */
+  private static final long ROTATION_MILLIS = 600_000;
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, SiteSettings.DEFAULTS, CommitSettings.DEFAULTS, false);
+  private final SimulatedNode node = simulation.getNode(NODE);
+  private final List<Throwable> failures = new ArrayList<>();
+  private long lastSequence;
+
+  @BeforeEach
+  void startCluster() {
+    SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
+    new Administrator(cluster).putSite(SITE, false);
+    List<String> names = SimulatedCluster.getNodeNames(SITE);
+    names.forEach(cluster::startNode);
+    simulation.runUntil(() -> names.stream().allMatch(cluster::isReady), 30_000);
+    simulation.runFor(1000);
+    receiveOneBolt();
+    simulation.runFor(5000);
+  }
+
+  @Test
+  void importsSingleDiskWritesThatPrecedeADamagedRecord() {
+    isolateNode();
+    receiveOneBolt();
+    receiveOneBolt();
+    Map.Entry<String, Long> segment = restartToTrimTentativeLog();
+    node.getDisk().flipBit(segment.getKey(), segment.getValue() * Byte.SIZE - 1);
+
+    reconnectNode();
+
+    assertThat(node.getMetrics().getCount("site_repairs")).isEqualTo(1);
+    assertThat(node.getMetrics().getCount("site_salvaged_writes")).isEqualTo(1);
+    assertThat(readStock("hq-1")).containsEntry("available", 2L);
+    assertThat(node.getDisk().listFiles("")).noneMatch(name -> name.startsWith("salvage"));
+  }
+
+  @Test
+  void importsEveryWriteBehindADamagedSegmentHeader() {
+    isolateNode();
+    receiveOneBolt();
+    node.getDisk().flipBit(restartToTrimTentativeLog().getKey(), 3);
+
+    reconnectNode();
+
+    assertThat(readStock("hq-1")).containsEntry("available", 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 6, 8, 10, 13, 17, 25, 40, 55, 70})
+  void keepsSingleDiskWritesIfPowerFailsDuringTheRepair(int operationCount) {
+    isolateNode();
+    receiveOneBolt();
+    node.kill();
+    DamageMarker.writeMarker(node.getDisk(), new DamagedDataException("a block of the store"));
+    node.getDisk().crashAfterOperations(operationCount);
+    reconnectNode();
+    node.getDisk().clearFaults();
+
+    reconnectNode();
+
+    assertThat(readStock("hq-1")).containsEntry("available", 2L);
+    assertThat(readStock(NODE)).containsEntry("available", 2L);
+  }
+
+  @Test
+  void refusesToStartWhenFourRepairsAreUnfinished() {
+    isolateNode();
+    recordFailures(node);
+    for (int repair = 0; repair < 5; repair++) {
+      assertThat(failures).isEmpty();
+      node.kill();
+      DamageMarker.writeMarker(node.getDisk(), new DamagedDataException("a block of the store"));
+      cluster.startNode(NODE);
+      simulation.runFor(100);
+    }
+    assertThat(failures).singleElement().isInstanceOf(UnusableDirectoryException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesTheStateOfADivergedSiteNode(boolean isDeleted) {
+    // A snapshot puts the record in the store's files, where no frame will overwrite it.
+    node.kill();
+    node.getDisk().wipe();
+    reconnectNode();
+    recordFailures(node);
+    alterStock(node, value -> isDeleted ? null : addBolts(value));
+    cluster.startNode(NODE);
+
+    simulation.runUntil(() -> !failures.isEmpty(), ROTATION_MILLIS);
+    reconnectNode();
+
+    assertThat(failures.getFirst()).hasMessageContaining("partition site-001");
+    assertThat(node.getMetrics().getCount("digest_mismatches")).isEqualTo(3);
+    assertThat(readStock(NODE)).containsEntry("available", 1L);
+  }
+
+  @Test
+  void stopsADivergedCommitNodeAndNoOtherNode() {
+    SimulatedNode member = simulation.getNode("hq-2");
+    recordFailures(member);
+    simulation.runFor(2L * CommitSettings.DEFAULTS.pipeline().durableMillis());
+    alterStock(member, RepairTest::addBolts);
+    cluster.startNode("hq-2");
+
+    simulation.runUntil(() -> !failures.isEmpty(), ROTATION_MILLIS);
+    cluster.startNode("hq-2");
+    simulation.runFor(1000);
+
+    assertThat(failures).hasSize(2);
+    assertThat(failures.getLast())
+        .isInstanceOf(UnusableDirectoryException.class)
+        .hasMessageContainingAll("partition site-001", "empty directory");
+    member.getDisk().wipe();
+    cluster.startNode("hq-2");
+    simulation.runUntil(() -> cluster.isReady("hq-2"), 30_000);
+    assertThat(readStock("hq-2")).containsEntry("available", 1L);
+  }
+
+  /** Does what the server does when its node stops. A failure of any other node fails the test. */
+  private void recordFailures(SimulatedNode target) {
+    target.setFailureHandler(
+        failure -> {
+          DamageMarker.recordFailure(target.getDisk(), failure);
+          failures.add(failure);
+        });
+  }
+
+  private void isolateNode() {
+    simulation.getNetwork().isolate(List.of(NODE));
+    simulation.runFor(2000);
+  }
+
+  /** Leaves the node stopped, and returns the path and size of a segment that ends in a record. */
+  private Map.Entry<String, Long> restartToTrimTentativeLog() {
+    node.kill();
+    cluster.startNode(NODE);
+    simulation.runFor(100);
+    node.kill();
+    return node.getDisk().getFileSizes("tentative-log/").lastEntry();
+  }
+
+  private void reconnectNode() {
+    simulation.getNetwork().healAll();
+    cluster.startNode(NODE);
+    simulation.runFor(10_000);
+  }
+
+  /** Changes the record behind the checksums, as a bug or bad memory would. */
+  private void alterStock(SimulatedNode target, UnaryOperator<byte[]> alter) {
+    NodeService service = cluster.findService(target.getName());
+    long csn = service.getStatus().csn();
+    RecordResult record = readRecord(target.getName());
+    target.kill();
+    try (CommittedStore store =
+        new CommittedStore(target.getDisk().openStore("state", StoreOptions.forSiteNode()))) {
+      assertThat(store.getPosition().getCsn()).isEqualTo(csn);
+      store.apply(
+          List.of(new Effect(STOCK_KEY, record.version(), alter.apply(record.value()))),
+          store.getPosition());
+      store.flush();
+    }
+  }
+
+  private static byte[] addBolts(byte[] value) {
+    return Values.fromJson(Values.toJson(value).replace("\"available\":1", "\"available\":9"));
+  }
+
+  private void receiveOneBolt() {
+    WriteRequest request =
+        WriteRequest.createCall(
+            "scanner",
+            ++lastSequence,
+            "receive_stock",
+            Map.of("partition", SITE, "sku", "bolt", "quantity", 1L));
+    List<WriteResult> results =
+        sendRequest(
+            NODE,
+            (service, responder) ->
+                service.submitWrites(CONTEXT, List.of(new WriteSubmission(request)), 0, responder));
+    assertThat(results).singleElement().isInstanceOf(WriteStatus.class);
+  }
+
+  private Map<String, Object> readStock(String name) {
+    return Recorder.toJava(readRecord(name).value());
+  }
+
+  private RecordResult readRecord(String name) {
+    return sendRequest(
+        name,
+        (service, responder) -> service.getRecord(CONTEXT, STOCK_KEY, View.COMMITTED, responder));
+  }
+
+  private <T> T sendRequest(String name, BiConsumer<NodeService, Responder<T>> request) {
+    List<Answer<T>> answers = new ArrayList<>();
+    cluster.sendRequest(name, 5000, request, answers::add);
+    simulation.runUntil(() -> !answers.isEmpty(), 6000);
+    assertThat(answers.getFirst().value()).as("%s", answers).isNotNull();
+    return answers.getFirst().value();
+  }
+}

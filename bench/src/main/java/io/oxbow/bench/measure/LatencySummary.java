@@ -1,7 +1,7 @@
 package io.oxbow.bench.measure;
 
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.PackedHistogram;
+import org.HdrHistogram.AbstractHistogram;
+import org.HdrHistogram.IntCountsHistogram;
 
 /**
  * The samples of one kind in one period, and the 10-second windows that they formed at each site.
@@ -9,7 +9,7 @@ import org.HdrHistogram.PackedHistogram;
 public final class LatencySummary {
   private static final int SIGNIFICANT_DIGITS = 2;
 
-  private final Histogram histogram = new PackedHistogram(SIGNIFICANT_DIGITS);
+  private final AbstractHistogram histogram = new IntCountsHistogram(SIGNIFICANT_DIGITS);
   private long windowCount;
   private long exceededWindowCount;
   private long worstWindowP99Micros;

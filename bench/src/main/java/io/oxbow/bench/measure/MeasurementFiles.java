@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import org.HdrHistogram.Histogram;
-import org.HdrHistogram.PackedHistogram;
+import org.HdrHistogram.AbstractHistogram;
+import org.HdrHistogram.IntCountsHistogram;
 
 /** Stores measurements: in full as JSON, for merging, and as a timeline in CSV, for plotting. */
 public final class MeasurementFiles {
@@ -33,9 +33,10 @@ public final class MeasurementFiles {
           .setVisibility(PropertyAccessor.FIELD, Visibility.ANY)
           .registerModule(
               new SimpleModule()
-                  .addSerializer(Histogram.class, new StdDelegatingSerializer(new Encoder()))
+                  .addSerializer(
+                      AbstractHistogram.class, new StdDelegatingSerializer(new Encoder()))
                   .addDeserializer(
-                      Histogram.class, new StdDelegatingDeserializer<>(new Decoder())));
+                      AbstractHistogram.class, new StdDelegatingDeserializer<>(new Decoder())));
 
   private record Document(int formatVersion, Measurements measurements) {}
 
@@ -89,18 +90,18 @@ public final class MeasurementFiles {
     Files.write(file, lines);
   }
 
-  private static final class Encoder extends StdConverter<Histogram, byte[]> {
+  private static final class Encoder extends StdConverter<AbstractHistogram, byte[]> {
     @Override
-    public byte[] convert(Histogram histogram) {
+    public byte[] convert(AbstractHistogram histogram) {
       ByteBuffer buffer = ByteBuffer.allocate(histogram.getNeededByteBufferCapacity());
       return Arrays.copyOf(buffer.array(), histogram.encodeIntoByteBuffer(buffer));
     }
   }
 
-  private static final class Decoder extends StdConverter<byte[], Histogram> {
+  private static final class Decoder extends StdConverter<byte[], AbstractHistogram> {
     @Override
-    public Histogram convert(byte[] bytes) {
-      return PackedHistogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes), 0);
+    public AbstractHistogram convert(byte[] bytes) {
+      return IntCountsHistogram.decodeFromByteBuffer(ByteBuffer.wrap(bytes), 0);
     }
   }
 }

@@ -20,6 +20,9 @@ final class PendingWrite {
   /** Whether a node has confirmed that this sequence is this write's, or its {@code noop}'s. */
   boolean acknowledged;
 
+  /** A prediction overtook the acknowledgement, so it is unknown which of the two is newer. */
+  boolean predictionInDoubt;
+
   Outbox.@Nullable Refusal refusal;
   @Nullable WriteReply prediction;
   @Nullable WriteReply verdict;

@@ -26,7 +26,9 @@ final class VerdictFollower implements Runnable {
   private @Nullable EventStream stream;
   private SessionTokens.Snapshot streamTokens;
   private long lastLookupNanos = System.nanoTime();
-  private boolean predictionsStale;
+
+  /** Set while no stream is open, and until the predictions that it missed are fetched. */
+  private boolean predictionsStale = true;
 
   VerdictFollower(
       String session,
@@ -102,6 +104,7 @@ final class VerdictFollower implements Runnable {
       client.getSessionState(session).pending().forEach(this::applyStatus);
       predictionsStale = false;
     }
+    window.takeDoubtfulSequences().forEach(this::lookUpWrite);
     lookUpWrite(lastSequence);
     long sequence = window.getFinishedSequence() + 1;
     // The stream omits expired verdicts, and those that another replica set holds.

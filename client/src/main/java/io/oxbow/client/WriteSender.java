@@ -87,7 +87,9 @@ final class WriteSender implements Runnable {
       batchLimit = Math.min(2 * batchLimit, Protocol.MAX_BATCH_WRITES);
       return results;
     } catch (RefusedException e) {
-      if (!WriteWindow.isAboutContent(e.getProblem()) || e.getProblem().status() == 403) {
+      if (!WriteWindow.isAboutContent(e.getProblem())
+          || e.getProblem().status() == 403
+          || Protocol.SESSION_TOKEN_HEADER.equals(e.getProblem().field())) {
         throw e;
       }
       // One write can make the whole request too large or too deep. Halving isolates it.

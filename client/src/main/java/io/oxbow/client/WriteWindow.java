@@ -132,6 +132,8 @@ final class WriteWindow {
     if (!status.hasVerdict()) {
       if (write.acknowledged) {
         updatePrediction(write, status);
+      } else {
+        write.predictionInDoubt = true;
       }
       return;
     }
@@ -176,6 +178,18 @@ final class WriteWindow {
         .mapToLong(write -> write.sequence)
         .findFirst()
         .orElse(0);
+  }
+
+  /** Returns, once, each acknowledged sequence whose prediction must be looked up. */
+  synchronized List<Long> takeDoubtfulSequences() {
+    List<Long> sequences = new ArrayList<>();
+    for (PendingWrite write : writes.values()) {
+      if (write.predictionInDoubt && write.acknowledged) {
+        write.predictionInDoubt = false;
+        sequences.add(write.sequence);
+      }
+    }
+    return sequences;
   }
 
   synchronized boolean hasVerdict(long sequence) {

@@ -108,6 +108,16 @@ class WriteWindowTest implements SessionListener {
     assertThat(events).containsExactly("1 CONFLICT");
   }
 
+  @Test
+  void looksUpPredictionThatOvertookAcknowledgement() throws Exception {
+    window.addCalls(List.of(CALL));
+    window.applyStatus(createReply(1, Status.TENTATIVE, Outcome.CONFLICT));
+    assertThat(window.takeDoubtfulSequences()).isEmpty();
+    answerBatch(accept(1));
+    assertThat(window.takeDoubtfulSequences()).containsExactly(1L);
+    assertThat(window.takeDoubtfulSequences()).isEmpty();
+  }
+
   @Override
   public void onVerdict(WriteBody write, WriteReply verdict) {
     events.add(write.sequence() + " " + verdict.status());

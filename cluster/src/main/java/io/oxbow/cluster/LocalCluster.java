@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -313,7 +314,13 @@ public final class LocalCluster implements AutoCloseable {
     return requests;
   }
 
-  synchronized Process launchNode(ClusterNode node) {
+  Process launchNode(ClusterNode node) {
+    Path aotCache = files.getSiteAotCacheFile();
+    boolean cached = !node.isCommitNode() && Files.exists(aotCache);
+    return launchNode(node, cached ? List.of("-XX:AOTCache=" + aotCache) : List.of());
+  }
+
+  synchronized Process launchNode(ClusterNode node, List<String> addedJvmOptions) {
     if (shuttingDown) {
       throw new ClusterException("the cluster is shutting down");
     }
@@ -324,7 +331,8 @@ public final class LocalCluster implements AutoCloseable {
               entry,
               node.configurationFile(),
               manifest.findCpuList(entry),
-              manifest.listJvmOptions(entry))
+              Stream.concat(manifest.listJvmOptions(entry).stream(), addedJvmOptions.stream())
+                  .toList())
           .redirectOutput(Redirect.appendTo(node.logFile().toFile()))
           .start();
     } catch (IOException e) {

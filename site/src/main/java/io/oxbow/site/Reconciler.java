@@ -11,6 +11,7 @@ import io.oxbow.storage.Disk;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +31,17 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   private static final long URGENT_MILLIS = 10_000;
 
   /** A slice of replay ends after this long or this many steps, so that requests get the loop. */
-  private static final long SLICE_NANOS = 1_000_000;
+  private static final long SLICE_NANOS = 200_000;
 
   private static final int CALLS_PER_SLICE = 16;
 
-  /** After this many slices in a row, replay is paced to about half of the loop's time. */
-  private static final int UNPACED_SLICES = 200;
+  /**
+   * Once a pass has spent this long on running writes again, it pauses as long as it works, so that
+   * a hot key takes about half of the loop's time. Removing committed writes is never paced.
+   */
+  private static final long UNPACED_REPLAY_NANOS = 500_000_000;
+
+  private static final long PAUSE_MILLIS = 1;
 
   private final EventLoop mainLoop;
   private final EventLoop storeLoop;
@@ -56,7 +62,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
 
   private boolean roundQueued;
   private boolean sliceQueued;
-  private int consecutiveSlices;
+  private long pauseDebtNanos = -UNPACED_REPLAY_NANOS;
   private boolean ready;
   private boolean tickElapsed;
   private long urgentMillis;
@@ -264,6 +270,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   private void runSlice() {
     sliceQueued = false;
     long csn = replica.getCsn();
+    long replayCount = replica.getView().getCounters().replayCount();
     long startNanos = clock.getMonotonicNanos();
     boolean busy = replica.step(settings.siteReplaySteps(), durability::isCsnStable);
     for (int call = 1;
@@ -271,14 +278,18 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
         call++) {
       busy = replica.step(settings.siteReplaySteps(), durability::isCsnStable);
     }
-    consecutiveSlices = busy ? consecutiveSlices + 1 : 0;
+    if (replica.getView().getCounters().replayCount() - replayCount >= settings.siteReplaySteps()) {
+      pauseDebtNanos += clock.getMonotonicNanos() - startNanos;
+    }
     if (busy) {
       sliceQueued = true;
-      mainLoop.schedule(ready && consecutiveSlices > UNPACED_SLICES ? 1 : 0, this::runSlice);
+      long pauseMillis = ready && pauseDebtNanos > 0 ? PAUSE_MILLIS : 0;
+      pauseDebtNanos -= TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+      mainLoop.schedule(pauseMillis, this::runSlice);
     }
     if (replica.getCsn() != csn) {
       // Held blocks, queued frames and replies may have been waiting for the new prefix.
-      consecutiveSlices = 0;
+      pauseDebtNanos = -UNPACED_REPLAY_NANOS;
       requestRound();
     }
   }

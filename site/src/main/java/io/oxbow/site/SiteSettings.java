@@ -58,7 +58,7 @@ public record SiteSettings(
           /* sitePeerWindowBytes= */ 1 << 20,
           /* siteRebaseBytes= */ 16 << 20,
           /* siteRebaseWrites= */ 8192,
-          /* siteReplaySteps= */ 64,
+          /* siteReplaySteps= */ 16,
           /* siteIdleSessions= */ 8192,
           /* siteFollowHistoryId= */ "",
           SnapshotSettings.DEFAULTS,

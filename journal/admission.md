@@ -1,0 +1,40 @@
+# Admission control
+
+## Problem
+
+After an outage 120 sites offer 48 million writes at once. The log is first in, first out, so whatever the leader proposes stands
+ahead of every later live write. Admission has to keep the log short without leaving any stage idle.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| No control: propose on arrival | Built, as `admission.enabled=false`. See the figures below |
+| One pool of credit, handed to sites and returned when used | Argued, not built. Credit held by a paused or cut site is lost until its link times out, and the pool must cover the WAN round trip, which makes the log that long |
+| A window per link, with a queue per link at the leader | Chosen. Windows cover the WAN, and a separate, small budget covers the log. Unused credit costs nothing. The price is leader memory: the sum of the windows, held compressed |
+| A fixed budget | Argued. The right size differs more than tenfold between the warm and the cold workload, so the budget follows the measured time from proposal to execution |
+
+The lane is a property of each queued block and not of the link. Otherwise a site's last backlog block, which reports nothing unsent,
+would take its whole queue into the live lane.
+
+## Figures
+
+`bench commit --workload standard --writes 3000000`, 16 backlog sites and 2 live ones, five members on 16 CPUs. The machine had a load
+average of 70-90 from other work, so throughput is noise; the latency gap is not.
+
+| Run, in order | Verdicts/s | Live p50 | Live p99 |
+| --- | --- | --- | --- |
+| On | 103,000 | 83 ms | 667 ms |
+| Off | 111,000 | 12,501 ms | 25,182 ms |
+| On | 195,000 | 68 ms | 623 ms |
+
+The best p99 seen was 246 ms, with the members short of CPU and a load average of 19. The target of 100 ms has not been shown.
+
+## What was wrong at first
+
+- **The budget saw only the leader.** Raft needs followers to store a command, not to execute it, and followers serve four fifths of the
+  feeds. In `AdmissionTest`, two slow followers ended 6,632 of 8,000 writes behind. Followers now report their CSN, and backlog waits
+  while two of them lag; the gap is then below 2,000. One lagging member is tolerated, so that a sick machine does not slow the storm.
+  Its gain on real processes was not measured by itself.
+- **Followers reported only after executing something.** When a storm began after an idle period their reports were stale, and the
+  leader ignored them as silent. The test failed just as it did without the reports. They now report every 250 ms as well.

@@ -1,5 +1,6 @@
 package io.oxbow.replication;
 
+import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Invariants;
@@ -39,6 +40,13 @@ public record VerdictRun(
       Verdict verdict = Verdict.readFrom(input, firstSequence + verdicts.size(), csn);
       verdicts.add(verdict);
       csn = verdict.csn();
+    }
+    if (firstSequence < 1
+        || firstSequence > lastSequence
+        || (!verdicts.isEmpty() && verdicts.size() != lastSequence - firstSequence + 1)) {
+      throw new MalformedDataException(
+          "verdict run of sequences %d to %d holds %d verdicts"
+              .formatted(firstSequence, lastSequence, verdicts.size()));
     }
     return new VerdictRun(firstSequence, lastSequence, commitTimeMillis, verdicts);
   }

@@ -1,5 +1,6 @@
 package io.oxbow.service;
 
+import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.RecordKey;
@@ -44,7 +45,7 @@ public final class QueryServer {
       case QueryCodec.SCAN_RECORDS -> {
         ScanRequest request =
             new ScanRequest(
-                input.readString(),
+                readPartition(input),
                 input.readString(),
                 QueryCodec.readOptional(input, ByteReader::readString),
                 Math.clamp(input.readVarint(), 1, MAX_LIMIT),
@@ -58,7 +59,7 @@ public final class QueryServer {
           service.getWrite(
               context,
               readSession(input, caller),
-              input.readVarint(),
+              SessionToken.readCounter(input),
               Math.clamp(input.readVarint(), 0, MAX_WAIT_MILLIS),
               createResponder(onReply, QueryCodec::writeStatus));
       case QueryCodec.GET_SESSION ->
@@ -70,7 +71,7 @@ public final class QueryServer {
           service.listVerdicts(
               context,
               readSession(input, caller),
-              input.readVarint(),
+              SessionToken.readCounter(input),
               Math.clamp(input.readVarint(), 1, MAX_LIMIT),
               Math.clamp(input.readVarint(), 0, MAX_WAIT_MILLIS),
               createResponder(onReply, QueryCodec::writeStatuses));
@@ -80,6 +81,14 @@ public final class QueryServer {
           createResponder(onReply, (_, _) -> {})
               .refuse(new Refusal(ErrorCode.INVALID, "unknown query kind " + kind));
     }
+  }
+
+  private static String readPartition(ByteReader input) {
+    String partition = input.readString();
+    if (partition.indexOf(0) >= 0) {
+      throw new MalformedDataException("the query's partition contains U+0000");
+    }
+    return partition;
   }
 
   private static String readSession(ByteReader input, Caller caller) {

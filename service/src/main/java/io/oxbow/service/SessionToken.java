@@ -164,10 +164,11 @@ public record SessionToken(
     return new SessionToken(csn, readVector, commitVector, marks);
   }
 
-  private static long readCounter(ByteReader input) {
+  /** Reads a CSN or a sequence, to which 1 can be added without overflow. */
+  static long readCounter(ByteReader input) {
     long value = input.readVarint();
     if (value < 0 || value == Long.MAX_VALUE) {
-      throw new MalformedDataException("session token has the out-of-range counter " + value);
+      throw new MalformedDataException("the CSN or sequence " + value + " is out of range");
     }
     return value;
   }

@@ -17,7 +17,7 @@ from pathlib import Path
 BUGS_FILE = Path(__file__).resolve().with_name("bugs.toml")
 ROOT = BUGS_FILE.parents[2]
 LIBRARIES = f"{ROOT}/.build/current/lib/*"
-SEEDS_PER_BATCH = (4, 16, 40, 140, 300)
+SEEDS_PER_BATCH = (4, 20, 76, 200)
 TIMEOUT_SECONDS_PER_SEED = 30
 
 
@@ -43,7 +43,7 @@ def run_seeds(class_directory, first_seed, seed_count):
     """Returns the lowest reported seed that failed and its first violation, or None."""
     command = [
         find_jdk_tool("java"),
-        "-XX:+UseSerialGC",
+        "-XX:+UseParallelGC",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         *os.environ.get("OXBOW_JAVA_OPTIONS", "").split(),

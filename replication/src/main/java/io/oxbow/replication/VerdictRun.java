@@ -1,9 +1,9 @@
 package io.oxbow.replication;
 
-import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Invariants;
+import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

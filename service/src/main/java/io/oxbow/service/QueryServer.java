@@ -1,6 +1,5 @@
 package io.oxbow.service;
 
-import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.RecordKey;
@@ -8,6 +7,7 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.MalformedDataException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 

@@ -11,6 +11,7 @@ import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -45,7 +46,10 @@ final class FaultInjector {
     SYNC_ERROR,
     FULL_DISK,
     CLOCK_JUMP,
-    SUBSCRIPTION_CHANGE
+    SUBSCRIPTION_CHANGE,
+    POWER_LOSS_AFTER_ACKNOWLEDGEMENT,
+    DISK_LOSS_AFTER_ACKNOWLEDGEMENT,
+    DISK_LOSS_IN_BARE_MAJORITY
   }
 
   private final SimulatedCluster cluster;
@@ -164,6 +168,9 @@ final class FaultInjector {
         scheduleRepair(name, () -> repairNode(node));
       }
       case CLOCK_JUMP -> node.jumpWallClock(random.nextLong(-3_600_000, 3_600_000));
+      case POWER_LOSS_AFTER_ACKNOWLEDGEMENT -> cutPowerAfterAcknowledgement(siteNodes);
+      case DISK_LOSS_AFTER_ACKNOWLEDGEMENT -> loseDiskAfterAcknowledgement(siteNodes);
+      case DISK_LOSS_IN_BARE_MAJORITY -> loseDiskInBareMajority();
       case SUBSCRIPTION_CHANGE -> {
         if (!node.getSite().equals(Catalog.HEADQUARTERS)) {
           administrator.putSite(node.getSite(), random.nextBoolean());
@@ -172,13 +179,62 @@ final class FaultInjector {
     }
   }
 
+  /** Slow disks and a cut uplink leave an early acknowledgement with nothing behind it. */
+  private void cutPowerAfterAcknowledgement(List<String> siteNodes) {
+    List<SimulatedNode> nodes = siteNodes.stream().map(simulation::getNode).toList();
+    isolateNodes(siteNodes);
+    nodes.forEach(node -> node.setBackgroundDelayMillis(50));
+    scheduleRepair(
+        siteNodes.toString(), () -> nodes.forEach(node -> node.setBackgroundDelayMillis(0)));
+    runAfterAcknowledgement(siteNodes, _ -> nodes.forEach(this::cutPower));
+  }
+
+  /** No node reaches another, so only the disk that is lost can hold the write. */
+  private void loseDiskAfterAcknowledgement(List<String> siteNodes) {
+    siteNodes.forEach(name -> isolateNodes(List.of(name)));
+    runAfterAcknowledgement(siteNodes, node -> loseDisk(node, Kind.EMPTY_DISK));
+  }
+
+  private void runAfterAcknowledgement(List<String> names, Consumer<SimulatedNode> fault) {
+    recorder.setAcknowledgementListener(
+        name -> {
+          if (!stopped && names.contains(name)) {
+            recorder.setAcknowledgementListener(_ -> {});
+            trace.accept("fault after an acknowledgement by " + name);
+            fault.accept(simulation.getNode(name));
+          }
+        });
+  }
+
+  /**
+   * Three members commit without the other two. One of the three then loses its disk and joins
+   * those two, which makes a majority that has none of the commits.
+   */
+  private void loseDiskInBareMajority() {
+    List<String> members = new ArrayList<>(SimulatedCluster.COMMIT_NODES);
+    Collections.rotate(members, -members.indexOf(findLeader().getName()));
+    SimulatedNode forgetting = simulation.getNode(members.get(2));
+    network.isolate(members.subList(3, 5));
+    simulation.schedule(
+        random.nextInt(500, 2500),
+        () -> {
+          if (!stopped) {
+            healNodes(members.subList(3, 5));
+            isolateNodes(members.subList(0, 2));
+            loseDisk(forgetting, random.nextBoolean() ? Kind.OLD_DISK : Kind.EMPTY_DISK);
+            repairNode(forgetting);
+          }
+        });
+  }
+
+  private void healNodes(List<String> names) {
+    names.forEach(
+        name -> simulation.getNodes().forEach(peer -> network.heal(name, peer.getName())));
+  }
+
   private void isolateNodes(List<String> names) {
     network.isolate(names);
-    scheduleRepair(
-        names.toString(),
-        () ->
-            names.forEach(
-                name -> simulation.getNodes().forEach(peer -> network.heal(name, peer.getName()))));
+    scheduleRepair(names.toString(), () -> healNodes(names));
   }
 
   private void slowLinks(List<String> firstNames, List<String> secondNames) {
@@ -217,6 +273,7 @@ final class FaultInjector {
     }
     diskLosses.put(site, node.getName());
     recorder.recordDiskLoss(cluster.getReplicaSet(site));
+    cluster.getCsnMonitor().recordDiskLoss(node.getName());
     recorder.incrementCount("disk_losses");
     trace.accept("disk loss at " + node.getName());
     if (kind == Kind.BIT_FLIP) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Collects one run's history for the checker, and the violations that need no model. */
 final class Recorder implements AutoCloseable {
@@ -23,6 +24,16 @@ final class Recorder implements AutoCloseable {
   private final Map<String, Long> counts = new TreeMap<>();
   private final Set<String> replicaSetsWithDiskLoss = new HashSet<>();
   private long highestVerdictCsn;
+  private Consumer<String> acknowledgementListener = _ -> {};
+
+  /** {@code listener} gets the name of each node that acknowledges a write as tentative. */
+  void setAcknowledgementListener(Consumer<String> listener) {
+    acknowledgementListener = listener;
+  }
+
+  void recordTentativeAcknowledgement(String nodeName) {
+    acknowledgementListener.accept(nodeName);
+  }
 
   void recordEvent(HistoryEvent event) {
     checker.accept(event);

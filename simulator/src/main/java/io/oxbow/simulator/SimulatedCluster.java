@@ -42,6 +42,7 @@ final class SimulatedCluster {
   private final SiteSettings siteSettings;
   private final CommitSettings commitSettings;
   private final boolean hasPeerSites;
+  private final CsnMonitor csnMonitor = new CsnMonitor();
   private final Map<String, NodeService> services = new LinkedHashMap<>();
 
   /** With {@code hasPeerSites}, the last two sites form one replica set. */
@@ -75,6 +76,10 @@ final class SimulatedCluster {
     return site.equals(Catalog.HEADQUARTERS)
         ? COMMIT_NODES
         : Stream.of("-a", "-b", "-c").map(suffix -> site + suffix).toList();
+  }
+
+  CsnMonitor getCsnMonitor() {
+    return csnMonitor;
   }
 
   Simulation getSimulation() {
@@ -157,7 +162,9 @@ final class SimulatedCluster {
     }
     SiteIdentity identity =
         new SiteIdentity(node.getName(), node.getSite(), peers, () -> COMMIT_NODES);
-    return new SiteNode(environment, node.getDisk(), identity, siteSettings);
+    SiteNode service = new SiteNode(environment, node.getDisk(), identity, siteSettings);
+    csnMonitor.watchNode(node.getName(), service, environment.getMainLoop());
+    return service;
   }
 
   private final class Call<T> implements Responder<T> {

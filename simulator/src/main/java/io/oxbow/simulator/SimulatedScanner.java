@@ -188,6 +188,9 @@ final class SimulatedScanner {
               case Refusal refusal -> handleWriteRefusal(node, firstSequence + index, refusal);
             }
           }
+          if (!roaming && results.getLast() instanceof WriteStatus last && last.isTentative()) {
+            recorder.recordTentativeAcknowledgement(node);
+          }
         },
         refusal -> handleWriteRefusal(node, firstSequence, refusal));
   }

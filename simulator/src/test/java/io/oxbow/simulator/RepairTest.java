@@ -55,6 +55,7 @@ class RepairTest {
 
   @BeforeEach
   void startCluster() {
+    cluster.getCsnMonitor().recordDiskLoss(NODE);
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
     new Administrator(cluster).putSite(SITE, false);
     List<String> names = SimulatedCluster.getNodeNames(SITE);

@@ -44,7 +44,7 @@ public record SteadyBenchmark(LoadPlan load, Duration duration, Set<Part> parts)
   private static final int SINGLE_WRITE_CLIENTS = 128;
   private static final int BATCH_CLIENTS = 8;
   private static final int PALLETS_PER_CAPACITY_CLIENT = 200;
-  private static final double CAPACITY_WARMUP_SECONDS = 3;
+  private static final double CAPACITY_WARMUP_SECONDS = 10;
   private static final double CAPACITY_SECONDS = 5;
   private static final int SYNC_SAMPLE_COUNT = 201;
   private static final int SYNC_BYTES = 4_096;
@@ -149,6 +149,7 @@ public record SteadyBenchmark(LoadPlan load, Duration duration, Set<Part> parts)
             client.startBulkLoad(
                 SiteWorkload::nextWrite, Long.MAX_VALUE, batchSize, deadlineMicros));
     driver.sleepSeconds(CAPACITY_WARMUP_SECONDS);
+    ProgressLog.printMessage("measuring requests of " + batchSize + " writes");
     long startMicros = WallClock.getMicros();
     long initialCount = countAcknowledgements(clients);
     driver.sleepUntil(deadlineMicros);

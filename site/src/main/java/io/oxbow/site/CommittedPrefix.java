@@ -25,18 +25,21 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
   private final SetRecords setRecords;
   private final Catalog catalog;
   private final VersionVector vector;
+  private final RejectionIndex rejections;
 
   private CommittedPrefix(
       StateView state,
       PartitionSet partitions,
       SetRecords setRecords,
       Catalog catalog,
-      VersionVector vector) {
+      VersionVector vector,
+      RejectionIndex rejections) {
     this.state = state;
     this.partitions = partitions;
     this.setRecords = setRecords;
     this.catalog = catalog;
     this.vector = vector;
+    this.rejections = rejections;
   }
 
   /** Reads the catalog and the vector from {@code state}, of which it takes ownership. */
@@ -55,7 +58,8 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
         new PartitionSet(partitions),
         setRecords,
         CommittedReads.loadCatalog(state),
-        new SetReader(state, setRecords).readCommittedVector());
+        new SetReader(state, setRecords).readCommittedVector(),
+        new RejectionIndex());
   }
 
   /** Returns the prefix of {@code nextState}, which is this one's state after {@code effects}. */
@@ -78,7 +82,8 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
         partitions,
         setRecords,
         catalogBuilder == null ? catalog : catalogBuilder.build(),
-        nextVector);
+        nextVector,
+        rejections);
   }
 
   StateView getState() {
@@ -103,6 +108,10 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
 
   SetRecords getSetRecords() {
     return setRecords;
+  }
+
+  RejectionIndex getRejections() {
+    return rejections;
   }
 
   SetReader getSetReader() {

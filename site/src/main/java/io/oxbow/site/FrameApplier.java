@@ -209,6 +209,7 @@ final class FrameApplier {
       } else if (value != null && key.startsWith(prefix.getSetRecords().getVerdictPrefix())) {
         SessionKey session = SetRecords.getKeySession(key);
         VerdictRun run = VerdictRun.decode(SetRecords.getKeyNumber(key), value);
+        prefix.getRejections().addRun(session, run, previous.getCsn());
         verdictSequences.merge(session, run.lastSequence(), Math::max);
         for (Verdict verdict : run.verdicts()) {
           if (verdict.outcome() == Outcome.CONFLICT) {

@@ -61,8 +61,12 @@ final class TentativeRunner implements WriteRunner {
 
   static byte @Nullable [] readVirtualKey(RecordKey key, CommittedPrefix prefix) {
     ByteReader input = new ByteReader(key.getKeyBytes());
-    Verdict verdict =
-        prefix.getSetReader().findVerdict(SessionKey.wrap(input.readBytes()), input.readVarint());
+    SessionKey session = SessionKey.wrap(input.readBytes());
+    long sequence = input.readVarint();
+    if (!prefix.getRejections().mayBeRejected(session, sequence)) {
+      return null;
+    }
+    Verdict verdict = prefix.getSetReader().findVerdict(session, sequence);
     return verdict != null && verdict.outcome() == Outcome.CONFLICT ? REJECTED : null;
   }
 

@@ -44,6 +44,7 @@ public final class SiteNode implements NodeService {
   private final PredictionWatchers watchers = new PredictionWatchers();
   private final WriteValidator validator = new WriteValidator();
   private final WriteReply.Counters writeCounters;
+  private final AcceptanceQueue acceptanceQueue;
 
   /** Recovers the node's state from {@code disk}, and starts to reconcile it. */
   public SiteNode(
@@ -64,6 +65,7 @@ public final class SiteNode implements NodeService {
             new WriteLookup(replica, reconciler.getDurability()),
             reconciler.getQueries(),
             new QueryClient(reconciler.getQueries()));
+    acceptanceQueue = new AcceptanceQueue(replica, environment.getMainLoop(), this::handleEntry);
     recordReads = new RecordReads(support);
     sessionReads = new SessionReads(support);
     writeCounters = new WriteReply.Counters(environment.getMetrics());
@@ -78,8 +80,8 @@ public final class SiteNode implements NodeService {
       Responder<List<WriteResult>> responder) {
     if (admitRequest(responder) && admitWrites(responder)) {
       WriteReply reply = new WriteReply(support, writeCounters, context, waitMillis, responder);
-      new WriteAcceptance(support, validator, context, submissions, this::handleEntry, reply)
-          .acceptNextWrites();
+      acceptanceQueue.addRequest(
+          new WriteAcceptance(support, validator, context, submissions, acceptanceQueue, reply));
     }
   }
 

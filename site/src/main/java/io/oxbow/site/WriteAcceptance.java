@@ -4,7 +4,6 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
@@ -28,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * the main loop.
  */
 final class WriteAcceptance {
-  private static final int MAX_ENTRY_BYTES = 64 << 10;
-
   /** How long a write waits for a rebase that concerns its session. */
   private static final long REBASE_WAIT_MILLIS = 5000;
 
@@ -38,11 +35,11 @@ final class WriteAcceptance {
   private final WriteValidator validator;
   private final RequestContext context;
   private final List<WriteSubmission> submissions;
-  private final Runnable onEntryClosed;
+  private final AcceptanceQueue queue;
   private final WriteReply reply;
   private final Map<String, SessionKey> sessionKeys = new HashMap<>();
-  private int entryBytes;
   private boolean entryFull;
+  private boolean blocked;
 
   /** Whether the request has used up its wait for missing writes. */
   private boolean waited;
@@ -52,20 +49,21 @@ final class WriteAcceptance {
       WriteValidator validator,
       RequestContext context,
       List<WriteSubmission> submissions,
-      Runnable onEntryClosed,
+      AcceptanceQueue queue,
       WriteReply reply) {
     this.support = support;
     this.replica = support.replica();
     this.validator = validator;
     this.context = context;
     this.submissions = submissions;
-    this.onEntryClosed = onEntryClosed;
+    this.queue = queue;
     this.reply = reply;
   }
 
-  /** Accepts the next entry's worth of writes, and arranges for the rest and for the reply. */
+  /** Accepts writes until an entry is full or a write must wait. Only the queue calls it. */
   void acceptNextWrites() {
-    boolean blocked = false;
+    blocked = false;
+    entryFull = false;
     while (!blocked && !entryFull && reply.getResultCount() < submissions.size()) {
       WriteSubmission submission = submissions.get(reply.getResultCount());
       Session session = getSession(submission);
@@ -77,7 +75,10 @@ final class WriteAcceptance {
         acceptWrite(session, submission);
       }
     }
-    closeEntry();
+  }
+
+  /** Arranges for the reply or for the remaining writes, once the accepted ones are in the log. */
+  void replyOrResume() {
     if (reply.getResultCount() == submissions.size()) {
       reply.send();
     } else if (blocked) {
@@ -88,7 +89,7 @@ final class WriteAcceptance {
   }
 
   private void resumeLater() {
-    support.environment().getMainLoop().schedule(0, this::acceptNextWrites);
+    support.environment().getMainLoop().schedule(0, () -> queue.addRequest(this));
   }
 
   private void awaitUnblocking(WriteSubmission submission) {
@@ -112,7 +113,7 @@ final class WriteAcceptance {
                     submission,
                     new Refusal(ErrorCode.OVERLOADED, "the session's writes are being replayed"));
               }
-              acceptNextWrites();
+              queue.addRequest(this);
             });
   }
 
@@ -156,7 +157,7 @@ final class WriteAcceptance {
     long sequence = submission.request().sequence();
     if (sequence <= session.getLastSequence()) {
       // The first copy may be in the open entry, and look-ups read the log.
-      closeEntry();
+      queue.closeEntry();
       WriteResult known = support.lookup().findWrite(session, sequence);
       if (known != null) {
         reply.addRetry(session.getKey(), submission, known);
@@ -215,10 +216,7 @@ final class WriteAcceptance {
       return new Refusal(
           ErrorCode.FORBIDDEN, String.valueOf(Values.toJavaMap(reason).get("message")));
     }
-    entryBytes += write.getLength();
-    entryFull =
-        replica.acceptWrite(session, write, execution) == Stamp.MAX_ENTRY_WRITES
-            || entryBytes >= MAX_ENTRY_BYTES;
+    entryFull = queue.appendWrite(session, write, execution);
     return new WriteStatus(
         request.session(),
         request.sequence(),
@@ -237,14 +235,5 @@ final class WriteAcceptance {
     long lastSequence = session.getLastSequence();
     return sequence <= Math.max(lastSequence, getTokenVerdictSequence(session))
         || (sequence > lastSequence + 1 && isBehindToken());
-  }
-
-  private void closeEntry() {
-    if (entryBytes > 0) {
-      replica.closeEntry();
-      entryBytes = 0;
-      entryFull = false;
-      onEntryClosed.run();
-    }
   }
 }

@@ -14,6 +14,7 @@ import org.rocksdb.Options;
 /** The native option objects of one store, derived from its {@link StoreOptions}. */
 final class RocksConfiguration implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final double MEMTABLE_BLOOM_SIZE_RATIO = 0.02;
   private static final int BASE_LEVEL_FILE_COUNT = 4;
   private static final long MAX_INFO_LOG_BYTES = 1 << 20;
 
@@ -40,6 +41,9 @@ final class RocksConfiguration implements AutoCloseable {
             List.of(CompressionType.NO_COMPRESSION, CompressionType.LZ4_COMPRESSION))
         .setWriteBufferSize(settings.memtableBytes())
         .setMaxWriteBufferNumber(2)
+        // Most reads are of keys that the memtable lacks, and its skip list is slow to say so.
+        .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_SIZE_RATIO)
+        .setMemtableWholeKeyFiltering(true)
         .setTargetFileSizeBase(settings.tableFileBytes())
         .setLevel0FileNumCompactionTrigger(settings.level0FileCount())
         .setLevel0SlowdownWritesTrigger(5 * settings.level0FileCount())

@@ -27,14 +27,30 @@ public final class SessionKey implements Comparable<SessionKey> {
 
   /** Throws {@link MalformedDataException} unless both names satisfy {@link #isValidName}. */
   public static SessionKey of(String principal, String session) {
+    return wrap(encodeNames(principal, session));
+  }
+
+  static byte[] encodeNames(String principal, String session) {
     if (!isValidName(principal) || !isValidName(session)) {
       throw createNameError();
     }
-    return wrap((principal + '\0' + session).getBytes(StandardCharsets.UTF_8));
+    return (principal + '\0' + session).getBytes(StandardCharsets.UTF_8);
   }
 
   /** Returns whether {@code name} is 1 to 128 bytes of Unicode text without control characters. */
   public static boolean isValidName(String name) {
+    int asciiLength = 0;
+    while (asciiLength < name.length() && isPrintableAscii(name.charAt(asciiLength))) {
+      asciiLength++;
+    }
+    return asciiLength == name.length() ? isValidLength(asciiLength) : isValidUnicodeName(name);
+  }
+
+  private static boolean isPrintableAscii(char character) {
+    return character >= ' ' && character <= '~';
+  }
+
+  private static boolean isValidUnicodeName(String name) {
     for (int index = 0; index < name.length(); ) {
       int codePoint = name.codePointAt(index);
       if (Character.isISOControl(codePoint)
@@ -43,7 +59,7 @@ public final class SessionKey implements Comparable<SessionKey> {
       }
       index += Character.charCount(codePoint);
     }
-    return !name.isEmpty() && name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES;
+    return isValidLength(name.getBytes(StandardCharsets.UTF_8).length);
   }
 
   /** Takes ownership of the result of {@link #getEncoded}. */

@@ -99,6 +99,30 @@ public final class Write {
     checkRange("argument length", argsEnd - argsStart, MAX_ARGUMENT_BYTES);
   }
 
+  /** Copies the offsets of {@code source}, which {@code encoded} equals up to the prediction. */
+  private Write(Write source, byte[] encoded) {
+    buffer = encoded;
+    start = 0;
+    end = encoded.length;
+    sequence = source.sequence;
+    acknowledgedSequence = source.acknowledgedSequence;
+    acceptTimeMillis = source.acceptTimeMillis;
+    procedureVersion = source.procedureVersion;
+    contentStart = source.contentStart - source.start;
+    predictionStart = source.predictionStart - source.start;
+    siteStart = source.siteStart - source.start;
+    siteEnd = source.siteEnd - source.start;
+    principalStart = source.principalStart - source.start;
+    principalEnd = source.principalEnd - source.start;
+    sessionEnd = source.sessionEnd - source.start;
+    credentialStart = source.credentialStart - source.start;
+    credentialEnd = source.credentialEnd - source.start;
+    procedureStart = source.procedureStart - source.start;
+    procedureEnd = source.procedureEnd - source.start;
+    argsStart = source.argsStart - source.start;
+    argsEnd = source.argsEnd - source.start;
+  }
+
   /** Returns a view of {@code encoded}, or throws {@link MalformedDataException}. */
   public static Write wrap(byte[] encoded) {
     return new Write(encoded, 0, encoded.length);
@@ -119,7 +143,7 @@ public final class Write {
     writer.writeByte(FORMAT_VERSION);
     writer.writeByte(caller.role().getRank());
     writer.writeString(site);
-    writer.writeBytes(SessionKey.of(caller.principal(), request.session()).getEncoded());
+    writer.writeBytes(SessionKey.encodeNames(caller.principal(), request.session()));
     writer.writeString(caller.credentialId());
     writer.writeVarint(request.acknowledgedSequence());
     writeContent(writer, request);
@@ -152,7 +176,7 @@ public final class Write {
     writer.writeRaw(buffer, start, predictionStart - start);
     writer.writeByte(execution.getOutcome().getCode() + 1);
     writer.writeBytes(payload == null ? new byte[0] : payload);
-    return wrap(writer.toByteArray());
+    return new Write(this, writer.toByteArray());
   }
 
   /** Returns the array that holds the encoding, at {@link #getOffset}. */

@@ -42,3 +42,12 @@ outbox and of two nodes. The clients alternate for three rounds after a warm-up 
 
 All 18 failovers took under 500 ms. The pause costs the 200 ms failover timeout. Chromium ran with DevTools attached, whose share of its time was not separated.
 Reads repeat one URL; a browser caches CORS preflights per URL, so the first read of another key costs one more round trip.
+
+## The Java client's design
+
+- **Failover by hedging.** A timeout short enough for 500 ms would abandon a node that is merely slow, and every node after it. The client keeps the first attempt open and
+  asks the next node after 200 ms. Worst write plus read, three runs each, load average 35: 82, 59 and 40 ms with the node killed; 226, 219 and 210 ms with it paused.
+- **A refusal is not always final.** Hedging means that one node can accept what another refuses. The `noop` and the original then compete for the sequence, and a verdict
+  does not say which won. Sending the `noop` again does: the answer is `sequence_reused` if it lost.
+- **No acknowledgement records in the outbox.** After a restart the client resends everything, which is idempotent and saves a sync per write.
+- Porting the client found two bugs by reading: a prediction that overtook its acknowledgement was dropped, and a malformed session token was blamed on the write.

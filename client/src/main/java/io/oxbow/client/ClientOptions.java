@@ -11,6 +11,8 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
@@ -36,8 +38,14 @@ public final class ClientOptions {
       throw new IllegalArgumentException("nodeUrls is empty");
     }
     nodeUrls.forEach(ClientOptions::checkUrl);
-    this.nodeUrls = List.copyOf(nodeUrls);
+    this.nodeUrls = new ArrayList<>(nodeUrls);
     this.bearerToken = bearerToken;
+  }
+
+  /** Makes the next client prefer the next node, so that a bulk load can use all of them. */
+  public ClientOptions rotateNodes() {
+    Collections.rotate(nodeUrls, -1);
+    return this;
   }
 
   /** Sets how long a node may stay silent before the next one is asked too. Default 200 ms. */
@@ -73,7 +81,7 @@ public final class ClientOptions {
   }
 
   List<URI> getNodeUrls() {
-    return nodeUrls;
+    return List.copyOf(nodeUrls);
   }
 
   Supplier<String> getBearerToken() {

@@ -8,6 +8,7 @@ import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
+import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.RefusedException;
 import java.io.IOException;
@@ -39,8 +40,8 @@ import picocli.CommandLine.Parameters;
         "%nExample: oxbow import stock.csv --partition region-01 --key 'stock/{sku}'"
             + " --type available=integer")
 public final class ImportCommand implements Callable<Integer> {
-  /** Chunks take turns in this many sessions, so that commit latency does not limit the rate. */
-  private static final int SESSION_COUNT = 4;
+  /** Chunks take turns in a session per commit node, since one node parses too slowly. */
+  private static final int SESSION_COUNT = 5;
 
   private record Summary(long recordCount, long importedCount, double seconds) {}
 
@@ -136,10 +137,9 @@ public final class ImportCommand implements Callable<Integer> {
 
   private void importRecords(RecordSource source, ProgressMeter meter)
       throws IOException, NoSuchAlgorithmException {
-    OxbowClient client =
-        new OxbowClient(connection.createOptions().setFailoverTimeout(Duration.ofSeconds(10)));
+    ClientOptions options = connection.createOptions();
     // A wrong address or token should not wait for the check of a large file.
-    client.getStatus();
+    new OxbowClient(options).getStatus();
     try (ChunkSpool spool = new ChunkSpool()) {
       Chunker chunker = new Chunker(spool::addChunk);
       long totalCount =
@@ -157,17 +157,19 @@ public final class ImportCommand implements Callable<Integer> {
           count ->
               meter.reportProgress(
                   "Committed %,d of %,d records", committedCount.addAndGet(count), totalCount);
-      long skippedCount = uploadChunks(client, spool, progress);
+      long skippedCount =
+          uploadChunks(options.setFailoverTimeout(Duration.ofSeconds(10)), spool, progress);
       printSummary(new Summary(totalCount, totalCount - skippedCount, meter.getElapsedSeconds()));
     }
   }
 
   /** Returns how many records an earlier run had committed. Changed records are a new import. */
-  private long uploadChunks(OxbowClient client, ChunkSpool spool, LongConsumer progress)
+  private long uploadChunks(ClientOptions options, ChunkSpool spool, LongConsumer progress)
       throws IOException {
     String importId = spool.finishWriting(SESSION_COUNT + " " + runName);
     Deque<ChunkUploader> uploaders = new ArrayDeque<>();
     for (int index = 0; index < SESSION_COUNT; index++) {
+      OxbowClient client = new OxbowClient(options.rotateNodes());
       Checkpoint checkpoint = findCheckpoint(client, importId + "-" + index);
       uploaders.add(
           new ChunkUploader(

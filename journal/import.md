@@ -1,0 +1,35 @@
+# Bulk import
+
+## Problem
+
+An import must be restartable, must load nothing from a bad file, and should reach 200,000 records/s.
+
+## Restart without a state file
+
+Chunk n is write n of a session that is named after a digest of the chunks, and requires write n-1. The store's own idempotency is then the checkpoint.
+
+## CSV library
+
+FastCSV was the first choice, for speed. Version 4.1 reads an unclosed quote as one cell that runs to the end of the file, without an error, so the rest of a stock list
+vanished. A test caught it. Commons CSV refuses that input.
+
+Sixty generated variants of a small stock list found one silent misread, a `Total` row that loaded as a SKU, which is now refused. Every other variant loaded
+as expected or was refused with its line.
+
+## Speed
+
+3,000,000 CSV rows of four fields, all nodes on one 32-core machine that other work overloaded. The load differs between rows, so they do not show each change's own gain.
+
+| Version | Load average | Time |
+| --- | --- | --- |
+| One session, one request in flight | 134 | 51.3 s |
+| Four sessions | 19-24; 46 with a profiler | 20.3; 26.1 s |
+| Parse once, and spool the checked chunks | 39-54 | 16.5, 18.9, 22.9, 20.4, 19.4, 23.1 s |
+| Five sessions, one for each commit node | 90 | 39.3, 31.8, 26.8 s |
+
+With four sessions the importing thread was the limit, at about 2 µs per row and pass. After spooling, the main loop of the one receiving node was, at 70-75% of a core with
+every other thread below 25%. Hence the last version. Alternating it with the one before, on 1,500,000 rows at load average 93-146, gave 15.8, 23.5, 17.6 and 26.0 s against 23.0, 21.2, 21.6 and 25.9 s:
+no clear gain while the machine has no idle core.
+
+The goal is missed so far: the best run made 182,000 records/s. The check takes 5 to 8 s on one thread, and cannot overlap the upload without giving up
+"a refused file loads nothing". Parsing on several threads is the next step.

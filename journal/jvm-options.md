@@ -1,0 +1,27 @@
+# JVM options of the nodes
+
+## Problem
+
+A site node should stay near 150 MB, and 900 of them should start on one machine. The same node must hold a tail of 12,000,000 writes.
+
+## Measurements
+
+One idle site node restarted on its data, three alternating runs, 32 cores at load average 43. CPU and memory were read 1.5 s after readiness.
+`MALLOC_ARENA_MAX=2` was set in all runs.
+
+| Options | Ready after | CPU | Resident | Anonymous |
+| --- | --- | --- | --- | --- |
+| JVM defaults | 3.19, 2.76, 2.99 s | 3.9-4.0 s | 170-178 MB | 132-140 MB |
+| `JvmOptions.SITE`: SerialGC, 32 MB initial heap, compact headers, two compiler threads | 3.10, 2.24, 2.27 s | 3.0-3.3 s | 125 MB | 88-89 MB |
+| The same with an AOT cache (40 MB) | 1.63, 0.78, 1.21 s | 1.8-2.2 s | 126 MB | 84 MB |
+
+The options of the second row were measured only together.
+
+## Decisions
+
+- The AOT cache saves about 1.1 s of CPU per node, and costs a training run and an assembly step. A local cluster of 30 sites or more creates one at each start.
+  `oxbow machine` does not: its few nodes start once. Its effect on steady speed was not measured.
+- The first training run never finished. It ran one node alone, and a node with an empty disk is not ready before it has heard from its peers.
+- C1 alone would save the optimizing compiler's memory, but doubles the cost of replay (evaluator.md). Only the system tests use it.
+- The commit heap was 4 GB at first. G1 with a 20 ms pause goal grew into all of it during an import (3.6 GB resident), so five nodes would not fit 24 GB. With 2 GB, a node held 1.5 GB
+  during the same kind of import. Other collectors were not compared.

@@ -105,7 +105,10 @@ final class CommandPass {
     Source source = upload.source();
     VersionVector base = upload.base();
     for (int index = 0; index < base.size(); index++) {
-      if (readTimestamp(source, base.getOriginIdAt(index)) < base.getTimestampAt(index)) {
+      boolean lacksPredecessor =
+          readTimestamp(source, base.getOriginIdAt(index)) < base.getTimestampAt(index);
+      // A speculative pass may run before the command that holds the predecessor is applied.
+      if (lacksPredecessor && verdicts != null) {
         // A predecessor was lost in a leader change; these writes must not commit ahead of it.
         skippedLinkIds.add(source.submitterId());
         return;

@@ -5,36 +5,54 @@ import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.engine.WriteExecutor;
 import io.oxbow.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.PriorityBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Committed commands on their way to execution. A command is speculated on a worker once the
  * earlier commands of its replica sets have been applied: one site's blocks share most of their hot
- * keys, so an earlier start would only be repeated. Owned by the executor loop.
+ * keys, so an earlier start would only be repeated. Small sections are exempt: consecutive live
+ * commands nearly always share a replica set, and waiting would put a round trip to a worker
+ * between any two of them. Owned by the executor loop.
  */
 final class SpeculationQueue {
   /** Speculated commands hold their records on the heap, so their number is bounded. */
   private static final int COMMANDS_PER_WORKER = 3;
 
+  /** A section up to this size neither waits for its replica set nor delays it. */
+  private static final int SMALL_SECTION_BYTES = 2 << 10;
+
+  /** The share of a command in the bound. One counts 1 for each small section's worth of bytes. */
+  private static final int MAX_COMMAND_WEIGHT = 8;
+
+  private static final Comparator<QueuedCommand> LOG_ORDER =
+      Comparator.comparingLong(queued -> queued.index);
+
   private final EventLoop loop;
   private final Executor workers;
   private final CommitState state;
-  private final int maxStartedCount;
+  private final int maxStartedWeight;
   private final Runnable onPrepared;
   private final Deque<QueuedCommand> commands = new ArrayDeque<>();
   private final Map<String, Deque<QueuedCommand>> commandsBySet = new HashMap<>();
-  private final NavigableSet<QueuedCommand> startable =
-      new TreeSet<>((left, right) -> Long.compare(left.index, right.index));
+  private final NavigableSet<QueuedCommand> startable = new TreeSet<>(LOG_ORDER);
+
+  /** Started commands that no worker has taken. The earliest delays the most others. */
+  private final Queue<QueuedCommand> awaitingWorker = new PriorityBlockingQueue<>(1, LOG_ORDER);
+
   private final Deque<WriteExecutor> idleExecutors = new ArrayDeque<>();
-  private int startedCount;
+  private int startedWeight;
 
   /** A log entry, and its job once a worker has prepared it. */
   static final class QueuedCommand {
@@ -42,6 +60,7 @@ final class SpeculationQueue {
     final long term;
     final Command command;
     private final Set<String> replicaSets = new LinkedHashSet<>();
+    private final int weight;
     private int blockedSetCount;
     private @Nullable WriteExecutor executor;
     @Nullable CommandJob job;
@@ -50,7 +69,12 @@ final class SpeculationQueue {
       index = entry.index();
       term = entry.term();
       command = Command.decode(entry.command());
-      command.sections().forEach(section -> replicaSets.add(section.replicaSet()));
+      for (Command.Section section : command.sections()) {
+        if (section.payload().length > SMALL_SECTION_BYTES) {
+          replicaSets.add(section.replicaSet());
+        }
+      }
+      weight = Math.clamp(entry.command().length / SMALL_SECTION_BYTES, 1, MAX_COMMAND_WEIGHT);
     }
   }
 
@@ -59,7 +83,7 @@ final class SpeculationQueue {
     this.loop = loop;
     this.workers = workers;
     this.state = state;
-    this.maxStartedCount = COMMANDS_PER_WORKER * workerCount;
+    this.maxStartedWeight = COMMANDS_PER_WORKER * MAX_COMMAND_WEIGHT * workerCount;
     this.onPrepared = onPrepared;
   }
 
@@ -90,7 +114,7 @@ final class SpeculationQueue {
   /** Removes the next command, whose changes have been published. */
   void removeApplied() {
     QueuedCommand applied = commands.remove();
-    startedCount--;
+    startedWeight -= applied.weight;
     if (applied.executor != null) {
       idleExecutors.push(applied.executor);
     }
@@ -115,22 +139,25 @@ final class SpeculationQueue {
   /** The next command in log order starts even at the limit, since all others wait for it. */
   private void startCommands() {
     while (!startable.isEmpty()
-        && (startedCount < maxStartedCount
+        && (startedWeight < maxStartedWeight
             || startable.first().index == commands.element().index)) {
       QueuedCommand queued = startable.removeFirst();
-      WriteExecutor executor =
+      queued.executor =
           idleExecutors.isEmpty() ? WriteExecutor.createForCommitGroup() : idleExecutors.pop();
-      queued.executor = executor;
-      startedCount++;
-      workers.execute(
-          () -> {
-            CommandJob job = new CommandJob(state, queued.command, executor);
-            loop.execute(
-                () -> {
-                  queued.job = job;
-                  onPrepared.run();
-                });
-          });
+      startedWeight += queued.weight;
+      awaitingWorker.add(queued);
+      workers.execute(this::speculateEarliestCommand);
     }
+  }
+
+  /** Runs on a worker. */
+  private void speculateEarliestCommand() {
+    QueuedCommand queued = awaitingWorker.remove();
+    CommandJob job = new CommandJob(state, queued.command, Objects.requireNonNull(queued.executor));
+    loop.execute(
+        () -> {
+          queued.job = job;
+          onPrepared.run();
+        });
   }
 }

@@ -2,6 +2,8 @@ package io.oxbow.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.rocksdb.EnvOptions;
@@ -11,12 +13,20 @@ import org.rocksdb.SstFileWriter;
 
 /** A table file that awaits ingestion. */
 record RocksRun(Path path) implements KeyValueStore.PreparedRun {
+  /** Keys and values up to this size cross JNI in direct buffers, which saves two native copies. */
+  private static final int BUFFER_BYTES = 64 << 10;
+
   static RocksRun write(Path path, Options options, StoreBatch sortedBatch)
       throws RocksDBException {
     try (EnvOptions fileOptions = new EnvOptions();
-        SstFileWriter writer = new SstFileWriter(fileOptions, options)) {
+        SstFileWriter writer = new SstFileWriter(fileOptions, options);
+        Arena arena = Arena.ofConfined()) {
       writer.open(path.toString());
-      sortedBatch.visitOperations(new TableVisitor(writer));
+      sortedBatch.visitOperations(
+          new TableVisitor(
+              writer,
+              arena.allocate(BUFFER_BYTES).asByteBuffer(),
+              arena.allocate(BUFFER_BYTES).asByteBuffer()));
       writer.finish();
     }
     return new RocksRun(path);
@@ -31,11 +41,16 @@ record RocksRun(Path path) implements KeyValueStore.PreparedRun {
     }
   }
 
-  private record TableVisitor(SstFileWriter writer) implements StoreBatch.Visitor {
+  private record TableVisitor(SstFileWriter writer, ByteBuffer keyBuffer, ByteBuffer valueBuffer)
+      implements StoreBatch.Visitor {
     @Override
     public void put(byte[] key, byte[] value) {
       try {
-        writer.put(key, value);
+        if (key.length <= BUFFER_BYTES && value.length <= BUFFER_BYTES) {
+          writer.put(keyBuffer.clear().put(key).flip(), valueBuffer.clear().put(value).flip());
+        } else {
+          writer.put(key, value);
+        }
       } catch (RocksDBException e) {
         throw RocksErrors.translateError(e);
       }

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,10 +23,19 @@ final class WriteSources {
   private static final int MAX_QUANTITY = 5;
   private static final int SESSIONS_PER_SITE = 30;
 
+  /** Untimed reservations of other stock come first, so that the members run compiled code. */
+  private static final int WRITES_PER_WARM_UP_WRITE = 4;
+
+  /** Exhausts the stock about halfway, so that the warm-up includes rejections. */
+  private static final int WARM_UP_WRITES_PER_SKU = 600;
+
   /** Near the golden ratio of a million, which scatters neighbouring ranks. */
   private static final long RANK_MULTIPLIER = 618_033;
 
-  /** A site's writes: {@code initialCount} that create its records, and then the workload. */
+  /**
+   * A site's writes: {@code initialCount} that warm up and create its records, and then the
+   * workload.
+   */
   record Source(int initialCount, int backlogCount, Iterator<WorkloadWrite> writes) {}
 
   private final CommitPlan plan;
@@ -60,30 +70,44 @@ final class WriteSources {
     List<String> sessions =
         IntStream.range(0, SESSIONS_PER_SITE).mapToObj(index -> partition + "-" + index).toList();
     long[] sequences = new long[SESSIONS_PER_SITE];
+    int warmUpCount = plan.writeCount() / plan.siteCount() / WRITES_PER_WARM_UP_WRITE;
+    int warmUpSkuCount = Math.ceilDiv(warmUpCount, WARM_UP_WRITES_PER_SKU);
+    int initialCount = warmUpSkuCount + warmUpCount + skuCount;
+    IntFunction<Operation> createOperation =
+        index -> {
+          if (index < warmUpSkuCount) {
+            return createReceipt(partition, "W" + index);
+          }
+          if (index < warmUpSkuCount + warmUpCount) {
+            return createReservation(
+                partition, "W" + random.nextInt(warmUpSkuCount), "W" + index, random);
+          }
+          int backlogIndex = index - initialCount;
+          return backlogIndex < 0
+              ? createReceipt(partition, "S" + (firstSku + skuCount + backlogIndex))
+              : createReservation(
+                  partition, "S" + skus[backlogIndex], Integer.toString(backlogIndex + 1), random);
+        };
     Iterator<WorkloadWrite> writes =
-        IntStream.range(-skuCount, skus.length)
-            .mapToObj(
-                index -> {
-                  Operation operation =
-                      index < 0
-                          ? createReceipt(partition, firstSku + skuCount + index)
-                          : createReservation(partition, skus[index], index, random);
+        IntStream.range(0, initialCount + skus.length)
+            .mapToObj(createOperation)
+            .map(
+                operation -> {
                   int session = random.nextInt(SESSIONS_PER_SITE);
                   return new WorkloadWrite(
                       session, sessions.get(session), ++sequences[session], operation, 0, false);
                 })
             .iterator();
-    return new Source(skuCount, skus.length, writes);
+    return new Source(initialCount, skus.length, writes);
   }
 
-  private static Operation createReceipt(String partition, int sku) {
+  private static Operation createReceipt(String partition, String sku) {
     return new Operation(
-        "receive_stock",
-        Map.of("partition", partition, "sku", "S" + sku, "quantity", INITIAL_STOCK));
+        "receive_stock", Map.of("partition", partition, "sku", sku, "quantity", INITIAL_STOCK));
   }
 
   private static Operation createReservation(
-      String partition, int sku, int index, SplittableRandom random) {
+      String partition, String sku, String reservationId, SplittableRandom random) {
     long quantity = random.nextInt(1, MAX_QUANTITY + 1);
     return new Operation(
         "reserve_stock",
@@ -91,9 +115,9 @@ final class WriteSources {
             "partition",
             partition,
             "sku",
-            "S" + sku,
+            sku,
             "reservation_id",
-            Integer.toString(index + 1),
+            reservationId,
             "quantity",
             quantity));
   }

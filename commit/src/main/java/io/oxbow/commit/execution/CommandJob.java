@@ -49,6 +49,7 @@ final class CommandJob {
     do {
       new CommandPass(records, runner, null, applied.catalog(), applied.csn()).run(sections);
     } while (records.loadAssumedSlots() && ++passCount < MAX_SPECULATIVE_PASSES);
+    records.addCreatedKeys();
     speculativeExecutionCount = runner.getExecutionCount();
   }
 

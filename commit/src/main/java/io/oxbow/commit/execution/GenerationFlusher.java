@@ -3,6 +3,7 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.EntrySorter;
 import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.feed.ChunkEncoder;
 import io.oxbow.commit.feed.FeedLog;
@@ -15,6 +16,7 @@ import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.EffectBatch;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
@@ -223,6 +225,12 @@ final class GenerationFlusher {
         store.sweepTombstones(
             metadata.findCsnOlderThan(nowMillis, retention.tombstoneMillis()),
             retention.sweepRecordCount());
-    loop.schedule(retention.getSweepDelayMillis(hasMore), this::runUpkeep);
+    KeyFilter keyFilter = state.getKeyFilter();
+    if (keyFilter.isLoading()) {
+      try (StateView stored = store.openView()) {
+        keyFilter.loadKeys(stored, retention.sweepRecordCount());
+      }
+    }
+    loop.schedule(retention.getSweepDelayMillis(hasMore || keyFilter.isLoading()), this::runUpkeep);
   }
 }

@@ -23,6 +23,9 @@ final class Slot {
   /** The cache entry that {@code baseValue} was copied from. */
   long baseAddress;
 
+  /** Whether the command has added the key to the key filter. */
+  boolean addedToFilter;
+
   /** The pass that last wrote the key. The next two fields belong to it. */
   int writtenPass;
 

@@ -2,6 +2,7 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.Slot.Source;
 import io.oxbow.commit.state.BatchReads;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkingSet {
   private final CommitState state;
   private final RecordCache cache;
+  private final KeyFilter keyFilter;
   private final List<Slot> slots;
   private final List<Slot> assumedSlots = new ArrayList<>();
 
@@ -34,6 +36,7 @@ final class WorkingSet {
   WorkingSet(CommitState state, int expectedKeyCount) {
     this.state = state;
     this.cache = state.getCache();
+    this.keyFilter = state.getKeyFilter();
     this.startAddress = state.getApplied().endAddress();
     this.slots = new ArrayList<>(expectedKeyCount);
     this.table = new Slot[Integer.highestOneBit(Math.max(8, expectedKeyCount)) * 4];
@@ -91,6 +94,7 @@ final class WorkingSet {
 
   /** Reads the keys that were assumed absent in one batch, and returns whether any is present. */
   boolean loadAssumedSlots() {
+    assumedSlots.removeIf(this::confirmAbsence);
     if (assumedSlots.isEmpty()) {
       return false;
     }
@@ -112,6 +116,15 @@ final class WorkingSet {
     }
     assumedSlots.clear();
     return anyPresent;
+  }
+
+  /** Adds the keys that the last pass created to the filter, which spares the executor loop. */
+  void addCreatedKeys() {
+    for (Slot slot : slots) {
+      if (slot.writtenPass == pass) {
+        addToFilter(slot);
+      }
+    }
   }
 
   /** Brings the base values up to date, once every earlier command has been applied. */
@@ -142,6 +155,7 @@ final class WorkingSet {
     for (Slot slot : slots) {
       boolean mayBeCached = slot.source != Source.STORE;
       if (slot.writtenPass == pass) {
+        addToFilter(slot);
         long address = cache.put(slot.key, slot.writtenVersion, slot.writtenValue, mayBeCached);
         generation.addChange(
             slot.key, address, RecordCache.getEntryBytes(slot.key, slot.writtenValue));
@@ -166,8 +180,26 @@ final class WorkingSet {
     } else if (mayAssumeAbsent) {
       slot.source = Source.ASSUMED_ABSENT;
       assumedSlots.add(slot);
-    } else {
+    } else if (!confirmAbsence(slot)) {
       setStoredBase(slot, state.<@Nullable Effect>useStore(store -> store.get(slot.key)));
+    }
+  }
+
+  /** Returns whether the filter proves that the key of {@code slot}, a cache miss, is absent. */
+  private boolean confirmAbsence(Slot slot) {
+    if (keyFilter.mayContain(slot.key)) {
+      return false;
+    }
+    slot.source = Source.STORE;
+    slot.baseVersion = 0;
+    slot.baseValue = null;
+    return true;
+  }
+
+  private void addToFilter(Slot slot) {
+    if (slot.baseValue == null && !slot.addedToFilter) {
+      keyFilter.add(slot.key);
+      slot.addedToFilter = true;
     }
   }
 

@@ -8,7 +8,8 @@ import static io.oxbow.commit.settings.SettingRanges.checkRange;
  * @param workerThreadCount threads that decode and speculatively execute commands; also the depth
  *     of the disk queue for cold reads
  * @param flushThreadCount threads that sort and write a generation; as many again compact
- * @param cacheBytes the write-back cache, on the heap; at most three quarters are unflushed
+ * @param cacheBytes the write-back cache, on the heap; at most three quarters are unflushed. The
+ *     filter of existing keys takes another eighth
  * @param storeMemoryBytes the store's block cache and memtables, outside the heap
  * @param generationBytes changes that are flushed together
  * @param generationPartitionBytes a generation also ends once one partition has this many bytes in
@@ -52,6 +53,11 @@ public record PipelineSettings(
     checkRange("maxCompactionDebtBytes", maxCompactionDebtBytes, 1, Long.MAX_VALUE);
     checkRange("minEpochMillis", minEpochMillis, 0, 10_000);
     checkRange("maxEpochMillis", maxEpochMillis, minEpochMillis, 10_000);
+  }
+
+  /** Returns the size of the filter of existing keys. */
+  public long getKeyFilterBytes() {
+    return cacheBytes / 8;
   }
 
   /** Returns the size at which a generation ends, so that three fit in the unflushed share. */

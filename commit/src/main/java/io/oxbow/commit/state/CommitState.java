@@ -1,5 +1,6 @@
 package io.oxbow.commit.state;
 
+import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.engine.Catalog;
@@ -30,6 +31,7 @@ public final class CommitState implements AutoCloseable {
 
   private volatile CommittedStore store;
   private volatile RecordCache cache;
+  private volatile KeyFilter keyFilter;
   private volatile AppliedState applied;
 
   public CommitState(Disk disk, PipelineSettings settings) {
@@ -37,6 +39,7 @@ public final class CommitState implements AutoCloseable {
     this.settings = settings;
     store = openStore(disk, settings);
     cache = new RecordCache(settings.cacheBytes());
+    keyFilter = new KeyFilter(settings.getKeyFilterBytes());
     applied = loadAppliedState(store, cache);
   }
 
@@ -57,6 +60,10 @@ public final class CommitState implements AutoCloseable {
 
   public RecordCache getCache() {
     return cache;
+  }
+
+  public KeyFilter getKeyFilter() {
+    return keyFilter;
   }
 
   /** Returns the current store. Only the flush loop and its workers may use it without a lock. */
@@ -98,6 +105,7 @@ public final class CommitState implements AutoCloseable {
       disk.installCheckpoint(directory, STORE_NAME);
       store = openStore(disk, settings);
       cache = new RecordCache(settings.cacheBytes());
+      keyFilter = new KeyFilter(settings.getKeyFilterBytes());
       applied = loadAppliedState(store, cache);
     } finally {
       replacementLock.writeLock().unlock();

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * change, but not behind {@link #getDurablePosition}.
  */
 public final class CommittedStore implements AutoCloseable {
-  /** Partition names are UTF-8, which never contains the byte 0xff. */
-  static final KeyRange ALL_RECORDS = new KeyRange(new byte[] {1}, new byte[] {(byte) 0xff});
-
   private final KeyValueStore store;
   private final Object changeLock = new Object();
   private final Object flushLock = new Object();
@@ -305,7 +302,7 @@ public final class CommittedStore implements AutoCloseable {
 
     /** Removes every record and tombstone. */
     public void deleteAll() {
-      deleteRange(ALL_RECORDS);
+      deleteRange(KeyRange.ALL_RECORDS);
       StoreBatch batch = new StoreBatch();
       TombstoneIndex.deleteRows(batch);
       store.write(batch);

@@ -5,6 +5,9 @@ import java.util.Arrays;
 
 /** The encoded record keys in {@code [startKey, endKey)}. Nobody may modify the arrays. */
 public record KeyRange(byte[] startKey, byte[] endKey) {
+  /** Partition names are UTF-8, which never contains the byte 0xff. */
+  public static final KeyRange ALL_RECORDS = new KeyRange(new byte[] {1}, new byte[] {(byte) 0xff});
+
   public static KeyRange ofPartition(String partition) {
     return ofPrefix(RecordKey.of(partition, ""));
   }

@@ -53,7 +53,7 @@ final class StoredView implements StateView {
   @Override
   public StateCursor openCursor(KeyRange range, Direction direction) {
     checkOpen();
-    return new Cursor(range.intersect(CommittedStore.ALL_RECORDS), direction);
+    return new Cursor(range.intersect(KeyRange.ALL_RECORDS), direction);
   }
 
   @Override

@@ -1,0 +1,91 @@
+package io.oxbow.commit.cache;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
+import io.oxbow.replication.state.StateView;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+
+/**
+ * A Bloom filter of every key that has a record, which answers most checks that a new id is absent
+ * without a read of the store. A key's bits share one word, so a probe costs one cache miss. Its
+ * size is fixed: as keys accumulate, more probes fall through to the store.
+ *
+ * <p>Any thread may add and probe keys. A key must be added before its record enters the cache. One
+ * thread loads the keys that the store held at the start; until then, every key may be present.
+ */
+public final class KeyFilter {
+  private static final int PROBE_BIT_COUNT = 4;
+  private static final int BIT_INDEX_BITS = 6;
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
+  /** Above this density most probes are false positives, so loading more keys gains nothing. */
+  private static final int MAX_KEYS_PER_WORD = 32;
+
+  private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
+
+  private final long[] words;
+  private KeyRange unloadedRange = KeyRange.ALL_RECORDS;
+  private long loadedKeyCount;
+  private volatile boolean loaded;
+
+  /** Creates a filter of at most {@code memoryBytes}, and at least one word. */
+  public KeyFilter(long memoryBytes) {
+    words = new long[Integer.highestOneBit(Math.clamp(memoryBytes / Long.BYTES, 1, 1 << 30))];
+  }
+
+  /** Returns false only if {@code key} has no record. */
+  public boolean mayContain(RecordKey key) {
+    return !loaded || hasBits(getWordIndex(key), getBits(key));
+  }
+
+  public void add(RecordKey key) {
+    int index = getWordIndex(key);
+    long bits = getBits(key);
+    if (!hasBits(index, bits)) {
+      var _ = (long) WORD.getAndBitwiseOr(words, index, bits);
+    }
+  }
+
+  /** Returns whether {@link #loadKeys} has more to do. Only the loading thread may call this. */
+  public boolean isLoading() {
+    return !loaded && loadedKeyCount <= (long) MAX_KEYS_PER_WORD * words.length;
+  }
+
+  /** Adds the next {@code maxKeyCount} keys of the store. Each call may pass a newer view. */
+  public void loadKeys(StateView stored, int maxKeyCount) {
+    try (StateCursor cursor = stored.openCursor(unloadedRange, StateCursor.Direction.ASCENDING)) {
+      for (int count = 1; count <= maxKeyCount; count++) {
+        Effect record = cursor.readNext();
+        if (record == null) {
+          loaded = true;
+          return;
+        }
+        add(record.key());
+        loadedKeyCount++;
+        if (count == maxKeyCount) {
+          unloadedRange = unloadedRange.startAfter(record.key());
+        }
+      }
+    }
+  }
+
+  private boolean hasBits(int index, long bits) {
+    return ((long) WORD.getAcquire(words, index) & bits) == bits;
+  }
+
+  private int getWordIndex(RecordKey key) {
+    return key.hashCode() & (words.length - 1);
+  }
+
+  private static long getBits(RecordKey key) {
+    long mixed = key.hashCode() * GOLDEN_RATIO;
+    long bits = 0;
+    for (int probe = 1; probe <= PROBE_BIT_COUNT; probe++) {
+      bits |= 1L << (mixed >>> (Long.SIZE - probe * BIT_INDEX_BITS));
+    }
+    return bits;
+  }
+}

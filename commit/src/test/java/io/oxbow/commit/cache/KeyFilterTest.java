@@ -1,0 +1,68 @@
+package io.oxbow.commit.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.storage.StoreOptions;
+import io.oxbow.testkit.Simulation;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class KeyFilterTest {
+  private static final int KEY_COUNT = 1_000;
+
+  private final List<RecordKey> storedKeys = createKeys("stored");
+  private final List<RecordKey> otherKeys = createKeys("other");
+
+  @Test
+  void provesAbsenceOnlyAfterLoadingEveryStoredKey() {
+    KeyFilter filter = new KeyFilter(4 * KEY_COUNT);
+    List<RecordKey> addedKeys = createKeys("added");
+    addedKeys.forEach(filter::add);
+    try (CommittedStore store = createStore();
+        StateView view = store.openView()) {
+      while (filter.isLoading()) {
+        assertThat(otherKeys).allMatch(filter::mayContain);
+        filter.loadKeys(view, 100);
+      }
+    }
+    assertThat(storedKeys).allMatch(filter::mayContain);
+    assertThat(addedKeys).allMatch(filter::mayContain);
+    assertThat(otherKeys.stream().filter(filter::mayContain).count()).isLessThan(KEY_COUNT / 10);
+  }
+
+  @Test
+  void stopsLoadingAndProvesNothingWhenTheStoreExceedsItsCapacity() {
+    KeyFilter filter = new KeyFilter(Long.BYTES);
+    try (CommittedStore store = createStore();
+        StateView view = store.openView()) {
+      filter.loadKeys(view, 100);
+    }
+    assertThat(filter.isLoading()).isFalse();
+    assertThat(storedKeys).allMatch(filter::mayContain);
+  }
+
+  private CommittedStore createStore() {
+    CommittedStore store =
+        new CommittedStore(
+            new Simulation(1)
+                .addNode("hq-1", "hq")
+                .getDisk()
+                .openStore("state", StoreOptions.forSiteNode()));
+    store.apply(
+        storedKeys.stream().map(key -> new Effect(key, 1, new byte[] {1})).toList(),
+        Position.newBuilder().setCsn(1).build());
+    return store;
+  }
+
+  private static List<RecordKey> createKeys(String prefix) {
+    return IntStream.range(0, KEY_COUNT)
+        .mapToObj(index -> RecordKey.of("partition-" + index % 7, prefix + index))
+        .toList();
+  }
+}

@@ -179,11 +179,17 @@ final class Exchange {
   void runStep(Runnable step) {
     try {
       step.run();
-    } catch (RefusedException e) {
-      sendProblem(e.getRefusal());
     } catch (RuntimeException e) {
-      sendProblem(dispatcher.reportDefect(e));
+      sendFailure(e);
     }
+  }
+
+  /** Answers with the exception of a step that precedes the service call. */
+  void sendFailure(RuntimeException cause) {
+    sendProblem(
+        cause instanceof RefusedException refused
+            ? refused.getRefusal()
+            : dispatcher.reportDefect(cause));
   }
 
   void sendJson(HttpResponseStatus status, JsonBody body) {

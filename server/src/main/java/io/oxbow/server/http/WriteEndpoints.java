@@ -6,6 +6,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
+import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.server.http.WriteParser.ParsedWrite;
 import io.oxbow.service.Refusal;
@@ -19,19 +20,26 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The requests that submit writes. */
 final class WriteEndpoints {
+  /** From this size, about 100 writes, parsing a batch costs more than two thread switches. */
+  private static final int MIN_WORKER_BODY_BYTES = 16 << 10;
+
   private final ApiContext api;
+
+  /** Parses large batches. The budget for request bodies bounds its queue. */
+  private final Executor parser;
 
   /** Compiles expressions. The first compilation loads cel-java, which takes about a second. */
   private final Executor compiler;
 
   WriteEndpoints(ApiContext api) {
     this.api = api;
+    parser = api.threads().createWorkerPool("parser", 1);
     compiler = api.threads().createWorkerPool("compiler", 1);
   }
 
@@ -48,7 +56,18 @@ final class WriteEndpoints {
   }
 
   void submitBatch(Exchange exchange) {
-    List<ParsedWrite> writes = RequestJson.readBody(exchange, WriteParser::readBatch);
+    if (exchange.getRequest().bodyLength() < MIN_WORKER_BODY_BYTES) {
+      submitParsedBatch(exchange, RequestJson.readBody(exchange, WriteParser::readBatch));
+    } else {
+      runOnWorker(
+          exchange,
+          parser,
+          () -> RequestJson.readBody(exchange, WriteParser::readBatch),
+          writes -> submitParsedBatch(exchange, writes));
+    }
+  }
+
+  private void submitParsedBatch(Exchange exchange, List<ParsedWrite> writes) {
     submitWrites(
         exchange,
         writes,
@@ -89,15 +108,26 @@ final class WriteEndpoints {
       return;
     }
     boolean isAdmin = exchange.getCaller().isAdmin();
-    CompletableFuture<List<ParsedWrite>> compiled =
-        CompletableFuture.supplyAsync(
-            () -> writes.stream().map(write -> compileWrite(write, isAdmin)).toList(), compiler);
-    var _ =
-        compiled.whenCompleteAsync(
-            (_, _) ->
-                exchange.runStep(
-                    () -> callService(exchange, compiled.join(), waitMillis, onResults)),
-            api.threads().getMainLoop());
+    runOnWorker(
+        exchange,
+        compiler,
+        () -> writes.stream().map(write -> compileWrite(write, isAdmin)).toList(),
+        compiled -> callService(exchange, compiled, waitMillis, onResults));
+  }
+
+  /** Continues on the main loop with the result of {@code task}, or answers with its exception. */
+  private <T> void runOnWorker(
+      Exchange exchange, Executor worker, Supplier<T> task, Consumer<T> onResult) {
+    EventLoop mainLoop = api.threads().getMainLoop();
+    worker.execute(
+        () -> {
+          try {
+            T result = task.get();
+            mainLoop.execute(() -> exchange.runStep(() -> onResult.accept(result)));
+          } catch (RuntimeException e) {
+            mainLoop.execute(() -> exchange.sendFailure(e));
+          }
+        });
   }
 
   /** Submits the writes that neither were refused nor follow a refused one of their session. */

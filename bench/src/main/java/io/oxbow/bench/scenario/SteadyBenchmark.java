@@ -15,6 +15,7 @@ import io.oxbow.bench.report.LoadFigures;
 import io.oxbow.bench.workload.SiteWorkload;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.cluster.LocalCluster;
+import io.oxbow.cluster.UplinkTraffic;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -23,6 +24,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -46,6 +48,7 @@ public record SteadyBenchmark(LoadPlan load, Duration duration, Set<Part> parts)
   private static final int PALLETS_PER_CAPACITY_CLIENT = 200;
   private static final double CAPACITY_WARMUP_SECONDS = 10;
   private static final double CAPACITY_SECONDS = 5;
+  private static final double MEGABITS_PER_BYTE = 8e-6;
   private static final int SYNC_SAMPLE_COUNT = 201;
   private static final int SYNC_BYTES = 4_096;
 
@@ -133,15 +136,14 @@ public record SteadyBenchmark(LoadPlan load, Duration duration, Set<Part> parts)
             .toList();
     driver.loadInitialData(clients);
     clients.forEach(client -> client.setVerdictsFollowed(false));
-    BenchmarkReport report = run.getReport();
-    report.putField("single_writes_per_second", measureRate(driver, clients, 1));
-    report.putField(
-        "batched_writes_per_second",
-        measureRate(driver, clients.subList(0, BATCH_CLIENTS), SiteClient.MAX_BATCH_WRITES));
+    measureRate(run, "single", clients, 1);
+    measureRate(run, "batched", clients.subList(0, BATCH_CLIENTS), SiteClient.MAX_BATCH_WRITES);
   }
 
-  /** Returns the acknowledged writes per second of closed-loop clients. */
-  private static double measureRate(LoadDriver driver, List<SiteClient> clients, int batchSize) {
+  /** Reports the acknowledged writes per second of closed-loop clients, and the uplink's load. */
+  private static void measureRate(
+      LocalRun run, String name, List<SiteClient> clients, int batchSize) {
+    LoadDriver driver = run.getDriver();
     long deadlineMicros =
         WallClock.getMicros() + WallClock.toMicros(CAPACITY_WARMUP_SECONDS + CAPACITY_SECONDS);
     clients.forEach(
@@ -150,15 +152,29 @@ public record SteadyBenchmark(LoadPlan load, Duration duration, Set<Part> parts)
                 SiteWorkload::nextWrite, Long.MAX_VALUE, batchSize, deadlineMicros));
     driver.sleepSeconds(CAPACITY_WARMUP_SECONDS);
     ProgressLog.printMessage("measuring requests of " + batchSize + " writes");
+    UplinkTraffic initialTraffic = fetchUplinkTraffic(run);
     long startMicros = WallClock.getMicros();
     long initialCount = countAcknowledgements(clients);
     driver.sleepUntil(deadlineMicros);
     long count = countAcknowledgements(clients) - initialCount;
-    double rate = count / WallClock.toSeconds(WallClock.getMicros() - startMicros);
+    double seconds = WallClock.toSeconds(WallClock.getMicros() - startMicros);
+    UplinkTraffic traffic = fetchUplinkTraffic(run);
     if (!driver.awaitAcknowledgements(clients)) {
       throw new LoadException("the site stopped acknowledging batches of " + batchSize);
     }
-    return rate;
+    BenchmarkReport report = run.getReport();
+    report.putField(name + "_writes_per_second", count / seconds);
+    report.putField(
+        name + "_sent_mbit_per_second",
+        (traffic.sentBytes() - initialTraffic.sentBytes()) * MEGABITS_PER_BYTE / seconds);
+    report.putField(
+        name + "_received_mbit_per_second",
+        (traffic.receivedBytes() - initialTraffic.receivedBytes()) * MEGABITS_PER_BYTE / seconds);
+  }
+
+  private static UplinkTraffic fetchUplinkTraffic(LocalRun run) {
+    return Objects.requireNonNull(
+        run.getCluster().getUplinkTraffic().get(WorkloadShape.getSiteName(0)));
   }
 
   private static long countAcknowledgements(List<SiteClient> clients) {

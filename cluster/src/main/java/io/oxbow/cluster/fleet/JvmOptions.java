@@ -30,6 +30,11 @@ public final class JvmOptions {
           "-XX:MinHeapFreeRatio=30",
           "-XX:MaxHeapFreeRatio=50",
           "-XX:CICompilerCount=2",
+          // Smaller compilations take a third of the compiler's time, and run as fast.
+          "-XX:FreqInlineSize=60",
+          "-XX:InlineSmallCode=500",
+          "-XX:LoopUnrollLimit=10",
+          "-XX:LoopOptsCount=10",
           "-XX:TrimNativeHeapInterval=10000");
 
   private static final List<String> COMMIT =

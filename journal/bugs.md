@@ -10,3 +10,11 @@ A seed reproduces its failure at the parent of the commit that fixed it. Bugs th
 
 Two failures were faults of the test. The workload let a shared reservation draw on one site's own partition, so another site's release was rightly
 `forbidden`, which the model does not know. And the fault injector could back up a disk after flipping a bit in it, and restore it later (seed 619).
+
+## Found on real processes
+
+| Found by | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| Independent check | A scanner was told that it picked 5, the verdict said 2, and no exception was listed | Only a merged result travelled with the write, to save bytes. | Every predicted result does. |
+| Independent check | Two sites accepted different writes with one id, and the loser's look-up said `committed` | The losing site was sent the winner's verdict. | It is sent a `sequence_reused` rejection. |
+| `bench long-tail` | A site node reached 3.5 GB, with 140 MB of live heap | The serial collector grew the old generation toward `-Xmx` without collecting it. Any long-running node would have. | `HeapLimiter` collects when the heap has doubled. |

@@ -85,6 +85,20 @@ final class CommitRulesTest {
   }
 
   @Test
+  void sequenceReusedAtAnotherSiteIsRejectedThere() {
+    ScriptedSite other = group.addSite("site-2");
+    site.addEntry(createReceipt(site, 1, 1));
+    site.waitUntilDrained();
+    other.addEntry(createReceipt(other, 1, 9));
+    other.waitUntilDrained();
+
+    assertThat(getAvailable()).isEqualTo(1);
+    assertThat(other.listVerdicts("s"))
+        .extracting(verdict -> getReasonCode(verdict))
+        .containsExactly("sequence_reused");
+  }
+
+  @Test
   void reusedSequenceIsAnExceptionAndKeepsTheFirstVerdict() {
     site.addEntry(createReceipt(site, 1, 1), createReceipt(site, 1, 9));
     site.waitUntilDrained();
@@ -116,7 +130,9 @@ final class CommitRulesTest {
 
   @Test
   void onlyAVerdictThatDiffersFromItsPredictionIsAnException() {
-    Execution applied = Execution.createSuccess(Outcome.APPLIED, null, new LinkedHashMap<>());
+    Execution applied =
+        Execution.createSuccess(
+            Outcome.APPLIED, Values.fromJson("{\"quantity\": 1}"), new LinkedHashMap<>());
     site.addEntry(
         site.createWrite(createReservation(1)).withPrediction(applied),
         site.createWrite(createReservation(2)).withPrediction(Execution.DEFERRED),

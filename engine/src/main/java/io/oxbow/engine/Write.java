@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * sender:     format version, role, site, session key, credential id, acknowledged sequence
  * content:    flags, requires (distances back), procedure name (empty if inline), arguments
  * acceptance: procedure version, compiled program, sequence, accept time
- * prediction: 0 or outcome code + 1, then the merged result or the binding reason
+ * prediction: 0 or outcome code + 1, then the result or the binding reason
  * </pre>
  *
  * <p>Fields that repeat from write to write are adjacent, so that a block compresses well. The
@@ -168,9 +168,9 @@ public final class Write {
   public Write withPrediction(Execution execution) {
     byte[] payload =
         switch (execution.getOutcome()) {
-          case MERGED -> execution.getResult();
+          case APPLIED, MERGED -> execution.getResult();
           case CONFLICT -> isRejectOnPredictedConflict() ? execution.getReason() : null;
-          case APPLIED, DEFERRED -> null;
+          case DEFERRED -> null;
         };
     ByteWriter writer = new ByteWriter(predictionStart - start + 16);
     writer.writeRaw(buffer, start, predictionStart - start);
@@ -284,19 +284,19 @@ public final class Write {
     return buffer[predictionStart] == 0 ? null : Outcome.fromCode(buffer[predictionStart] - 1);
   }
 
-  /** Returns the result that the client was told if the prediction is merged, otherwise null. */
+  /** Returns the result that the client was told, or null if it was told none. */
   public byte @Nullable [] getPredictedResult() {
-    return getPredictedOutcome() == Outcome.MERGED ? readPredictionPayload() : null;
+    return getPredictedOutcome() == Outcome.CONFLICT ? null : readPredictionPayload();
   }
 
-  /** Returns whether {@code execution} has another outcome, or merged result, than predicted. */
+  /** Returns whether {@code execution} has another outcome or result than predicted. */
   public boolean differsFromPrediction(Execution execution) {
     Outcome predicted = getPredictedOutcome();
     if (predicted == null || predicted == Outcome.DEFERRED) {
       return false;
     }
     return predicted != execution.getOutcome()
-        || (predicted == Outcome.MERGED
+        || (predicted != Outcome.CONFLICT
             && !Arrays.equals(readPredictionPayload(), execution.getResult()));
   }
 

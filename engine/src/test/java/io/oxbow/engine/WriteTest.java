@@ -7,6 +7,7 @@ import static io.oxbow.engine.TestStore.encodeJson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -74,6 +75,11 @@ class WriteTest {
     Write predicted = write.withPrediction(createMerged("1"));
     assertThat(predicted.differsFromPrediction(createMerged("1"))).isFalse();
     assertThat(predicted.differsFromPrediction(createMerged("2"))).isTrue();
+    Execution applied =
+        Execution.createSuccess(Outcome.APPLIED, Values.fromJson("5"), new LinkedHashMap<>());
+    assertThat(predicted.withPrediction(applied).differsFromPrediction(applied)).isFalse();
+    assertThat(predicted.withPrediction(applied).differsFromPrediction(Execution.NO_CHANGE))
+        .isTrue();
     assertThat(predicted.differsFromPrediction(Execution.NO_CHANGE)).isTrue();
     assertThat(
             predicted.withPrediction(Execution.DEFERRED).differsFromPrediction(Execution.NO_CHANGE))

@@ -15,6 +15,11 @@ public record Verdict(
     long sequence, long csn, Outcome outcome, byte @Nullable [] detail, long contentHash) {
   private static final byte[] NO_DETAIL = new byte[0];
 
+  /** Of two verdicts for one write id, returns that of the write which used the id first. */
+  public static Verdict selectEarlier(@Nullable Verdict known, Verdict other) {
+    return known == null || other.csn < known.csn ? other : known;
+  }
+
   /** Writes everything but the sequence, with the CSN as its distance from {@code baseCsn}. */
   public void writeTo(ByteWriter output, long baseCsn) {
     output.writeLong(contentHash);

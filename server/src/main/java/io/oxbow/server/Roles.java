@@ -5,6 +5,7 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.runtime.Environment;
 import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.config.Topology;
+import io.oxbow.server.process.HeapLimiter;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteNode;
 import io.oxbow.site.SiteSettings;
@@ -33,6 +34,7 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
           new CommitNode(environment, disk, self.name(), commitNodeNames, commitSettings);
       return new NodeServer.RunningRole(node, node::runAdminCommand);
     }
+    HeapLimiter.start();
     Topology current = topology.get();
     List<SiteIdentity.Peer> peers =
         current.listReplicaSetNodes(current.getSite(self.site()).replicaSet()).stream()

@@ -29,6 +29,7 @@ public final class JvmOptions {
           "-Xmn16m",
           "-XX:MinHeapFreeRatio=30",
           "-XX:MaxHeapFreeRatio=50",
+          "-XX:-ShrinkHeapInSteps",
           "-XX:CICompilerCount=2",
           // Smaller compilations take a third of the compiler's time, and run as fast.
           "-XX:FreqInlineSize=60",

@@ -79,31 +79,36 @@ final class VerdictWriter {
         ownRun == null || ownRun.isExpired()
             ? findFirstVerdict(pending, record)
             : ownRun.findVerdict(pending.sequence);
-    if (ownRun == null) {
-      OpenRun run = extendRun(source, pending, first == null, csn);
-      if (first != null) {
-        run.builder.addVerdict(first);
-      }
-    }
+    Verdict verdict = first;
     if (first != null && first.contentHash() != pending.contentHash) {
+      // This write had no effect, so its site must not report the other write's verdict as its own.
       Execution rejection =
           Execution.createConflict(
               "sequence_reused",
               "sequence " + pending.sequence + " already belongs to a write with different content",
               Map.of("csn", first.csn()));
-      addException(source, pending, createVerdict(pending, rejection, csn));
+      verdict = createVerdict(pending, rejection, csn);
+      addException(source, pending, verdict);
+    }
+    if (ownRun == null) {
+      OpenRun run = extendRun(source, pending, verdict == null, csn);
+      if (verdict != null) {
+        run.builder.addVerdict(verdict);
+      }
     }
   }
 
   /** Returns the verdict of the write that first used the sequence, or null if it has expired. */
   @Nullable Verdict findFirstVerdict(PendingWrite pending, SessionRecord record) {
+    Verdict first = null;
     for (String replicaSet : record.getReplicaSets()) {
       VerdictRun run = findRun(replicaSet, pending);
-      if (run != null && !run.isExpired()) {
-        return run.findVerdict(pending.sequence);
+      Verdict verdict = run == null ? null : run.findVerdict(pending.sequence);
+      if (verdict != null) {
+        first = Verdict.selectEarlier(first, verdict);
       }
     }
-    return null;
+    return first;
   }
 
   void finishRuns() {

@@ -79,16 +79,19 @@ public final class CommitReads implements ReadService {
           if (sequence < 1 || sequence > record.getHighWaterMark()) {
             return mayWait ? null : Answer.createRefusal(Refusal.createWriteNotFound(sequence));
           }
+          Verdict first = null;
           for (String replicaSet : record.getReplicaSets()) {
             Verdict verdict =
                 new SetReader(state, new SetRecords(replicaSet)).findVerdict(key, sequence);
             if (verdict != null) {
-              return Answer.createResponse(
-                  WriteStatus.fromVerdict(session, verdict),
-                  advanceToken(context, token, key, record));
+              first = Verdict.selectEarlier(first, verdict);
             }
           }
-          return Answer.createRefusal(Refusal.createVerdictExpired(sequence));
+          return first == null
+              ? Answer.createRefusal(Refusal.createVerdictExpired(sequence))
+              : Answer.createResponse(
+                  WriteStatus.fromVerdict(session, first),
+                  advanceToken(context, token, key, record));
         });
   }
 

@@ -45,7 +45,7 @@ public final class StoredVerdicts {
           bytes += run.getSizeBytes();
           for (Verdict verdict : decodeRun(run).verdicts()) {
             if (verdict.sequence() > afterSequence) {
-              verdicts.put(verdict.sequence(), verdict);
+              verdicts.merge(verdict.sequence(), verdict, Verdict::selectEarlier);
               count++;
             }
           }

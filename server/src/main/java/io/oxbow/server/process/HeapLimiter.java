@@ -1,0 +1,39 @@
+package io.oxbow.server.process;
+
+/**
+ * Keeps a site node's heap near its live data. The serial collector of JDK 25 grows the old
+ * generation up to the maximum heap size before it first collects it, and that maximum has to allow
+ * for a day's tail. Runs on its own thread.
+ */
+public final class HeapLimiter {
+  private static final long CHECK_INTERVAL_MILLIS = 500;
+
+  /** The garbage that is always tolerated, which includes the young generation. */
+  private static final long SLACK_BYTES = 64 << 20;
+
+  private HeapLimiter() {}
+
+  public static void start() {
+    Thread.ofPlatform().name("heap-limiter").daemon().start(HeapLimiter::limitHeap);
+  }
+
+  /** Collects when the heap has doubled, so that the pauses cost a constant share of allocation. */
+  private static void limitHeap() {
+    long liveBytes = 0;
+    try {
+      while (true) {
+        Thread.sleep(CHECK_INTERVAL_MILLIS);
+        if (getUsedBytes() > 2 * liveBytes + SLACK_BYTES) {
+          System.gc();
+          liveBytes = getUsedBytes();
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static long getUsedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+}

@@ -9,10 +9,6 @@
   </parent>
   <artifactId>oxbow-cli</artifactId>
   <description>The oxbow command.</description>
-  <properties>
-    <!-- The parent's flags, and an exemption for the fields that picocli injects. -->
-    <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -XepOpt:NullAway:AnnotatedPackages=io.oxbow -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine</errorprone.flags>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>io.oxbow</groupId>
@@ -36,13 +32,6 @@
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-csv</artifactId>
       <version>1.14.1</version>
-    </dependency>
-    <!-- The Vert.x BOM would give this logging provider the test scope. -->
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-jdk14</artifactId>
-      <version>2.0.17</version>
-      <scope>runtime</scope>
     </dependency>
   </dependencies>
   <profiles>

@@ -7,6 +7,8 @@ A seed reproduces its failure at the parent of the commit that fixed it. Bugs th
 | `simulate`, seeds 813 and 1734, and 7 more of the first 2,400 | A site never converged | One node had commits that its peers could get only by snapshot. It stopped applying frames because its queue of unpublished prefixes was full, the queue waited for a second disk, and the peers waited for a snapshot at a CSN beyond the queue. | A full queue collapses into one prefix while a snapshot is awaited. |
 | `simulate`, seed 8912, 1 of 10,000 | `ConsistentView`: a read showed a session's later writes without an earlier one | A lagging node deferred the first write of a batch, the reply was lost, and the token named only committed writes, so the read did not wait. | A read waits for any deferred write of its session, not only one that the token names. |
 | Review of the trust model | A site node could send `put_site` as an admin | The commit group trusts the role in a site's write. | Only commit nodes accept catalog changes. |
+| Code review; `LargeEffectsTest` | One block could exhaust the heap of all five members, again at every replay | A write may read 16 MiB and write 4 MiB, and nothing bounded the sum over a command. | Each command carries a memory budget. The writes beyond it are sent again; a split entry's executed writes are then duplicates. |
+| Code review; `LargeEffectsTest` | A site could stop each commit member in turn | A frame ends only at a generation's boundary, and one above the 64 MiB message limit broke an invariant of the sender. | The subscriber gets a snapshot in place of a frame above `feed.max_frame_bytes`. |
 
 Two failures were faults of the test. The workload let a shared reservation draw on one site's own partition, so another site's release was rightly
 `forbidden`, which the model does not know. And the fault injector could back up a disk after flipping a bit in it, and restore it later (seed 619).

@@ -34,7 +34,8 @@ final class AdmissionTest {
 
   @Test
   void withoutAdmissionControlALiveWriteWaitsForTheBacklogs() {
-    settings.admission = new AdmissionSettings(false, 1, 0, 1, 1 << 20, 2 << 10, 1, 1, 40);
+    settings.admission =
+        new AdmissionSettings(false, 1, 0, 1, 1 << 20, 2 << 10, 64 << 20, 1, 1, 40);
     startStorm();
     assertThat(countWritesAheadOfLiveWrite()).isGreaterThan(3 * BACKLOG_WRITE_COUNT);
   }

@@ -16,7 +16,9 @@ import java.util.random.RandomGenerator;
 final class TestSettings {
   LogSettings log = LogSettings.DEFAULTS;
   AdmissionSettings admission =
-      new AdmissionSettings(true, 4 << 10, 50, 16 << 10, 64 << 10, 2 << 10, 4 << 10, 32 << 10, 40);
+      new AdmissionSettings(
+          true, 4 << 10, 50, 16 << 10, 64 << 10, 2 << 10, 64 << 20, 4 << 10, 32 << 10, 40);
+  int maxFrameBytes = FeedSettings.DEFAULTS.maxFrameBytes();
   RetentionSettings retention = RetentionSettings.DEFAULTS;
   ConsensusSettings consensus = ConsensusSettings.DEFAULTS;
 
@@ -36,7 +38,8 @@ final class TestSettings {
             1L << 30,
             random.nextInt(3),
             20);
-    FeedSettings feed = new FeedSettings(2 << 10, 8 << 10, 50, 1000, random.nextInt(500), 2);
+    FeedSettings feed =
+        new FeedSettings(2 << 10, maxFrameBytes, 8 << 10, 50, 1000, random.nextInt(500), 2);
     return new CommitSettings(
         log,
         admission,

@@ -91,6 +91,7 @@ final class RandomSettings {
         4 * liveWindowBytes,
         drawLimit(1000, defaults.backlogTotalBytes()),
         drawLimit(200, defaults.commandBytes()),
+        drawLimit(16 << 10, defaults.commandMemoryBytes()),
         minPipelineBytes,
         16L * minPipelineBytes,
         defaults.targetLatencyMillis());
@@ -115,8 +116,10 @@ final class RandomSettings {
 
   private FeedSettings drawFeedSettings() {
     FeedSettings defaults = FeedSettings.DEFAULTS;
+    int frameBytes = drawLimit(200, defaults.frameBytes());
     return new FeedSettings(
-        drawLimit(200, defaults.frameBytes()),
+        frameBytes,
+        drawLimit(4 * frameBytes, defaults.maxFrameBytes()),
         drawLimit(1000, defaults.windowBytes()),
         defaults.pacingMillis(),
         defaults.idleMillis(),

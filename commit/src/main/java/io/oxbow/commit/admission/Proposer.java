@@ -183,7 +183,9 @@ final class Proposer {
   private void proposeSections() {
     if (!sections.isEmpty()) {
       proposals.add(new Proposal(sectionBytes, clock.getMonotonicMillis()));
-      propose.accept(new Command(clock.getWallClockMillis(), sections).encode());
+      propose.accept(
+          new Command(clock.getWallClockMillis(), settings.commandMemoryBytes(), sections)
+              .encode());
       sections = new ArrayList<>();
       sectionBytes = 0;
     }

@@ -10,8 +10,9 @@ import java.util.List;
  * One entry of the replicated log.
  *
  * @param timeMillis the leader's wall clock, which dates the verdicts for retention
+ * @param memoryBytes the limit of its {@link MemoryBudget}, which all members must agree on
  */
-public record Command(long timeMillis, List<Section> sections) {
+public record Command(long timeMillis, long memoryBytes, List<Section> sections) {
   private static final int FORMAT_VERSION = 1;
 
   /** What a section's payload is. The index of each constant is its stored code. */
@@ -34,6 +35,7 @@ public record Command(long timeMillis, List<Section> sections) {
         new ByteWriter(sections.stream().mapToInt(section -> section.payload().length + 48).sum());
     output.writeByte(FORMAT_VERSION);
     output.writeVarint(timeMillis);
+    output.writeVarint(memoryBytes);
     for (Section section : sections) {
       output.writeByte(Kind.BY_CODE.indexOf(section.kind()));
       output.writeString(section.replicaSet());
@@ -47,11 +49,12 @@ public record Command(long timeMillis, List<Section> sections) {
   static Command decode(byte[] bytes) {
     List<Section> sections = new ArrayList<>();
     if (bytes.length == 0) {
-      return new Command(0, sections);
+      return new Command(0, 0, sections);
     }
     ByteReader input = new ByteReader(bytes);
     input.expectVersion(FORMAT_VERSION, "command");
     long timeMillis = input.readVarint();
+    long memoryBytes = input.readVarint();
     while (input.hasRemaining()) {
       int code = input.readByte();
       if (code >= Kind.BY_CODE.size()) {
@@ -61,6 +64,6 @@ public record Command(long timeMillis, List<Section> sections) {
           new Section(
               Kind.BY_CODE.get(code), input.readString(), input.readVarint(), input.readBytes()));
     }
-    return new Command(timeMillis, sections);
+    return new Command(timeMillis, memoryBytes, sections);
   }
 }

@@ -39,7 +39,9 @@ final class CommandJob {
     this.timeMillis = command.timeMillis();
     int payloadBytes = command.sections().stream().mapToInt(each -> each.payload().length).sum();
     int expectedWrites = Math.min(MAX_EXPECTED_WRITES, payloadBytes / COMPRESSED_BYTES_PER_WRITE);
-    records = new WorkingSet(state, KEYS_PER_WRITE * expectedWrites);
+    records =
+        new WorkingSet(
+            state, new MemoryBudget(command.memoryBytes()), KEYS_PER_WRITE * expectedWrites);
     runner = new WriteRunner(records, executor, expectedWrites);
     for (Command.Section section : command.sections()) {
       sections.add(DecodedSection.decode(section, this::prepareWrite));

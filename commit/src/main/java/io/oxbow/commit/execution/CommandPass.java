@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.execution.CommandResult.DirectResult;
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
@@ -122,17 +123,30 @@ final class CommandPass {
       if (entry.timestamp() <= timestamp) {
         continue;
       }
+      if (!runEntry(source, entry)) {
+        // The site sends the whole entry again, and its executed writes are then duplicates.
+        skippedLinkIds.add(source.submitterId());
+        break;
+      }
       committed.put(entry.originId(), entry.timestamp());
-      if (entry.writes().isEmpty()) {
-        csn++;
-      }
-      for (PendingWrite pending : entry.writes()) {
-        runStampedWrite(source, pending);
-      }
     }
     if (csn > startCsn) {
       committed.forEach((originId, timestamp) -> writeTimestamp(source, originId, timestamp));
     }
+  }
+
+  /** Returns false if the memory budget ended before the entry did. */
+  private boolean runEntry(Source source, StampedWrites entry) {
+    if (entry.writes().isEmpty()) {
+      csn++;
+    }
+    for (PendingWrite pending : entry.writes()) {
+      if (records.getBudget().isExhausted()) {
+        return false;
+      }
+      runStampedWrite(source, pending);
+    }
+    return true;
   }
 
   private void runStampedWrite(Source source, PendingWrite pending) {
@@ -168,6 +182,10 @@ final class CommandPass {
 
   /** Returns the write's result, which a speculative pass may not know. */
   private @Nullable WriteResult runDirectWrite(Source source, PendingWrite pending) {
+    if (records.getBudget().isExhausted()) {
+      return new Refusal(
+          ErrorCode.OVERLOADED, "earlier writes used all of admission.command_memory_bytes");
+    }
     SessionRecord record = getRecord(pending.session);
     long nextSequence = record.getHighWaterMark() + 1;
     if (pending.sequence > nextSequence) {

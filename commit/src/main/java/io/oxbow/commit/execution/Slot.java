@@ -26,6 +26,9 @@ final class Slot {
   /** Whether the command has added the key to the key filter. */
   boolean addedToFilter;
 
+  /** The pass in which {@link MemoryBudget} was last charged for the key. */
+  int chargedPass;
+
   /** The pass that last wrote the key. The next two fields belong to it. */
   int writtenPass;
 

@@ -22,6 +22,7 @@ final class WorkingSet {
   private final CommitState state;
   private final RecordCache cache;
   private final KeyFilter keyFilter;
+  private final MemoryBudget budget;
   private final List<Slot> slots;
   private final List<Slot> assumedSlots = new ArrayList<>();
 
@@ -33,7 +34,8 @@ final class WorkingSet {
   private boolean speculative = true;
   private int storeReadCount;
 
-  WorkingSet(CommitState state, int expectedKeyCount) {
+  WorkingSet(CommitState state, MemoryBudget budget, int expectedKeyCount) {
+    this.budget = budget;
     this.state = state;
     this.cache = state.getCache();
     this.keyFilter = state.getKeyFilter();
@@ -44,6 +46,27 @@ final class WorkingSet {
 
   int getStoreReadCount() {
     return storeReadCount;
+  }
+
+  MemoryBudget getBudget() {
+    return budget;
+  }
+
+  /** Charges the first read of a key in this pass for the key and value. Later ones share them. */
+  void chargeRead(Slot slot, byte @Nullable [] value) {
+    if (slot.chargedPass == pass) {
+      budget.chargeAccess(null);
+    } else {
+      chargeWrite(slot, value);
+    }
+  }
+
+  void chargeWrite(Slot slot, byte @Nullable [] value) {
+    if (slot.chargedPass != pass) {
+      slot.chargedPass = pass;
+      budget.chargeAccess(slot.key.getEncoded());
+    }
+    budget.chargeAccess(value);
   }
 
   /** Forgets the previous pass's writes. */
@@ -92,7 +115,10 @@ final class WorkingSet {
     slot.writtenVersion = version;
   }
 
-  /** Reads the keys that were assumed absent in one batch, and returns whether any is present. */
+  /**
+   * Reads the keys that were assumed absent in one batch, and returns whether another speculative
+   * pass is useful. Keys beyond the budget become unread again.
+   */
   boolean loadAssumedSlots() {
     assumedSlots.removeIf(this::confirmAbsence);
     if (assumedSlots.isEmpty()) {
@@ -105,17 +131,21 @@ final class WorkingSet {
         state.useStore(
             store -> {
               try (StateView view = store.openView()) {
-                return BatchReads.readRecords(view, keys);
+                return BatchReads.readRecords(view, keys, budget.getRemainingBytes());
               }
             });
     boolean anyPresent = false;
-    for (int index = 0; index < keys.size(); index++) {
+    for (int index = 0; index < records.length; index++) {
       Effect record = records[index];
       setStoredBase(assumedSlots.get(index), record);
-      anyPresent |= record != null;
+      if (record != null) {
+        anyPresent = true;
+        budget.chargeAccess(record.value());
+      }
     }
+    assumedSlots.subList(records.length, keys.size()).forEach(slot -> slot.source = Source.UNREAD);
     assumedSlots.clear();
-    return anyPresent;
+    return anyPresent && !budget.isExhausted();
   }
 
   /** Adds the keys that the last pass created to the filter, which spares the executor loop. */
@@ -130,6 +160,7 @@ final class WorkingSet {
   /** Brings the base values up to date, once every earlier command has been applied. */
   void endSpeculation() {
     speculative = false;
+    budget.endSpeculation();
     CacheWindow window = cache.getWindow();
     if (window.getStartAddress() > startAddress) {
       // Changes made during the speculation have been evicted already.

@@ -54,9 +54,19 @@ final class WriteRunner implements RecordReader {
       execution = execute(pending, catalog, replicaSet);
     }
     int effectIndex = pending.accessIndex + pending.readCount;
+    for (int index = pending.accessIndex; index < effectIndex; index++) {
+      records.chargeRead(accessedSlots[index], accessedValues[index]);
+    }
     for (int end = effectIndex + execution.getEffectCount(); effectIndex < end; effectIndex++) {
       records.write(accessedSlots[effectIndex], csn, accessedValues[effectIndex]);
+      records.chargeWrite(accessedSlots[effectIndex], accessedValues[effectIndex]);
     }
+    records
+        .getBudget()
+        .chargeAccess(
+            execution.getOutcome() == Outcome.CONFLICT
+                ? execution.getReason()
+                : execution.getResult());
     return execution;
   }
 

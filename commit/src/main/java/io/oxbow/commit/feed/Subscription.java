@@ -113,7 +113,8 @@ final class Subscription {
     if (ended) {
       return;
     }
-    if (range == null) {
+    // A frame is one message and cannot end inside a generation. A snapshot travels in chunks.
+    if (range == null || range.getSizeBytes() > context.settings().maxFrameBytes()) {
       requireSnapshot();
       return;
     }

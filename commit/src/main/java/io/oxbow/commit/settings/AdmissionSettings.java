@@ -14,6 +14,8 @@ import static io.oxbow.commit.settings.SettingRanges.checkRange;
  * @param backlogTotalBytes the credit that all backlog links share; each gets at least the live
  *     window
  * @param commandBytes small blocks are combined into commands of up to this size
+ * @param commandMemoryBytes the records that one command may read and write; its remaining writes
+ *     are sent again
  * @param minPipelineBytes the lower bound of the budget for proposed and not yet executed blocks
  * @param maxPipelineBytes the upper bound of that budget
  * @param targetLatencyMillis the budget shrinks while proposals take longer than this to execute
@@ -25,13 +27,14 @@ public record AdmissionSettings(
     int backlogWindowBytes,
     long backlogTotalBytes,
     int commandBytes,
+    long commandMemoryBytes,
     long minPipelineBytes,
     long maxPipelineBytes,
     int targetLatencyMillis) {
 
   public static final AdmissionSettings DEFAULTS =
       new AdmissionSettings(
-          true, 256 << 10, 2_000, 2 << 20, 96 << 20, 128 << 10, 1 << 20, 16 << 20, 40);
+          true, 256 << 10, 2_000, 2 << 20, 96 << 20, 128 << 10, 64 << 20, 1 << 20, 16 << 20, 40);
 
   public AdmissionSettings {
     checkRange("liveWindowBytes", liveWindowBytes, 1, 64 << 20);
@@ -39,6 +42,7 @@ public record AdmissionSettings(
     checkRange("backlogWindowBytes", backlogWindowBytes, liveWindowBytes, 1 << 30);
     checkRange("backlogTotalBytes", backlogTotalBytes, 1, Long.MAX_VALUE);
     checkRange("commandBytes", commandBytes, 1, 4 << 20);
+    checkRange("commandMemoryBytes", commandMemoryBytes, 1, 512 << 20);
     checkRange("minPipelineBytes", minPipelineBytes, 1, 1L << 32);
     checkRange("maxPipelineBytes", maxPipelineBytes, minPipelineBytes, 1L << 32);
     checkRange("targetLatencyMillis", targetLatencyMillis, 1, 600_000);

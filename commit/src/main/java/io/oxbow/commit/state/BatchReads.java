@@ -25,23 +25,47 @@ public final class BatchReads {
   /** A scan gives up once it has passed this many other records for each key that it answered. */
   private static final int MAX_RECORDS_PER_KEY = 4;
 
-  private BatchReads() {}
+  private final StateView view;
+  private final List<RecordKey> keys;
+  private final @Nullable Effect[] records;
+  private long remainingBytes;
 
-  /** Returns the live record of each of the distinct, ascending {@code keys}, or null. */
-  public static @Nullable Effect[] readRecords(StateView view, List<RecordKey> keys) {
-    @Nullable Effect[] records = new Effect[keys.size()];
+  private BatchReads(StateView view, List<RecordKey> keys, long maxBytes) {
+    this.view = view;
+    this.keys = keys;
+    this.records = new Effect[keys.size()];
+    this.remainingBytes = maxBytes;
+  }
+
+  /**
+   * Returns the live record of each of the distinct, ascending {@code keys}, or null. The array
+   * ends early once its records reach {@code maxBytes}.
+   */
+  public static @Nullable Effect[] readRecords(
+      StateView view, List<RecordKey> keys, long maxBytes) {
+    return new BatchReads(view, keys, maxBytes).readKeys();
+  }
+
+  private @Nullable Effect[] readKeys() {
     for (int start = 0, end; start < keys.size(); start = end) {
       end = start + 1;
       while (end < keys.size() && areNeighbours(keys.get(end - 1), keys.get(end))) {
         end++;
       }
-      int index =
-          end - start >= MIN_SCANNED_KEYS ? scanKeys(view, keys, start, end, records) : start;
+      int index = end - start >= MIN_SCANNED_KEYS ? scanKeys(start, end) : start;
       for (; index < end; index++) {
-        records[index] = view.get(keys.get(index));
+        if (remainingBytes <= 0) {
+          return Arrays.copyOf(records, index);
+        }
+        setRecord(index, view.get(keys.get(index)));
       }
     }
     return records;
+  }
+
+  private void setRecord(int index, @Nullable Effect record) {
+    records[index] = record;
+    remainingBytes -= record == null ? 0 : record.getSizeBytes();
   }
 
   private static boolean areNeighbours(RecordKey key, RecordKey next) {
@@ -51,8 +75,7 @@ public final class BatchReads {
   }
 
   /** Answers the keys from {@code start} on, and returns the index of the first that it did not. */
-  private static int scanKeys(
-      StateView view, List<RecordKey> keys, int start, int end, @Nullable Effect[] records) {
+  private int scanKeys(int start, int end) {
     KeyRange range =
         KeyRange.ofPartition(keys.get(start).getPartition())
             .startAt(keys.get(start))
@@ -60,7 +83,9 @@ public final class BatchReads {
     int index = start;
     try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
       for (int recordCount = 0;
-          index < end && recordCount <= MAX_RECORDS_PER_KEY * (index - start + 1);
+          index < end
+              && remainingBytes > 0
+              && recordCount <= MAX_RECORDS_PER_KEY * (index - start + 1);
           recordCount++) {
         Effect record = cursor.readNext();
         if (record == null) {
@@ -70,7 +95,7 @@ public final class BatchReads {
           index++;
         }
         if (keys.get(index).equals(record.key())) {
-          records[index++] = record.isDeletion() ? null : record;
+          setRecord(index++, record.isDeletion() ? null : record);
         }
       }
     }

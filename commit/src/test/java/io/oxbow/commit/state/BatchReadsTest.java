@@ -10,6 +10,7 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -29,8 +30,11 @@ final class BatchReadsTest {
         store.apply(effects, Position.newBuilder().setCsn(1).build());
         List<RecordKey> keys = drawKeys();
         try (StateView view = store.openView()) {
-          assertThat(BatchReads.readRecords(view, keys))
-              .containsExactly(keys.stream().map(view::get).toArray(Effect[]::new));
+          Effect[] expected = keys.stream().map(view::get).toArray(Effect[]::new);
+          assertThat(BatchReads.readRecords(view, keys, Long.MAX_VALUE)).containsExactly(expected);
+          Effect[] limited = BatchReads.readRecords(view, keys, 1);
+          assertThat(expected).startsWith(limited);
+          assertThat(limited).filteredOn(Objects::nonNull).hasSizeLessThan(2);
         }
       }
     }

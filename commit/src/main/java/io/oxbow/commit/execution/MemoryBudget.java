@@ -1,0 +1,42 @@
+package io.oxbow.commit.execution;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the records that one command holds on the heap, which its own size does not: a write of
+ * 100 bytes may read 16 MiB and write 4 MiB. No write starts once the budget is exhausted.
+ *
+ * <p>In the final pass the charges depend only on the log, so every member stops at the same write.
+ * It has the owner of its {@link WorkingSet}.
+ */
+final class MemoryBudget {
+  /** All speculative passes share this fraction, because many commands speculate at once. */
+  private static final int SPECULATION_DIVISOR = 4;
+
+  /** An estimate of the heap that one read or effect takes besides its value. */
+  private static final int ACCESS_OVERHEAD_BYTES = 64;
+
+  private final long limitBytes;
+  private long remainingBytes;
+
+  MemoryBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+    this.remainingBytes = limitBytes / SPECULATION_DIVISOR;
+  }
+
+  void endSpeculation() {
+    remainingBytes = limitBytes;
+  }
+
+  boolean isExhausted() {
+    return remainingBytes <= 0;
+  }
+
+  long getRemainingBytes() {
+    return remainingBytes;
+  }
+
+  void chargeAccess(byte @Nullable [] value) {
+    remainingBytes -= ACCESS_OVERHEAD_BYTES + (value == null ? 0 : value.length);
+  }
+}

@@ -19,7 +19,8 @@ import java.util.concurrent.Executor;
 
 /** The operator's commands to a running member. Owned by the main loop. */
 final class AdminCommands {
-  private static final String BACKUP_DIRECTORY = "backup";
+  /** Deleted after each backup and at each start, so no operator's target may have its name. */
+  private static final String CHECKPOINT_DIRECTORY = "oxbow.checkpoint";
 
   private final Environment environment;
   private final Disk disk;
@@ -43,7 +44,7 @@ final class AdminCommands {
     this.reads = reads;
     this.log = log;
     backupLoop = environment.createLoop("commit-backup");
-    disk.delete(BACKUP_DIRECTORY);
+    disk.delete(CHECKPOINT_DIRECTORY);
   }
 
   void runCommand(
@@ -92,7 +93,7 @@ final class AdminCommands {
             backupRunning = true;
             respondWhenDone(
                 pipeline
-                    .createCheckpoint(BACKUP_DIRECTORY)
+                    .createCheckpoint(CHECKPOINT_DIRECTORY)
                     .thenApplyAsync(
                         position -> copyCheckpoint(directory, position.csn()), backupLoop),
                 responder);
@@ -108,10 +109,10 @@ final class AdminCommands {
   /** A failure here concerns the target directory, so it fails the command and not the node. */
   private Map<String, Object> copyCheckpoint(String directory, long csn) {
     try (Disk backup = LocalDisk.open(Path.of(directory))) {
-      Backups.writeBackup(disk, BACKUP_DIRECTORY, backup);
+      Backups.writeBackup(disk, CHECKPOINT_DIRECTORY, backup);
       return Map.of("csn", csn);
     } finally {
-      disk.delete(BACKUP_DIRECTORY);
+      disk.delete(CHECKPOINT_DIRECTORY);
       environment.getMainLoop().execute(() -> backupRunning = false);
     }
   }

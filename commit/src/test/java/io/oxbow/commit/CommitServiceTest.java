@@ -160,6 +160,17 @@ final class CommitServiceTest {
         .isInstanceOf(DamagedDataException.class);
   }
 
+  @Test
+  void keepsABackupInsideTheDataDirectory() {
+    SimulatedNode node = group.simulation.getNode(follower);
+    node.kill();
+    node.getDisk().replaceSmallFile("backup/manifest", 1, new byte[0]);
+
+    group.startMember(follower);
+
+    assertThat(node.getDisk().exists("backup/manifest")).isTrue();
+  }
+
   private List<WriteResult> submit(WriteRequest... requests) {
     return group.submit(follower, TestGroup.SCANNER, List.of(requests)).value();
   }

@@ -24,7 +24,9 @@ import java.util.stream.Stream;
 /** A directory of the local file system, locked against other processes while it is open. */
 public final class LocalDisk implements Disk {
   private static final String LOCK_FILE = "oxbow.lock";
-  private static final String SCRATCH_DIRECTORY = "scratch";
+
+  /** Opening deletes it, also in a backup directory, so no user's directory may have its name. */
+  private static final String SCRATCH_DIRECTORY = "oxbow.scratch";
 
   /** Closing any descriptor of a file drops the process's POSIX lock, so none is opened twice. */
   private static final Set<Path> LOCKED_ROOTS = ConcurrentHashMap.newKeySet();

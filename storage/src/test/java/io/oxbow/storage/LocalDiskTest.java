@@ -59,8 +59,18 @@ final class LocalDiskTest {
         file.write(1 << 20, new byte[] {7});
         assertThat(file.read(1 << 20, 1)).containsExactly(7);
       }
-      assertThat(disk.listFiles("scratch")).isEmpty();
+      assertThat(disk.listFiles("oxbow.scratch")).isEmpty();
     }
+  }
+
+  @Test
+  void keepsAUsersScratchDirectory() throws IOException {
+    Path notes = Files.createDirectory(directory.resolve("scratch")).resolve("notes.txt");
+    Files.writeString(notes, "text");
+
+    LocalDisk.open(directory).close();
+
+    assertThat(notes).hasContent("text");
   }
 
   @Test

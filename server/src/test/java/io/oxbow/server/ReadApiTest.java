@@ -128,6 +128,19 @@ final class ReadApiTest extends FleetTestBase {
   }
 
   @Test
+  void refusesSessionTokensThatMergeBeyondTheLimit() throws Exception {
+    String first = createTokenWithMarks("a");
+    String second = createTokenWithMarks("b");
+
+    TestClient.Reply repeated =
+        scanner.get("/v1/status", SESSION_TOKEN_HEADER, first + "," + first);
+    TestClient.Reply merged = scanner.get("/v1/status", SESSION_TOKEN_HEADER, first + "," + second);
+
+    assertThat(repeated.getStatus()).isEqualTo(200);
+    assertThat(merged.assertProblem(ErrorCode.INVALID).field()).isEqualTo(SESSION_TOKEN_HEADER);
+  }
+
+  @Test
   void looksUpVerdicts() throws Exception {
     service.addVerdict(new WriteStatus("a/b", 1, 9, Outcome.CONFLICT, REASON, 0, false));
 
@@ -220,6 +233,16 @@ final class ReadApiTest extends FleetTestBase {
     try (var _ = scanner.openSocket(formatLastRequest("/v1/records/p/k"))) {
       TestFleet.waitUntil(() -> fleet.failures.remove(service.readFailure));
     }
+  }
+
+  /** Returns a token of about 11,000 characters. */
+  private static String createTokenWithMarks(String principal) {
+    SessionToken token = SessionToken.EMPTY;
+    for (int index = 0; index < 80; index++) {
+      SessionKey session = SessionKey.of(principal, "s".repeat(100) + index);
+      token = token.withMark(new SessionToken.Mark(session, 1, 0));
+    }
+    return token.encode();
   }
 
   private String formatLastRequest(String path) {

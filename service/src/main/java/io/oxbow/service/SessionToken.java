@@ -28,8 +28,13 @@ public record SessionToken(
   /** Beyond this many marks, a node replaces those that it covers by its CSN and vector. */
   public static final int MAX_MARKS = 8;
 
+  /**
+   * The limit on a request's merged token. A node may lengthen it, and another must decode that.
+   */
+  public static final int MAX_REQUEST_TEXT_LENGTH = 16 << 10;
+
   private static final int FORMAT_VERSION = 1;
-  private static final int MAX_TEXT_LENGTH = 16 << 10;
+  private static final int MAX_TEXT_LENGTH = 4 * MAX_REQUEST_TEXT_LENGTH;
 
   /**
    * A session's progress.

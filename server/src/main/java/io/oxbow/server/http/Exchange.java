@@ -133,7 +133,9 @@ final class Exchange {
     }
     SessionToken merged = SessionToken.EMPTY;
     int tokenCount = 0;
+    int textLength = 0;
     for (String header : head.headers().getAll(SESSION_TOKEN)) {
+      textLength += header.length();
       for (String text : header.split(",", -1)) {
         if (text.isBlank()) {
           continue;
@@ -145,6 +147,14 @@ final class Exchange {
         SessionToken decoded = decodeSessionToken(text.strip());
         merged = tokenCount == 1 ? decoded : merged.merge(decoded);
       }
+    }
+    if (textLength > SessionToken.MAX_REQUEST_TEXT_LENGTH
+        && merged.encode().length() > SessionToken.MAX_REQUEST_TEXT_LENGTH) {
+      throw RefusedException.createInvalid(
+          Protocol.SESSION_TOKEN_HEADER,
+          "the merged session token exceeds "
+              + SessionToken.MAX_REQUEST_TEXT_LENGTH
+              + " characters");
     }
     token = merged;
   }

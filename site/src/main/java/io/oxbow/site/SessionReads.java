@@ -12,6 +12,8 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Answers questions about a session's writes. A site holds the verdicts of the writes that it
@@ -90,8 +92,10 @@ final class SessionReads {
       int limit,
       long waitMillis,
       Responder<List<WriteStatus>> responder) {
-    Runnable listRemotely =
-        () ->
+    long deadlineMillis = getNowMillis() + waitMillis;
+    Runnable respondEmpty = () -> responder.respond(List.of(), context.token());
+    Consumer<LongConsumer> listRemotely =
+        onEmpty ->
             support
                 .commitGroup()
                 .listVerdicts(
@@ -101,13 +105,16 @@ final class SessionReads {
                     limit,
                     0,
                     Responders.create(
-                        (statuses, remoteToken) ->
+                        (statuses, remoteToken) -> {
+                          if (statuses.isEmpty()) {
+                            onEmpty.accept(remoteToken.csn());
+                          } else {
                             responder.respond(
                                 statuses,
-                                statuses.isEmpty()
-                                    ? context.token()
-                                    : coverRemote(
-                                        context, remoteToken, key, statuses.getLast().sequence())),
+                                coverRemote(
+                                    context, remoteToken, key, statuses.getLast().sequence()));
+                          }
+                        },
                         responder::refuse));
     // Waiting here is pointless for verdicts of writes that this site has never seen.
     boolean elsewhere =
@@ -122,7 +129,8 @@ final class SessionReads {
                 ? Math.min(waitMillis, support.settings().siteSessionWaitMillis())
                 : waitMillis,
             () -> {
-              if (replica.getSession(key).getVerdictSequence() <= afterSequence) {
+              long verdictSequence = replica.getSession(key).getVerdictSequence();
+              if (verdictSequence <= afterSequence) {
                 return false;
               }
               List<Verdict> verdicts =
@@ -131,7 +139,19 @@ final class SessionReads {
                       .getSetReader()
                       .listConsecutiveVerdicts(key, afterSequence, limit);
               if (verdicts.isEmpty()) {
-                listRemotely.run();
+                long csn = replica.getCsn();
+                listRemotely.accept(
+                    remoteCsn -> {
+                      // All have expired, unless the member lags. An immediate empty page would
+                      // make a verdict stream spin, so the request waits for the next verdict.
+                      if (remoteCsn >= csn) {
+                        long remainingMillis = deadlineMillis - getNowMillis();
+                        listVerdicts(
+                            context, key, verdictSequence, limit, remainingMillis, responder);
+                      } else {
+                        respondEmpty.run();
+                      }
+                    });
               } else {
                 String name = key.getSession();
                 responder.respond(
@@ -142,7 +162,11 @@ final class SessionReads {
               }
               return true;
             },
-            elsewhere ? listRemotely : () -> responder.respond(List.of(), context.token()));
+            elsewhere ? () -> listRemotely.accept(_ -> respondEmpty.run()) : respondEmpty);
+  }
+
+  private long getNowMillis() {
+    return support.environment().getClock().getMonotonicMillis();
   }
 
   private void awaitVerdict(

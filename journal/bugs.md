@@ -9,6 +9,9 @@ A seed reproduces its failure at the parent of the commit that fixed it. Bugs th
 | Review of the trust model | A site node could send `put_site` as an admin | The commit group trusts the role in a site's write. | Only commit nodes accept catalog changes. |
 | Code review; `LargeEffectsTest` | One block could exhaust the heap of all five members, again at every replay | A write may read 16 MiB and write 4 MiB, and nothing bounded the sum over a command. | Each command carries a memory budget. The writes beyond it are sent again; a split entry's executed writes are then duplicates. |
 | Code review; `LargeEffectsTest` | A site could stop each commit member in turn | A frame ends only at a generation's boundary, and one above the 64 MiB message limit broke an invariant of the sender. | The subscriber gets a snapshot in place of a frame above `feed.max_frame_bytes`. |
+| Code review; `LocalDiskTest`, `CommitServiceTest` | A backup or restore deleted the subdirectory `scratch` of the directory that it was given, and a backup to `backup` in the data directory was deleted as it finished | Temporary directories had names that users choose too. | They are `oxbow.scratch` and `oxbow.checkpoint`. |
+| Code review; `ExpiredVerdictsTest` | A verdict stream whose verdicts had all expired queried the commit group in a tight loop | The site returned the empty page without waiting. | It waits for the next verdict. |
+| Code review; `ReadApiTest` | One request could close a site node's query link, again and again for 3 s | Two valid session tokens merged into one that the commit node refused as malformed. | The merged token has a limit, well below that of the decoder. |
 
 Two failures were faults of the test. The workload let a shared reservation draw on one site's own partition, so another site's release was rightly
 `forbidden`, which the model does not know. And the fault injector could back up a disk after flipping a bit in it, and restore it later (seed 619).

@@ -35,6 +35,7 @@ final class FaultInjector {
     SLOW_LINK,
     PAUSE,
     SLOW_DISK,
+    SLOW_REPLAY,
     KILL,
     POWER_LOSS,
     POWER_LOSS_DURING_IO,
@@ -144,6 +145,13 @@ final class FaultInjector {
       case SLOW_DISK -> {
         node.setBackgroundDelayMillis(random.nextInt(5, 300));
         scheduleRepair(name, () -> node.setBackgroundDelayMillis(0));
+      }
+      case SLOW_REPLAY -> {
+        // Rebases then overlap with requests, entries and frames.
+        siteNodes.forEach(
+            member -> simulation.getNode(member).setYieldMillis(random.nextInt(5, 150)));
+        repairs.add(
+            () -> siteNodes.forEach(member -> simulation.getNode(member).setYieldMillis(0)));
       }
       case KILL -> {
         if (node.isRunning()) {

@@ -38,7 +38,7 @@ final class RandomSettings {
         drawLimit(500, defaults.sitePeerWindowBytes()),
         drawLimit(200, defaults.siteRebaseBytes()),
         drawLimit(1, defaults.siteRebaseWrites()),
-        drawLimit(1, 64),
+        random.nextBoolean() ? 1 : drawLimit(1, defaults.siteReplaySteps()),
         drawLimit(1, defaults.siteIdleSessions()),
         "",
         drawSnapshotSettings(),

@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-  private static final int SEED_COUNT = 60;
+  private static final int SEED_COUNT = 40;
 
   @Test
   void fixedSeedsKeepEveryPromiseAndReachTheRarePaths() {

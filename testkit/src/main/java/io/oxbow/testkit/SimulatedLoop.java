@@ -32,7 +32,8 @@ final class SimulatedLoop implements EventLoop {
   @Override
   public Timer schedule(long delayMillis, Runnable task) {
     ScheduledTask scheduled = new ScheduledTask(task);
-    long waitNanos = Math.clamp(delayMillis, 0, Integer.MAX_VALUE * 1000L) * NANOS_PER_MILLI;
+    long waitMillis = delayMillis <= 0 ? process.getYieldMillis() : delayMillis;
+    long waitNanos = Math.clamp(waitMillis, 0, Integer.MAX_VALUE * 1000L) * NANOS_PER_MILLI;
     long deadlineNanos = process.getMonotonicNanos() + waitNanos;
     timersByDeadline.computeIfAbsent(deadlineNanos, _ -> new ArrayDeque<>()).add(scheduled);
     process.scheduleTask(waitNanos, this::queueFirstTimer);

@@ -21,6 +21,7 @@ public final class SimulatedNode {
   private boolean powered = true;
   private long wallClockOffsetMillis;
   private long backgroundDelayMillis;
+  private long yieldMillis;
 
   SimulatedNode(Simulation simulation, String name, String site, SplittableRandom random) {
     this.simulation = simulation;
@@ -130,6 +131,15 @@ public final class SimulatedNode {
 
   long getWallClockOffsetMillis() {
     return wallClockOffsetMillis;
+  }
+
+  /** Delays tasks that are scheduled without a delay, so that work in slices takes time. */
+  public void setYieldMillis(long delayMillis) {
+    yieldMillis = delayMillis;
+  }
+
+  long getYieldMillis() {
+    return yieldMillis;
   }
 
   long getBackgroundDelayMillis() {

@@ -138,6 +138,10 @@ final class SimulatedProcess implements Environment, Clock {
     }
   }
 
+  long getYieldMillis() {
+    return node.getYieldMillis();
+  }
+
   private long drawBackgroundDelayNanos() {
     long maxNanos =
         schedulingRandom.nextInt(TASKS_PER_STALL) == 0

@@ -19,8 +19,21 @@ import java.util.function.Consumer;
  * get equal bytes whatever their block sizes. Owned by the main loop.
  */
 final class Proposer {
-  /** While commands are in flight, submissions within this interval share one. */
-  private static final long BATCH_DELAY_MILLIS = 1;
+  /**
+   * The live lane is dispatched in rounds, spaced so that about this many are in flight. Rounds
+   * share replica sets, so members execute them one after another. At a fixed interval, a large
+   * fleet would produce them faster than that, and their queue would use up the backlog's budget.
+   */
+  private static final int LIVE_ROUNDS_IN_FLIGHT = 3;
+
+  /** A round's commands have no site in common, so members speculate them in parallel. */
+  private static final int COMMANDS_PER_LIVE_ROUND = 8;
+
+  /** Below this size, a command's fixed cost outweighs the parallelism. */
+  private static final int MIN_LIVE_COMMAND_BYTES = 4096;
+
+  private static final long MIN_LIVE_INTERVAL_MILLIS = 1;
+  private static final long MAX_LIVE_INTERVAL_MILLIS = 25;
 
   /** How often a backlog that waits for the store or the followers looks again. */
   private static final long LAG_POLL_MILLIS = 5;
@@ -42,6 +55,8 @@ final class Proposer {
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private List<Command.Section> sections = new ArrayList<>();
   private long sectionBytes;
+  private long liveIntervalMillis = MIN_LIVE_INTERVAL_MILLIS;
+  private long lastLiveDispatchMillis;
   private boolean dispatchScheduled;
   private boolean lagPollScheduled;
 
@@ -70,7 +85,7 @@ final class Proposer {
     queue.add(submission);
     if (wasEmpty) {
       enterLane(queue);
-      scheduleDispatch(proposals.isEmpty() ? 0 : BATCH_DELAY_MILLIS);
+      scheduleDispatch();
     }
   }
 
@@ -85,21 +100,22 @@ final class Proposer {
   /** Records that the oldest proposal has been executed. */
   void completeProposal() {
     Proposal proposal = proposals.remove();
-    budget.recordExecution(
-        proposal.costBytes(), clock.getMonotonicMillis() - proposal.timeMillis());
-    if (!backlogLane.isEmpty()) {
-      dispatchBacklog();
-    }
-    if (!liveLane.isEmpty()) {
-      scheduleDispatch(0);
-    }
+    long latencyMillis = clock.getMonotonicMillis() - proposal.timeMillis();
+    budget.recordExecution(proposal.costBytes(), latencyMillis);
+    liveIntervalMillis =
+        Math.clamp(
+            latencyMillis / LIVE_ROUNDS_IN_FLIGHT,
+            MIN_LIVE_INTERVAL_MILLIS,
+            MAX_LIVE_INTERVAL_MILLIS);
+    dispatchBacklog();
   }
 
-  private void scheduleDispatch(long delayMillis) {
+  private void scheduleDispatch() {
     if (!dispatchScheduled) {
       dispatchScheduled = true;
+      long dueMillis = lastLiveDispatchMillis + liveIntervalMillis - clock.getMonotonicMillis();
       loop.schedule(
-          delayMillis,
+          proposals.isEmpty() ? 0 : Math.clamp(dueMillis, 0, liveIntervalMillis),
           () -> {
             dispatchScheduled = false;
             dispatchLive();
@@ -121,12 +137,24 @@ final class Proposer {
   }
 
   private void dispatchLive() {
-    while (!liveLane.isEmpty()
-        && proposals.size() < maxCommandCount
-        && (budget.hasLiveCapacity() || !settings.enabled())) {
-      takeSubmission(liveLane.remove());
+    lastLiveDispatchMillis = clock.getMonotonicMillis();
+    long roundBytes = liveLane.stream().mapToLong(SubmissionQueue::getQueuedBytes).sum();
+    long commandBytes = Math.max(MIN_LIVE_COMMAND_BYTES, roundBytes / COMMANDS_PER_LIVE_ROUND);
+    while (!liveLane.isEmpty() && hasLiveCapacity()) {
+      SubmissionQueue queue = liveLane.remove();
+      do {
+        takeSubmission(queue);
+      } while (!queue.isEmpty() && isLive(queue) && hasLiveCapacity());
+      reenterLane(queue);
+      if (sectionBytes >= commandBytes) {
+        proposeSections();
+      }
     }
     proposeSections();
+  }
+
+  private boolean hasLiveCapacity() {
+    return proposals.size() < maxCommandCount && (budget.hasLiveCapacity() || !settings.enabled());
   }
 
   private void dispatchBacklog() {
@@ -148,10 +176,11 @@ final class Proposer {
       }
       queue.deficitBytes -= costBytes;
       takeSubmission(queue);
+      reenterLane(queue);
     }
     proposeSections();
-    if (!liveLane.isEmpty()) {
-      scheduleDispatch(BATCH_DELAY_MILLIS);
+    if (!liveLane.isEmpty() && hasLiveCapacity()) {
+      scheduleDispatch();
     }
   }
 
@@ -163,6 +192,9 @@ final class Proposer {
     if (sectionBytes >= settings.commandBytes()) {
       proposeSections();
     }
+  }
+
+  private void reenterLane(SubmissionQueue queue) {
     if (queue.isEmpty()) {
       queue.deficitBytes = 0;
     } else if (!isLive(queue) && queue.deficitBytes >= queue.getFirst().getCostBytes()) {

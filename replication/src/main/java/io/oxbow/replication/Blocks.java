@@ -1,6 +1,6 @@
 package io.oxbow.replication;
 
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.runtime.ByteReader;
@@ -14,6 +14,10 @@ public final class Blocks {
   public static final int MAX_RAW_BYTES = 8 << 20;
 
   static final int FORMAT_VERSION = 1;
+
+  /** Creating a context costs several times more than decompressing a live block. */
+  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   private Blocks() {}
 
@@ -54,7 +58,8 @@ public final class Blocks {
     }
     byte[] payload = block.getPayload().toByteArray();
     try {
-      byte[] raw = block.getCompressed() ? Zstd.decompress(payload, rawBytes) : payload;
+      byte[] raw =
+          block.getCompressed() ? DECOMPRESSOR.get().decompress(payload, rawBytes) : payload;
       if (raw.length != rawBytes) {
         throw new MalformedDataException(
             "block holds " + raw.length + " bytes but declares " + rawBytes);

@@ -25,6 +25,9 @@ final class Uploader implements MessageLink.Handler {
   /** Writes that arrive within this interval share a block, which spares the leader. */
   private static final long MIN_BLOCK_INTERVAL_MILLIS = 4;
 
+  /** Bounds the interval that the leader asks for. */
+  private static final long MAX_BLOCK_INTERVAL_MILLIS = 1_000;
+
   private static final long MAX_QUEUED_BYTES = 256 << 10;
 
   private final Environment environment;
@@ -41,6 +44,7 @@ final class Uploader implements MessageLink.Handler {
   private VersionVector sentVector = VersionVector.EMPTY;
   private long sentBytes;
   private long limitBytes;
+  private long blockIntervalMillis = MIN_BLOCK_INTERVAL_MILLIS;
   private boolean paused;
 
   Uploader(
@@ -105,7 +109,7 @@ final class Uploader implements MessageLink.Handler {
     sentBytes += block.getRawBytes();
     uploadedWrites.add(block.getWriteCount());
     uploadedBytes.add(block.getSerializedSize());
-    pause(unsentWriteCount > 0 ? 0 : MIN_BLOCK_INTERVAL_MILLIS);
+    pause(unsentWriteCount > 0 ? 0 : blockIntervalMillis);
   }
 
   void sendReport() {
@@ -148,6 +152,9 @@ final class Uploader implements MessageLink.Handler {
 
   private void handleCredit(Credit credit) {
     limitBytes = credit.getLimitBytes();
+    blockIntervalMillis =
+        Math.clamp(
+            credit.getBlockIntervalMillis(), MIN_BLOCK_INTERVAL_MILLIS, MAX_BLOCK_INTERVAL_MILLIS);
     if (leaderVector == null) {
       leaderVector = Vectors.fromWire(credit.getCommitted());
       sendReport();

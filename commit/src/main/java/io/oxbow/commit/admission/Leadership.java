@@ -11,6 +11,17 @@ import java.util.Map;
 
 /** The uploads and proposals of one term that this member leads. Owned by the main loop. */
 final class Leadership {
+  /**
+   * The live blocks that all sites together may send. A block costs the leader several system calls
+   * and a frame, however few writes it holds.
+   */
+  private static final int LIVE_BLOCKS_PER_SECOND = 15_000;
+
+  /** The same limit while a backlog drains, which needs the processors more. */
+  private static final int DRAINING_LIVE_BLOCKS_PER_SECOND = 5_000;
+
+  private static final int MAX_BLOCK_INTERVAL_MILLIS = 40;
+
   private final long term;
   private final AdmissionSettings settings;
   private final Proposer proposer;
@@ -42,6 +53,14 @@ final class Leadership {
         settings.backlogTotalBytes() / Math.max(1, backlogLinkCount),
         settings.liveWindowBytes(),
         settings.backlogWindowBytes());
+  }
+
+  /** Returns the interval between a site's live blocks that keeps their total rate bounded. */
+  int getBlockIntervalMillis() {
+    int blocksPerSecond =
+        backlogLinkCount == 0 ? LIVE_BLOCKS_PER_SECOND : DRAINING_LIVE_BLOCKS_PER_SECOND;
+    int liveLinkCount = uploadsById.size() - backlogLinkCount;
+    return Math.min(MAX_BLOCK_INTERVAL_MILLIS, 1_000 * liveLinkCount / blocksPerSecond);
   }
 
   /** Opens an upload. It replaces any earlier one of that node, which bounds a site's share. */

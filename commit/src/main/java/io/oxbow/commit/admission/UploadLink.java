@@ -114,6 +114,7 @@ final class UploadLink {
   }
 
   private void sendCredit(Credit.Builder credit) {
-    link.send(Envelope.newBuilder().setCredit(credit.setLimitBytes(limitBytes)));
+    credit.setLimitBytes(limitBytes).setBlockIntervalMillis(leadership.getBlockIntervalMillis());
+    link.send(Envelope.newBuilder().setCredit(credit));
   }
 }

@@ -34,14 +34,12 @@ final class CommandJob {
   private final Map<SessionKey, SessionProgress> sessions = new HashMap<>();
   private final int speculativeExecutionCount;
 
-  CommandJob(CommitState state, Command command, WriteExecutor executor) {
+  CommandJob(CommitState state, Command command, MemoryBudget budget, WriteExecutor executor) {
     this.state = state;
     this.timeMillis = command.timeMillis();
     int payloadBytes = command.sections().stream().mapToInt(each -> each.payload().length).sum();
     int expectedWrites = Math.min(MAX_EXPECTED_WRITES, payloadBytes / COMPRESSED_BYTES_PER_WRITE);
-    records =
-        new WorkingSet(
-            state, new MemoryBudget(command.memoryBytes()), KEYS_PER_WRITE * expectedWrites);
+    records = new WorkingSet(state, budget, KEYS_PER_WRITE * expectedWrites);
     runner = new WriteRunner(records, executor, expectedWrites);
     for (Command.Section section : command.sections()) {
       sections.add(DecodedSection.decode(section, this::prepareWrite));

@@ -10,18 +10,16 @@ import org.jspecify.annotations.Nullable;
  * It has the owner of its {@link WorkingSet}.
  */
 final class MemoryBudget {
-  /** All speculative passes share this fraction, because many commands speculate at once. */
-  private static final int SPECULATION_DIVISOR = 4;
-
   /** An estimate of the heap that one read or effect takes besides its value. */
   private static final int ACCESS_OVERHEAD_BYTES = 64;
 
   private final long limitBytes;
   private long remainingBytes;
 
-  MemoryBudget(long limitBytes) {
+  /** All speculative passes together get {@code speculationBytes}. */
+  MemoryBudget(long limitBytes, long speculationBytes) {
     this.limitBytes = limitBytes;
-    this.remainingBytes = limitBytes / SPECULATION_DIVISOR;
+    this.remainingBytes = speculationBytes;
   }
 
   void endSpeculation() {

@@ -36,6 +36,9 @@ final class SpeculationQueue {
   /** The share of a command in the bound. One counts 1 for each small section's worth of bytes. */
   private static final int MAX_COMMAND_WEIGHT = 8;
 
+  /** Speculating commands of this total weight hold as many records as one final pass may. */
+  private static final int WEIGHT_PER_MEMORY_BUDGET = 4 * MAX_COMMAND_WEIGHT;
+
   private static final Comparator<QueuedCommand> LOG_ORDER =
       Comparator.comparingLong(queued -> queued.index);
 
@@ -153,7 +156,11 @@ final class SpeculationQueue {
   /** Runs on a worker. */
   private void speculateEarliestCommand() {
     QueuedCommand queued = awaitingWorker.remove();
-    CommandJob job = new CommandJob(state, queued.command, Objects.requireNonNull(queued.executor));
+    long memoryBytes = queued.command.memoryBytes();
+    MemoryBudget budget =
+        new MemoryBudget(memoryBytes, memoryBytes * queued.weight / WEIGHT_PER_MEMORY_BUDGET);
+    CommandJob job =
+        new CommandJob(state, queued.command, budget, Objects.requireNonNull(queued.executor));
     loop.execute(
         () -> {
           queued.job = job;

@@ -1,5 +1,7 @@
 package io.oxbow.consensus;
 
+import static io.oxbow.runtime.SettingRanges.checkRange;
+
 /**
  * Limits and timeouts of the replicated log.
  *
@@ -55,12 +57,5 @@ public record ConsensusSettings(
     checkRange("markerIntervalEntries", markerIntervalEntries, 4, 1 << 20);
     checkRange("checkpointChunkBytes", checkpointChunkBytes, 1, 32 << 20);
     checkRange("checkpointBytesPerSecond", checkpointBytesPerSecond, 1, Long.MAX_VALUE);
-  }
-
-  private static void checkRange(String name, long value, long minimum, long maximum) {
-    if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          name + " is " + value + ", expected " + minimum + " to " + maximum);
-    }
   }
 }

@@ -105,11 +105,6 @@ public final class Catalog {
     return record != null && record.canRead(partition);
   }
 
-  /** Returns every version of every stored procedure. */
-  public List<ProcedureRecord> getProcedures() {
-    return List.copyOf(records.procedures.values());
-  }
-
   /** Returns one version, the latest for {@link WriteRequest#LATEST_VERSION}, or null. */
   public @Nullable ProcedureRecord getProcedure(String name, int version) {
     NavigableMap<Integer, ProcedureRecord> versions = procedureVersions.get(name);

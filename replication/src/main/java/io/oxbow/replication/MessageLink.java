@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Heartbeat;
 import io.oxbow.runtime.Channel;
-import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Link;
@@ -41,7 +40,6 @@ public final class MessageLink {
     public static final Timeouts DEFAULT = new Timeouts(500, 3000, 2000);
   }
 
-  private final Clock clock;
   private final EventLoop loop;
   private final Timeouts timeouts;
   private final Link link;
@@ -49,17 +47,14 @@ public final class MessageLink {
   private boolean open;
   private boolean closed;
   private boolean sentSinceTick;
-  private long lastReceiveMillis;
   private long silentMillis;
   private long lastPartialBytes;
 
-  private MessageLink(Clock clock, EventLoop loop, Timeouts timeouts, Link link, Handler handler) {
-    this.clock = clock;
+  private MessageLink(EventLoop loop, Timeouts timeouts, Link link, Handler handler) {
     this.loop = loop;
     this.timeouts = timeouts;
     this.link = link;
     this.handler = handler;
-    this.lastReceiveMillis = clock.getMonotonicMillis();
     loop.schedule(timeouts.heartbeatMillis(), this::checkLiveness);
   }
 
@@ -73,7 +68,7 @@ public final class MessageLink {
       Handler handler) {
     Dispatcher dispatcher = new Dispatcher(null);
     Link link = environment.getNetwork().connect(nodeName, channel, loop, dispatcher);
-    MessageLink created = new MessageLink(environment.getClock(), loop, timeouts, link, handler);
+    MessageLink created = new MessageLink(loop, timeouts, link, handler);
     dispatcher.links.put(link, created);
     return created;
   }
@@ -85,10 +80,8 @@ public final class MessageLink {
       Timeouts timeouts,
       Channel channel,
       Function<Link, Handler> handlerFactory) {
-    Clock clock = environment.getClock();
     Dispatcher dispatcher =
-        new Dispatcher(
-            link -> new MessageLink(clock, loop, timeouts, link, handlerFactory.apply(link)));
+        new Dispatcher(link -> new MessageLink(loop, timeouts, link, handlerFactory.apply(link)));
     environment.getNetwork().listen(channel, loop, dispatcher);
   }
 
@@ -106,11 +99,6 @@ public final class MessageLink {
 
   public long getQueuedBytes() {
     return link.getQueuedBytes();
-  }
-
-  /** Returns the monotonic time of the last message, heartbeats included. */
-  public long getLastReceiveMillis() {
-    return lastReceiveMillis;
   }
 
   public void send(Envelope.Builder message) {
@@ -170,7 +158,6 @@ public final class MessageLink {
     if (!closed) {
       open = true;
       silentMillis = 0;
-      lastReceiveMillis = clock.getMonotonicMillis();
       handler.onOpen(this);
     }
   }
@@ -180,7 +167,6 @@ public final class MessageLink {
       return;
     }
     silentMillis = 0;
-    lastReceiveMillis = clock.getMonotonicMillis();
     try {
       Envelope message = Envelope.parseFrom(bytes);
       if (!message.hasHeartbeat()) {

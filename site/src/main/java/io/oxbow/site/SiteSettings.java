@@ -1,5 +1,8 @@
 package io.oxbow.site;
 
+import static io.oxbow.runtime.SettingRanges.checkPositive;
+import static io.oxbow.runtime.SettingRanges.checkRange;
+
 import io.oxbow.replay.ReplaySettings;
 import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.snapshot.SnapshotSettings;
@@ -66,37 +69,28 @@ public record SiteSettings(
           DigestSettings.DEFAULTS);
 
   public SiteSettings {
-    requirePositive("log.retention_bytes", logRetentionBytes);
-    requirePositive("log.retention_millis", logRetentionMillis);
-    requirePositive("site.tail_quota_bytes", siteTailQuotaBytes);
-    requirePositive("site.disk_reserve_bytes", siteDiskReserveBytes);
-    requirePositive("site.failure_timeout_millis", siteFailureTimeoutMillis);
-    requirePositive("site.session_wait_millis", siteSessionWaitMillis);
-    requirePositive("site.acknowledge_timeout_millis", siteAcknowledgeTimeoutMillis);
-    requirePositive("site.max_pending_replies", siteMaxPendingReplies);
-    requirePositive("site.block_bytes", siteBlockBytes);
-    requirePositive("site.peer_window_bytes", sitePeerWindowBytes);
-    requirePositive("site.rebase_bytes", siteRebaseBytes);
-    requirePositive("site.rebase_writes", siteRebaseWrites);
-    requirePositive("site.replay_steps", siteReplaySteps);
-    requirePositive("site.idle_sessions", siteIdleSessions);
+    checkPositive("log.retention_bytes", logRetentionBytes);
+    checkPositive("log.retention_millis", logRetentionMillis);
+    checkPositive("site.tail_quota_bytes", siteTailQuotaBytes);
+    checkPositive("site.disk_reserve_bytes", siteDiskReserveBytes);
+    checkPositive("site.failure_timeout_millis", siteFailureTimeoutMillis);
+    checkPositive("site.session_wait_millis", siteSessionWaitMillis);
+    checkPositive("site.acknowledge_timeout_millis", siteAcknowledgeTimeoutMillis);
+    checkPositive("site.max_pending_replies", siteMaxPendingReplies);
+    checkRange("site.block_bytes", siteBlockBytes, 1, 1 << 20);
+    checkPositive("site.peer_window_bytes", sitePeerWindowBytes);
+    checkPositive("site.rebase_bytes", siteRebaseBytes);
+    checkPositive("site.rebase_writes", siteRebaseWrites);
+    checkPositive("site.replay_steps", siteReplaySteps);
+    checkPositive("site.idle_sessions", siteIdleSessions);
     if (!siteFollowHistoryId.matches("[0-9a-fA-F]{0,16}")) {
       throw new IllegalArgumentException(
           "site.follow_history_id is not hexadecimal: " + siteFollowHistoryId);
-    }
-    if (siteBlockBytes > 1 << 20) {
-      throw new IllegalArgumentException("site.block_bytes is above 1048576: " + siteBlockBytes);
     }
   }
 
   /** Returns {@link #siteFollowHistoryId} as a number, which is 0 for none. */
   long getFollowedHistoryId() {
     return siteFollowHistoryId.isEmpty() ? 0 : Long.parseUnsignedLong(siteFollowHistoryId, 16);
-  }
-
-  private static void requirePositive(String name, long value) {
-    if (value <= 0) {
-      throw new IllegalArgumentException(name + " must be positive, but is " + value);
-    }
   }
 }

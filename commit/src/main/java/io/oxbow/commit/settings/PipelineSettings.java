@@ -1,6 +1,6 @@
 package io.oxbow.commit.settings;
 
-import static io.oxbow.commit.settings.SettingRanges.checkRange;
+import static io.oxbow.runtime.SettingRanges.checkRange;
 
 /**
  * The resources of execution and flushing.

@@ -1,6 +1,6 @@
 package io.oxbow.commit.settings;
 
-import static io.oxbow.commit.settings.SettingRanges.checkRange;
+import static io.oxbow.runtime.SettingRanges.checkRange;
 
 /**
  * How long verdicts and tombstones are kept. A verdict never expires before its site has it.

@@ -1,5 +1,7 @@
 package io.oxbow.replication.digest;
 
+import static io.oxbow.runtime.SettingRanges.checkRange;
+
 /**
  * The pace of the comparison between replicas.
  *
@@ -10,13 +12,7 @@ public record DigestSettings(long intervalMillis, int rangeBytes) {
   public static final DigestSettings DEFAULTS = new DigestSettings(30_000, 512 << 10);
 
   public DigestSettings {
-    if (intervalMillis < 1 || intervalMillis > Integer.MAX_VALUE) {
-      throw new IllegalArgumentException(
-          "digest.interval_millis must be from 1 to 2147483647, but is " + intervalMillis);
-    }
-    if (rangeBytes < 1 || rangeBytes > 16 << 20) {
-      throw new IllegalArgumentException(
-          "digest.range_bytes must be from 1 to 16777216, but is " + rangeBytes);
-    }
+    checkRange("digest.interval_millis", intervalMillis, 1, Integer.MAX_VALUE);
+    checkRange("digest.range_bytes", rangeBytes, 1, 16 << 20);
   }
 }

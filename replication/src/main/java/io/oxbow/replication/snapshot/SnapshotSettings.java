@@ -1,5 +1,8 @@
 package io.oxbow.replication.snapshot;
 
+import static io.oxbow.runtime.SettingRanges.checkPositive;
+import static io.oxbow.runtime.SettingRanges.checkRange;
+
 /**
  * The limits of snapshot transfer.
  *
@@ -27,7 +30,7 @@ public record SnapshotSettings(
       new SnapshotSettings(128 << 10, 1 << 20, 200 << 20, 2, 5000, 30_000, 4 << 20, 256 << 10);
 
   public SnapshotSettings {
-    checkPositive("chunkBytes", chunkBytes);
+    checkRange("chunkBytes", chunkBytes, 1, MAX_CHUNK_BYTES);
     checkPositive("chunkScanBytes", chunkScanBytes);
     checkPositive("scanBytesPerSecond", scanBytesPerSecond);
     checkPositive("concurrentScans", concurrentScans);
@@ -35,10 +38,6 @@ public record SnapshotSettings(
     checkPositive("idleTimeoutMillis", idleTimeoutMillis);
     checkPositive("maxWindowBytes", maxWindowBytes);
     checkPositive("stagingSyncBytes", stagingSyncBytes);
-    if (chunkBytes > MAX_CHUNK_BYTES) {
-      throw new IllegalArgumentException(
-          "chunkBytes " + chunkBytes + " exceeds the limit of " + MAX_CHUNK_BYTES);
-    }
   }
 
   /** Returns these settings with every size scaled to {@code chunkBytes}. */
@@ -52,11 +51,5 @@ public record SnapshotSettings(
         idleTimeoutMillis,
         32 * chunkBytes,
         2 * chunkBytes);
-  }
-
-  private static void checkPositive(String name, long value) {
-    if (value <= 0) {
-      throw new IllegalArgumentException(name + " must be positive, but is " + value);
-    }
   }
 }

@@ -1,5 +1,7 @@
 package io.oxbow.server.config;
 
+import static io.oxbow.runtime.SettingRanges.checkPositive;
+
 /**
  * The settings of the process around a node's role.
  *
@@ -31,13 +33,13 @@ public record ServerSettings(Http http, Transport transport, boolean debugLog) {
       long bodyTimeoutMillis,
       String corsOrigin) {
     public Http {
-      checkPositive(maxBodyBytes, "http.max_body_bytes");
-      checkPositive(maxHeaderBytes, "http.max_header_bytes");
-      checkPositive(maxConnections, "http.max_connections");
-      checkPositive(maxInFlightRequests, "http.max_in_flight_requests");
-      checkPositive(principalRequestsPerSecond, "http.principal_requests_per_second");
-      checkPositive(idleTimeoutMillis, "http.idle_timeout_millis");
-      checkPositive(bodyTimeoutMillis, "http.body_timeout_millis");
+      checkPositive("http.max_body_bytes", maxBodyBytes);
+      checkPositive("http.max_header_bytes", maxHeaderBytes);
+      checkPositive("http.max_connections", maxConnections);
+      checkPositive("http.max_in_flight_requests", maxInFlightRequests);
+      checkPositive("http.principal_requests_per_second", principalRequestsPerSecond);
+      checkPositive("http.idle_timeout_millis", idleTimeoutMillis);
+      checkPositive("http.body_timeout_millis", bodyTimeoutMillis);
       if (maxBufferedBytes < maxBodyBytes) {
         throw new IllegalArgumentException("http.max_buffered_bytes is below http.max_body_bytes");
       }
@@ -56,15 +58,9 @@ public record ServerSettings(Http http, Transport transport, boolean debugLog) {
   public record Transport(
       int commitThreadCount, int maxUndeliveredBytes, int handshakeTimeoutMillis) {
     public Transport {
-      checkPositive(commitThreadCount, "transport.commit_thread_count");
-      checkPositive(maxUndeliveredBytes, "transport.max_undelivered_bytes");
-      checkPositive(handshakeTimeoutMillis, "transport.handshake_timeout_millis");
-    }
-  }
-
-  private static void checkPositive(long value, String key) {
-    if (value <= 0) {
-      throw new IllegalArgumentException(key + " is " + value + ", expected a positive number");
+      checkPositive("transport.commit_thread_count", commitThreadCount);
+      checkPositive("transport.max_undelivered_bytes", maxUndeliveredBytes);
+      checkPositive("transport.handshake_timeout_millis", handshakeTimeoutMillis);
     }
   }
 }

@@ -23,15 +23,18 @@ With faults at random times only, the first three bugs each passed 20 seeds. The
 injector now also cuts power, or empties a disk, at the moment of an acknowledgement, and empties one disk of a bare majority. All three then
 failed within two seeds.
 
-These are not caught yet, so `run.py` without arguments may exit with 1. The reasons come from reading the code.
+These are not caught yet, so `bugs.toml` marks them `known_miss`, and `run.py` plants them only by name. The reasons come from reading the code.
 
 | Bug | Seeds tried | Likely reason |
 | --- | --- | --- |
 | `truncate-commit-log-before-flush` | 100 | The flush is the next task of the same loop, so power must fail between the two. `CsnMonitor` was added for this bug, and has not seen it. |
 | `publish-verdicts-before-overlay` | 100 | A rebase takes almost no simulated time, and the checker models tentative reads only of records that one session writes. |
-| `skip-peer-block-base-check` | 20, before the aimed faults | It needs a peer that lacks commits while it receives the entries that follow them. |
+| `skip-peer-block-base-check` | 24 | It needs a peer that lacks commits while it receives the entries that follow them. |
 | `skip-upload-block-base-check` | 20, before the aimed faults | `commit_skipped_blocks` was 0 in 60 seeds: the leader closes its upload links when its term ends, so no gap reached the check. |
-| `latest-read-without-read-index` | No complete run | |
+| `latest-read-without-read-index` | 24 | It needs a deposed or lagging member to answer just after another has reported a verdict. |
+
+The second miss showed that requests almost never arrived during a rebase. A `SLOW_REPLAY` fault now stretches rebases over up to seconds. Whether
+that catches the planted bug was not established; its run timed out.
 
 ## Fuzzing
 

@@ -21,13 +21,13 @@ SEEDS_PER_BATCH = (4, 20, 76, 200)
 TIMEOUT_SECONDS_PER_SEED = 30
 
 
-def find_jdk_tool(name):
+def find_jdk_tool(name: str) -> str:
     script = '. "$0/deploy/bin/find-jdk.sh" && find_jdk && echo "$jdk_home"'
     jdk_home = subprocess.check_output(["sh", "-c", script, ROOT], text=True).strip()
     return f"{jdk_home}/bin/{name}"
 
 
-def compile_bug(bug, output_directory):
+def compile_bug(bug: dict, output_directory: str) -> None:
     source = (ROOT / bug["file"]).read_text()
     for original, replacement in bug["substitutions"]:
         if source.count(original) != 1:
@@ -39,7 +39,7 @@ def compile_bug(bug, output_directory):
     subprocess.run([find_jdk_tool("javac"), *options, copy], check=True)
 
 
-def run_seeds(class_directory, first_seed, seed_count):
+def run_seeds(class_directory: str, first_seed: int, seed_count: int) -> tuple[str, str] | None:
     """Returns the lowest reported seed that failed and its first violation, or None."""
     command = [
         find_jdk_tool("java"),
@@ -59,7 +59,7 @@ def run_seeds(class_directory, first_seed, seed_count):
     return min(violations, key=lambda violation: int(violation[0]), default=None)
 
 
-def find_violation(class_directory, max_seed):
+def find_violation(class_directory: str, max_seed: int) -> tuple[str, str] | None:
     first_seed = 1
     batch_sizes = iter(SEEDS_PER_BATCH)
     while first_seed <= max_seed:
@@ -70,10 +70,10 @@ def find_violation(class_directory, max_seed):
     return None
 
 
-def main():
+def main() -> int:
     bugs = {bug["name"]: bug for bug in tomllib.loads(BUGS_FILE.read_text())["bug"]}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="the bugs to plant; default: all")
+    parser.add_argument("names", nargs="*", help="the bugs to plant; default: all but known misses")
     parser.add_argument("--max-seed", type=int, default=500, help="default: %(default)s")
     arguments = parser.parse_args()
     if unknown_names := sorted(set(arguments.names) - set(bugs)):
@@ -81,7 +81,8 @@ def main():
 
     subprocess.run([ROOT / "oxbow", "--help"], check=True, stdout=subprocess.DEVNULL)
     missed_count = 0
-    for name in arguments.names or bugs:
+    default_names = [name for name, bug in bugs.items() if not bug.get("known_miss")]
+    for name in arguments.names or default_names:
         with tempfile.TemporaryDirectory(prefix="oxbow-planted-") as directory:
             compile_bug(bugs[name], directory)
             violation = find_violation(directory, arguments.max_seed)

@@ -88,7 +88,12 @@ public final class CommitBenchmark {
         setup
             .createOptions(directory.resolve("cluster"), plan.getTotalSiteCount())
             .setSitesStarted(false);
-    jvmOptions.forEach(option -> options.addJvmOption(ClusterNames.HEADQUARTERS, option));
+    for (String option : jvmOptions) {
+      int separatorIndex = option.startsWith("-") ? -1 : option.indexOf('=');
+      options.addJvmOption(
+          separatorIndex < 0 ? ClusterNames.HEADQUARTERS : option.substring(0, separatorIndex),
+          option.substring(separatorIndex + 1));
+    }
     try (LocalCluster cluster = LocalCluster.start(options)) {
       SiteEnvironments environments = new SiteEnvironments(cluster);
       try {

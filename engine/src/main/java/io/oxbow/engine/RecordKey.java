@@ -20,6 +20,9 @@ public final class RecordKey implements Comparable<RecordKey> {
   private final int partitionLength;
   private final int hash;
 
+  /** Computed on first use. Threads that race store the same value. */
+  private int localityHash;
+
   private RecordKey(byte[] encoded, int partitionLength) {
     this.encoded = encoded;
     this.partitionLength = partitionLength;
@@ -94,6 +97,20 @@ public final class RecordKey implements Comparable<RecordKey> {
   public boolean startsWith(RecordKey prefix) {
     int length = prefix.encoded.length;
     return length <= encoded.length && Arrays.equals(encoded, 0, length, prefix.encoded, 0, length);
+  }
+
+  /**
+   * Returns a hash in which keys that differ only in their last byte are consecutive. In a chained
+   * table or a filter, ids from a counter then share the processor's cache lines.
+   */
+  public int getLocalityHash() {
+    int result = localityHash;
+    if (result == 0) {
+      int lastIndex = encoded.length - 1;
+      result = (int) ByteHashing.computeHash(encoded, 0, lastIndex) + encoded[lastIndex];
+      localityHash = result;
+    }
+    return result;
   }
 
   @Override

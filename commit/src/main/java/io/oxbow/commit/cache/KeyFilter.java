@@ -77,7 +77,7 @@ public final class KeyFilter {
   }
 
   private int getWordIndex(RecordKey key) {
-    return key.hashCode() & (words.length - 1);
+    return key.getLocalityHash() & (words.length - 1);
   }
 
   private static long getBits(RecordKey key) {

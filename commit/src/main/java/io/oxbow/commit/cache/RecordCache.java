@@ -31,6 +31,13 @@ public final class RecordCache {
   private static final int FILTER_BITS = 8;
 
   private static final long FILTER_MASK = (1 << FILTER_BITS) - 1;
+
+  /**
+   * Unlinking a key's previous version costs a cache miss. A key that is written less often than
+   * once in this many segments leaves too few versions in its chain for that to pay.
+   */
+  private static final int UNLINK_DISTANCE_SEGMENTS = 8;
+
   private static final VarHandle BUCKET = MethodHandles.arrayElementVarHandle(long[].class);
 
   private final long[] buckets;
@@ -79,7 +86,7 @@ public final class RecordCache {
    */
   public long find(CacheWindow readWindow, RecordKey key, long minAddress) {
     int hash = key.hashCode();
-    int bucketIndex = hash & (buckets.length - 1);
+    int bucketIndex = key.getLocalityHash() & (buckets.length - 1);
     long floorAddress = Math.max(minAddress, readWindow.getStartAddress());
     while (true) {
       long bucket = (long) BUCKET.getAcquire(buckets, bucketIndex);
@@ -104,6 +111,14 @@ public final class RecordCache {
   }
 
   /**
+   * Returns false if no key of this {@link RecordKey#getLocalityHash} has an entry at or above
+   * {@code minAddress}. A loop of these calls overlaps its cache misses. Executor loop only.
+   */
+  public boolean mayHaveChanged(int localityHash, long minAddress) {
+    return buckets[localityHash & (buckets.length - 1)] >>> FILTER_BITS >= minAddress;
+  }
+
+  /**
    * Appends a version of {@code key}, and returns its address.
    *
    * @param value null for a deletion
@@ -117,7 +132,7 @@ public final class RecordCache {
     }
     CacheWindow current = window;
     int hash = key.hashCode();
-    int bucketIndex = hash & (buckets.length - 1);
+    int bucketIndex = key.getLocalityHash() & (buckets.length - 1);
     long bucket = buckets[bucketIndex];
     long head = bucket >>> FILTER_BITS;
     long filter = head < current.getStartAddress() ? 0 : bucket & FILTER_MASK;
@@ -125,7 +140,9 @@ public final class RecordCache {
     CacheWindow.writeEntry(tailSegment, tailOffset, head, version, encodedKey, value);
     tailOffset += entryBytes;
     BUCKET.setRelease(buckets, bucketIndex, address << FILTER_BITS | filter | getFilterBit(hash));
-    if (mayBeCached && (filter & getFilterBit(hash)) != 0) {
+    if (mayBeCached
+        && (filter & getFilterBit(hash)) != 0
+        && address - head < (long) UNLINK_DISTANCE_SEGMENTS << CacheWindow.OFFSET_BITS) {
       unlinkOlderEntry(current, address, encodedKey);
     }
     return address;

@@ -21,7 +21,7 @@ final class CommandJob {
   private static final int MAX_SPECULATIVE_PASSES = 4;
 
   /** For sizing only. */
-  private static final int COMPRESSED_BYTES_PER_WRITE = 32;
+  private static final int COMPRESSED_BYTES_PER_WRITE = 16;
 
   private static final int KEYS_PER_WRITE = 2;
   private static final int MAX_EXPECTED_WRITES = 8192;
@@ -49,7 +49,7 @@ final class CommandJob {
     do {
       new CommandPass(records, runner, null, applied.catalog(), applied.csn()).run(sections);
     } while (records.loadAssumedSlots() && ++passCount < MAX_SPECULATIVE_PASSES);
-    records.addCreatedKeys();
+    records.prepareCommit();
     speculativeExecutionCount = runner.getExecutionCount();
   }
 

@@ -223,7 +223,8 @@ final class CommandPass {
     } else {
       mispredicted = WriteRunner.isMispredicted(pending.write, execution);
     }
-    record.recordVerdict(pending.write, execution.getOutcome() == Outcome.CONFLICT);
+    record.recordVerdict(
+        pending.sequence, pending.acknowledgedSequence, execution.getOutcome() == Outcome.CONFLICT);
     pending.session.lastCsn = csn;
     if (verdicts == null) {
       return null;

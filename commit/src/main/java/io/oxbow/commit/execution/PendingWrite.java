@@ -10,6 +10,7 @@ final class PendingWrite {
   final Write write;
   final SessionProgress session;
   final long sequence;
+  final long acknowledgedSequence;
   final long contentHash;
   final long[] requires;
 
@@ -28,6 +29,7 @@ final class PendingWrite {
     this.write = write;
     this.session = session;
     this.sequence = write.getSequence();
+    this.acknowledgedSequence = write.getAcknowledgedSequence();
     this.contentHash = write.getContentHash();
     this.requires = write.getRequires();
   }

@@ -30,6 +30,10 @@ final class WorkingSet {
   private final long startAddress;
 
   private @Nullable Slot[] table;
+
+  /** Those of the slots, densely, so that validation need not visit each slot. */
+  private int[] localityHashes = {};
+
   private int pass;
   private boolean speculative = true;
   private int storeReadCount;
@@ -148,9 +152,12 @@ final class WorkingSet {
     return anyPresent && !budget.isExhausted();
   }
 
-  /** Adds the keys that the last pass created to the filter, which spares the executor loop. */
-  void addCreatedKeys() {
-    for (Slot slot : slots) {
+  /** Does on the worker what {@link #endSpeculation} and {@link #install} can be spared. */
+  void prepareCommit() {
+    localityHashes = new int[slots.size()];
+    for (int index = 0; index < localityHashes.length; index++) {
+      Slot slot = slots.get(index);
+      localityHashes[index] = slot.key.getLocalityHash();
       if (slot.writtenPass == pass) {
         addToFilter(slot);
       }
@@ -170,8 +177,10 @@ final class WorkingSet {
     if (cache.getEndAddress() == startAddress) {
       return;
     }
-    for (Slot slot : slots) {
-      if (slot.source != Source.UNREAD) {
+    for (int index = 0; index < localityHashes.length; index++) {
+      if (cache.mayHaveChanged(localityHashes[index], startAddress)
+          && slots.get(index).source != Source.UNREAD) {
+        Slot slot = slots.get(index);
         long address = cache.find(window, slot.key, startAddress);
         if (address != RecordCache.NOT_FOUND) {
           setCachedBase(slot, window, address);

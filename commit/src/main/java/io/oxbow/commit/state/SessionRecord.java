@@ -109,9 +109,8 @@ public final class SessionRecord {
         || (rejectedWindow[getWordIndex(sequence)] & 1L << sequence) != 0;
   }
 
-  /** Advances the mark to {@code write}. Sequences that it skips count as rejected. */
-  public void recordVerdict(Write write, boolean rejected) {
-    long sequence = write.getSequence();
+  /** Advances the mark to {@code sequence}. Sequences that it skips count as rejected. */
+  public void recordVerdict(long sequence, long acknowledged, boolean rejected) {
     for (long skipped = Math.max(highWaterMark + 1, sequence - Write.MAX_REQUIRES_DISTANCE);
         skipped < sequence;
         skipped++) {
@@ -123,7 +122,7 @@ public final class SessionRecord {
             ? rejectedWindow[index] | 1L << sequence
             : rejectedWindow[index] & ~(1L << sequence);
     highWaterMark = sequence;
-    acknowledgedSequence = Math.max(acknowledgedSequence, write.getAcknowledgedSequence());
+    acknowledgedSequence = Math.max(acknowledgedSequence, acknowledged);
   }
 
   public void addReplicaSet(String replicaSet) {

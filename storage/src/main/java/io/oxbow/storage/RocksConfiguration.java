@@ -18,9 +18,13 @@ final class RocksConfiguration implements AutoCloseable {
   private static final int BASE_LEVEL_FILE_COUNT = 4;
   private static final long MAX_INFO_LOG_BYTES = 1 << 20;
 
+  /** A smaller cache might evict a whole-file filter, and then read it again for each probe. */
+  private static final long MIN_CACHE_BYTES_FOR_WHOLE_FILTERS = 256 << 20;
+
   private final Cache cache;
   private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final Options options = new Options();
+  private final Options runOptions;
 
   RocksConfiguration(StoreOptions settings) {
     cache = new LRUCache(settings.cacheBytes());
@@ -61,14 +65,26 @@ final class RocksConfiguration implements AutoCloseable {
         .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
         .setKeepLogFileNum(2)
         .setCreateIfMissing(true);
+    // A read probes every ingested file, and a whole-file filter needs no index search.
+    runOptions =
+        new Options(options)
+            .setTableFormatConfig(
+                tables.setPartitionFilters(
+                    settings.cacheBytes() < MIN_CACHE_BYTES_FOR_WHOLE_FILTERS));
   }
 
   Options getOptions() {
     return options;
   }
 
+  /** Returns the options for writing a table file that will be ingested. */
+  Options getRunOptions() {
+    return runOptions;
+  }
+
   @Override
   public void close() {
+    runOptions.close();
     options.close();
     filter.close();
     cache.close();

@@ -83,7 +83,7 @@ final class RocksStore implements KeyValueStore {
     return callNative(
         () ->
             RocksRun.write(
-                disk.createScratchPath(".sst"), configuration.getOptions(), sortedBatch));
+                disk.createScratchPath(".sst"), configuration.getRunOptions(), sortedBatch));
   }
 
   @Override

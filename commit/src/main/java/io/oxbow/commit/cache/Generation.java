@@ -22,6 +22,7 @@ public final class Generation {
       new PartitionChanges[RECENT_PARTITION_SLOTS];
 
   private List<PartitionChanges> epochPartitions = new ArrayList<>();
+  private @Nullable PartitionChanges lastPartition;
   private long epochStartAddress = 1;
   private long sizeBytes;
   private long largestPartitionBytes;
@@ -72,6 +73,9 @@ public final class Generation {
   private PartitionChanges getOrCreatePartition(RecordKey key) {
     byte[] encoded = key.getEncoded();
     int length = key.getPartitionLength();
+    if (lastPartition != null && lastPartition.hasPartition(encoded, length)) {
+      return lastPartition;
+    }
     int hash = 0;
     for (int index = 0; index < length; index++) {
       hash = 31 * hash + encoded[index];
@@ -82,6 +86,7 @@ public final class Generation {
       changes = partitions.computeIfAbsent(key.getPartition(), PartitionChanges::new);
       recentPartitions[slot] = changes;
     }
+    lastPartition = changes;
     return changes;
   }
 }

@@ -11,7 +11,7 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  * @param cacheBytes the write-back cache, on the heap; at most three quarters are unflushed. The
  *     filter of existing keys takes another eighth
  * @param storeMemoryBytes the store's block cache and memtables, outside the heap
- * @param generationBytes changes that are flushed together
+ * @param generationBytes changes that are flushed together; at most a quarter of the cache
  * @param generationPartitionBytes a generation also ends once one partition has this many bytes in
  *     it, which bounds a frame from the retained log
  * @param generationMillis the age at which a smaller generation is flushed
@@ -38,7 +38,7 @@ public record PipelineSettings(
 
   public static final PipelineSettings DEFAULTS =
       new PipelineSettings(
-          8, 4, 512 << 20, 512 << 20, 64 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 2, 20);
+          8, 4, 512 << 20, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 2, 20);
 
   public PipelineSettings {
     checkRange("workerThreadCount", workerThreadCount, 1, 1024);

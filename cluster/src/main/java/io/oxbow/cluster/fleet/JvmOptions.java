@@ -36,6 +36,9 @@ public final class JvmOptions {
           "-XX:InlineSmallCode=500",
           "-XX:LoopUnrollLimit=10",
           "-XX:LoopOptsCount=10",
+          // Profiling code is most of the code cache, and inlining into it costs 10 MB.
+          "-XX:C1InlineStackLimit=0",
+          "-XX:C1MaxInlineSize=15",
           "-XX:TrimNativeHeapInterval=10000");
 
   private static final List<String> COMMIT =

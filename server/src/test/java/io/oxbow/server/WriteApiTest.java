@@ -11,6 +11,7 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.WriteSubmission;
 import java.net.http.HttpRequest;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,7 +90,8 @@ final class WriteApiTest extends FleetTestBase {
       {call + "\"session\": \"s\", \"sequence\": 1.0}", "sequence"},
       {call + "\"session\": \"s\", \"sequence\": 99999999999999999999}", "sequence"},
       {call + "\"args\": []}", "args"},
-      {call + "\"args\": {\"quantity\": 9223372036854775808}}", "args"},
+      {call + "\"args\": {\"quantity\": 9223372036854775808}}", "args.quantity"},
+      {call + "\"args\": {\"a\": [1, {\"b\": 9223372036854775808}]}}", "args.a[1].b"},
       {call + "\"args\": {\"a\": 1, \"a\": 2}}", "args"},
       {call + "\"args\": {\"a\": \"\\ud800\"}}", "args"},
       {call + "\"requires\": [[1]]}", "requires"},
@@ -107,6 +109,20 @@ final class WriteApiTest extends FleetTestBase {
 
     assertThat(service.submissions).isEmpty();
     assertThat(scanner.post("/v1/writes", NOOP).getStatus()).isEqualTo(201);
+  }
+
+  @Test
+  void refusesOverlongUtf8() throws Exception {
+    byte[] body =
+        "{\"procedure\": \"noop\", \"args\": {\"sku\": \"\u00c0\u00af\"}}"
+            .getBytes(StandardCharsets.ISO_8859_1);
+
+    scanner
+        .send(
+            scanner.createRequest("/v1/writes").POST(HttpRequest.BodyPublishers.ofByteArray(body)))
+        .assertProblem(ErrorCode.INVALID);
+
+    assertThat(service.submissions).isEmpty();
   }
 
   @Test

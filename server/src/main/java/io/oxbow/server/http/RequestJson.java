@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import io.oxbow.engine.value.ValueValidator;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
 import java.io.IOException;
@@ -31,6 +32,8 @@ final class RequestJson {
   static <T> T readBody(Exchange exchange, ObjectReader<T> reader) {
     HttpConnection.Request request = exchange.getRequest();
     try (JsonParser parser = FACTORY.createParser(request.body(), 0, request.bodyLength())) {
+      // Jackson decodes overlong UTF-8 sequences without an error.
+      ValueValidator.validateUtf8(request.body(), 0, request.bodyLength());
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw RefusedException.createInvalid(null, "the body must be a JSON object");
       }

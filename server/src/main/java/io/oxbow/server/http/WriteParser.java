@@ -4,6 +4,7 @@ import static io.oxbow.server.http.RefusedException.createInvalid;
 import static io.oxbow.server.http.RefusedException.quoteText;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
@@ -135,7 +136,11 @@ final class WriteParser {
       } catch (RefusedException e) {
         recordRefusal(e);
       } catch (MalformedDataException e) {
-        recordRefusal(createInvalid(name, name + ": " + e.getMessage()));
+        String path =
+            parser.currentToken().isNumeric()
+                ? formatPath(parser.getParsingContext(), depth)
+                : name;
+        recordRefusal(createInvalid(path, path + ": " + e.getMessage()));
       }
       while (parser.getParsingContext().getNestingDepth() > depth) {
         parser.nextToken();
@@ -151,6 +156,17 @@ final class WriteParser {
       }
     }
     return new ParsedWrite(session, sequence, null, refusal);
+  }
+
+  /** Returns the path of the current value within the write, such as {@code args.lines[0].sku}. */
+  private static String formatPath(JsonStreamContext context, int writeDepth) {
+    if (context.getNestingDepth() == writeDepth) {
+      return context.getCurrentName();
+    }
+    return formatPath(context.getParent(), writeDepth)
+        + (context.inArray()
+            ? "[" + context.getCurrentIndex() + "]"
+            : "." + context.getCurrentName());
   }
 
   private void recordRefusal(RefusedException cause) {

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class ErrorReporter {
     command.getErr().println("oxbow: " + exception.getMessage());
     UnmatchedArgumentException.printSuggestions(exception, command.getErr());
     command.getErr().println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    printJsonError(command, List.of(arguments), String.valueOf(exception.getMessage()));
     return ExitCode.USAGE;
   }
 
@@ -39,11 +41,15 @@ final class ErrorReporter {
     }
     command.getErr().println("oxbow: " + message);
     command.getErr().flush();
-    if (parseResult.originalArgs().contains("--json")) {
+    printJsonError(command, parseResult.originalArgs(), message);
+    return ExitCode.SOFTWARE;
+  }
+
+  private static void printJsonError(CommandLine command, List<String> arguments, String message) {
+    if (arguments.contains("--json")) {
       command.getOut().println(JsonOutput.formatLine(Map.of("error", message)));
       command.getOut().flush();
     }
-    return ExitCode.SOFTWARE;
   }
 
   private static @Nullable String describeExpectedFailure(Throwable failure) {

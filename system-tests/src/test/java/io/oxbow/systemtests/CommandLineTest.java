@@ -66,6 +66,33 @@ class CommandLineTest {
   }
 
   @Test
+  void exceptionIsClearedOnlyAtItsOwnSite() {
+    String claim = "write create_pallet partition=region-01 pallet_id=P2 location=yard --dir %s";
+    String list = "exceptions list --site site-001 --dir %s";
+    runForJson("fault cut site-001 --dir %s", directory);
+    runForJson(claim + " --site site-001", directory);
+    runForJson(claim + " --wait 60s", directory);
+    runForJson("fault heal site-001 --dir %s", directory);
+    waitUntil(
+        "the exception is listed", () -> !runForJson(list, directory).path("exceptions").isEmpty());
+    long csn = runForJson(list, directory).at("/exceptions/0/csn").asLong();
+
+    assertThat(runForError("exceptions clear %s --dir %s", csn, directory))
+        .contains("site hq has no exception with CSN " + csn);
+    runForJson("exceptions clear %s --site site-001 --dir %s", csn, directory);
+
+    waitUntil(
+        "the exception is cleared", () -> runForJson(list, directory).path("exceptions").isEmpty());
+  }
+
+  @Test
+  void usageErrorIsReportedAsJson() {
+    Commands.Result result = runCommand("fault nope site-001-a --dir %s --json", directory);
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.output()).startsWith("{\"error\":").contains("nope").hasLineCount(1);
+  }
+
+  @Test
   void stopEndsPausedNodesAndStartKeepsData() {
     runForJson(
         "write create_pallet partition=global pallet_id=P1 location=yard --wait 60s --dir %s",

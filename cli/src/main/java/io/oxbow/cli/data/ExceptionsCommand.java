@@ -2,9 +2,11 @@ package io.oxbow.cli.data;
 
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.ExceptionsReply;
+import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
+import io.oxbow.client.OxbowClient;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,6 +19,15 @@ import picocli.CommandLine.Parameters;
     description = "Lists and clears a site's writes whose verdict differs from their prediction.",
     subcommands = {ExceptionsCommand.ListPage.class, ExceptionsCommand.Clear.class})
 public final class ExceptionsCommand {
+  /** Names the site, because each has its own list and {@code --site} defaults to hq. */
+  private static String describeAbsence(OxbowClient client, String description) {
+    return "site "
+        + client.getStatus().site()
+        + " has no "
+        + description
+        + "; --site selects another site's list";
+  }
+
   @Command(name = "list", description = "Lists up to 1,000 exceptions in CSN order.")
   static final class ListPage implements Runnable {
     @Option(names = "--after", paramLabel = "CSN", description = "Only later exceptions.")
@@ -27,7 +38,8 @@ public final class ExceptionsCommand {
 
     @Override
     public void run() {
-      ExceptionsReply page = connection.createClient().getExceptions(afterCsn);
+      OxbowClient client = connection.createClient();
+      ExceptionsReply page = client.getExceptions(afterCsn);
       TextTable table = new TextTable("CSN", "PRINCIPAL", "WRITE", "PROCEDURE", "TOLD", "VERDICT");
       for (ExceptionsReply.Entry entry : page.exceptions()) {
         table.addRow(
@@ -39,7 +51,8 @@ public final class ExceptionsCommand {
             describeDecision(entry.verdict()));
       }
       output.printResult(
-          page.exceptions().isEmpty() ? "No exceptions." : table, ApiJson.MAPPER.valueToTree(page));
+          page.exceptions().isEmpty() ? describeAbsence(client, "exceptions") : table,
+          ApiJson.MAPPER.valueToTree(page));
     }
 
     private static String describeDecision(ExceptionsReply.Decision decision) {
@@ -61,8 +74,13 @@ public final class ExceptionsCommand {
 
     @Override
     public void run() {
-      WriteText.printReply(
-          output, connection.createClient().clearException(csn, Duration.ofSeconds(2)));
+      OxbowClient client = connection.createClient();
+      // clear_exception is idempotent, so it would commit for a mistyped CSN or site too.
+      if (client.getExceptions(csn - 1).exceptions().stream()
+          .noneMatch(entry -> entry.csn() == csn)) {
+        throw new CommandException(describeAbsence(client, "exception with CSN " + csn));
+      }
+      WriteText.printReply(output, client.clearException(csn, Duration.ofSeconds(2)));
     }
   }
 }

@@ -102,7 +102,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
     TentativeLog tail =
         new TentativeLog(
             storage.getTailSegments(),
-            prefix.getVector(),
+            prefix.getVector().merge(storage.getDiscardedVector()),
             environment.createLoop("tentative-log"),
             mainLoop,
             this::requestRound);
@@ -127,9 +127,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
             .toList();
     durability = new Durability(replica, peers, clock, settings.siteAcknowledgeTimeoutMillis());
     watchers.setDurability(durability);
-    handoff =
-        new SnapshotHandoff(
-            environment, disk, storage.getStore(), parts, storeLoop, settings, this);
+    handoff = new SnapshotHandoff(environment, disk, storage, parts, storeLoop, settings, this);
     peerLinks = new PeerLinks(peers, replica, handoff, settings, this::requestRound);
     uplink =
         new Uplink(environment, identity, peers, replica, handoff, settings, this::requestRound);

@@ -1,7 +1,11 @@
 package io.oxbow.site;
 
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.Vectors;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
@@ -18,6 +22,8 @@ final class SiteStorage implements AutoCloseable {
   static final String TAIL_DIRECTORY = "tentative-log";
   static final String COMMIT_LOG_DIRECTORY = "commit-log";
 
+  private static final String DISCARDED_VECTOR_FILE = TAIL_DIRECTORY + "/discarded-vector";
+  private static final int DISCARDED_VECTOR_FORMAT_VERSION = 1;
   private static final long MAX_SEGMENT_BYTES = 8 << 20;
   private static final long MIN_SEGMENT_BYTES = 4 << 10;
   private static final int SWEEP_KEYS_PER_CALL = 2000;
@@ -32,6 +38,7 @@ final class SiteStorage implements AutoCloseable {
   private final SegmentLog commitSegments;
   private final AtomicBoolean maintaining = new AtomicBoolean();
   private volatile long freeBytes;
+  private VersionVector discardedVector;
   private long callCount;
   private long nextSweepCsn;
   private long sweepCsn;
@@ -51,6 +58,9 @@ final class SiteStorage implements AutoCloseable {
       SnapshotReceiver.recoverInstallation(disk, store);
       tailSegments = SegmentLog.open(disk, TAIL_DIRECTORY, options);
       closers.push(tailSegments::close);
+      byte[] discarded = disk.readSmallFile(DISCARDED_VECTOR_FILE, DISCARDED_VECTOR_FORMAT_VERSION);
+      discardedVector =
+          discarded == null ? VersionVector.EMPTY : Vectors.readVector(new ByteReader(discarded));
       commitSegments = SegmentLog.open(disk, COMMIT_LOG_DIRECTORY, options);
     } catch (DamagedDataException e) {
       closers.forEach(Runnable::run);
@@ -69,6 +79,26 @@ final class SiteStorage implements AutoCloseable {
 
   SegmentLog getCommitSegments() {
     return commitSegments;
+  }
+
+  /** Returns the vector of the entries that committed in a history which this node has left. */
+  VersionVector getDiscardedVector() {
+    return discardedVector;
+  }
+
+  /**
+   * Durably marks the entries of {@code committed} as no longer tentative. Call it before a
+   * snapshot of another history is installed: that lowers the committed vector, and a restart would
+   * upload the committed entries that the tentative log has not truncated yet.
+   */
+  void discardEntries(VersionVector committed) {
+    if (!discardedVector.dominates(committed)) {
+      discardedVector = discardedVector.merge(committed);
+      ByteWriter output = new ByteWriter(64);
+      Vectors.writeVector(output, discardedVector);
+      disk.replaceSmallFile(
+          DISCARDED_VECTOR_FILE, DISCARDED_VECTOR_FORMAT_VERSION, output.toByteArray());
+    }
   }
 
   long getFreeBytes() {

@@ -45,6 +45,7 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   private record ViewRequest(long minimumCsn, CompletableFuture<StateView> future) {}
 
+  private final SiteStorage storage;
   private final CommittedStore store;
   private final CommitLog commitLog;
   private final FrameApplier applier;
@@ -67,12 +68,13 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
   SnapshotHandoff(
       Environment environment,
       Disk disk,
-      CommittedStore store,
+      SiteStorage storage,
       Replica.Parts parts,
       EventLoop storeLoop,
       SiteSettings settings,
       Listener listener) {
-    this.store = store;
+    this.storage = storage;
+    this.store = storage.getStore();
     this.commitLog = parts.commitLog();
     this.applier = parts.applier();
     this.settings = settings;
@@ -144,6 +146,9 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
     MessageLink link = sourceLink;
     if (state == State.DRAINING && link != null && applier.isIdle()) {
       state = State.TRANSFERRING;
+      if (target.getHistoryId() != commitLog.getPosition().getHistoryId()) {
+        storage.discardEntries(applier.getLatestPrefix().getVector());
+      }
       receiver.startTransfer(
           target, request -> link.send(Envelope.newBuilder().setSnapshotRequest(request)));
     }

@@ -162,6 +162,14 @@ class FleetOperationsTest {
         "the site's write commits", () -> readStock(SITE, "hq").contains("\"available\":101}"));
     waitUntil(
         "the site follows", () -> readStock(SITE, SITE).contains("\"available\":101}  (version"));
+
+    // The tentative log still holds the receipt of 10, which committed in the old history only.
+    stopMachine();
+    startMachine("");
+    waitUntilReady("hq");
+    waitUntilReady(SITE);
+    receiveStock(SITE, 1000, "60s");
+    assertThat(readStock(SITE, SITE)).contains("\"available\":1101}");
   }
 
   private void retireSite() throws Exception {

@@ -99,6 +99,9 @@ final class RocksStore implements KeyValueStore {
           try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
             database.ingestExternalFile(paths, options.setMoveFiles(true));
           }
+          // A store that only ingests can miss its compactions, and level 0 then grows to hundreds
+          // of files. Setting this option makes RocksDB look for one again.
+          database.enableAutoCompaction(List.of(database.getDefaultColumnFamily()));
         });
     runs.forEach(PreparedRun::close);
   }

@@ -12,6 +12,7 @@ A seed reproduces its failure at the parent of the commit that fixed it. Bugs th
 | Code review; `LocalDiskTest`, `CommitServiceTest` | A backup or restore deleted the subdirectory `scratch` of the directory that it was given, and a backup to `backup` in the data directory was deleted as it finished | Temporary directories had names that users choose too. | They are `oxbow.scratch` and `oxbow.checkpoint`. |
 | Code review; `ExpiredVerdictsTest` | A verdict stream whose verdicts had all expired queried the commit group in a tight loop | The site returned the empty page without waiting. | It waits for the next verdict. |
 | Code review; `ReadApiTest` | One request could close a site node's query link, again and again for 3 s | Two valid session tokens merged into one that the commit node refused as malformed. | The merged token has a limit, well below that of the decoder. |
+| Code review; `RejectionIndexTest` | A site predicted success for a write whose required write it knew to be rejected | The index of recent rejections ignored a verdict that a retry had brought from another site. | Such a verdict drops the session from the index. |
 
 Two failures were faults of the test. The workload let a shared reservation draw on one site's own partition, so another site's release was rightly
 `forbidden`, which the model does not know. And the fault injector could back up a disk after flipping a bit in it, and restore it later (seed 619).

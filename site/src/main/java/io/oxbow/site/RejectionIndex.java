@@ -41,7 +41,12 @@ final class RejectionIndex {
   /** Adds a run from the frames that follow {@code previousCsn}. No run may be left out. */
   void addRun(SessionKey session, VerdictRun run, long previousCsn) {
     // Retention rewrites old runs, which say nothing about the sequences after them.
-    if (run.isExpired() || run.verdicts().getFirst().csn() <= previousCsn) {
+    if (run.isExpired()) {
+      return;
+    }
+    // A retried write gets its first verdict from another site, which may fall inside the window.
+    if (run.verdicts().getFirst().csn() <= previousCsn) {
+      windows.remove(session);
       return;
     }
     Window window = windows.get(session);

@@ -50,6 +50,14 @@ class RejectionIndexTest {
   }
 
   @Test
+  void keepsARejectionFromAnotherSiteAsACandidate() {
+    index.addRun(SESSION, createRun(1, Outcome.APPLIED), 0);
+    index.addRun(SESSION, createRun(2, Outcome.CONFLICT), 10);
+
+    assertThat(listCandidates(2)).contains(2L);
+  }
+
+  @Test
   void keepsRejectionsOfEvictedSessionsAsCandidates() {
     index.addRun(SESSION, createRun(1, Outcome.APPLIED), 0);
     index.addRun(SESSION, createRun(2, Outcome.CONFLICT), 0);

@@ -19,6 +19,7 @@ import java.lang.invoke.VarHandle;
 public final class KeyFilter {
   private static final int PROBE_BIT_COUNT = 4;
   private static final int BIT_INDEX_BITS = 6;
+  private static final int SAMPLE_WORD_COUNT = 128;
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   /** Above this density most probes are false positives, so loading more keys gains nothing. */
@@ -39,6 +40,19 @@ public final class KeyFilter {
   /** Returns false only if {@code key} has no record. */
   public boolean mayContain(RecordKey key) {
     return !loaded || hasBits(getWordIndex(key), getBits(key));
+  }
+
+  /**
+   * Returns whether a key that passes {@link #mayContain} probably has a record. It samples the
+   * filter: with half of the bits set, one absent key in sixteen passes.
+   */
+  public boolean isSelective() {
+    int sampleCount = Math.min(SAMPLE_WORD_COUNT, words.length);
+    int setBitCount = 0;
+    for (int index = 0; index < sampleCount; index++) {
+      setBitCount += Long.bitCount((long) WORD.getOpaque(words, index));
+    }
+    return loaded && 2 * setBitCount < sampleCount * Long.SIZE;
   }
 
   public void add(RecordKey key) {

@@ -35,7 +35,13 @@ final class WorkingSet {
   private int[] localityHashes = {};
 
   private int pass;
-  private boolean speculative = true;
+
+  /**
+   * Whether a cache miss counts as absent until the pass ends. That lets one seek answer for many
+   * new ids, but costs a second pass, so it is for when the key filter cannot answer for them.
+   */
+  private boolean defersStoreReads;
+
   private int storeReadCount;
 
   WorkingSet(CommitState state, MemoryBudget budget, int expectedKeyCount) {
@@ -43,6 +49,7 @@ final class WorkingSet {
     this.state = state;
     this.cache = state.getCache();
     this.keyFilter = state.getKeyFilter();
+    this.defersStoreReads = !keyFilter.isSelective();
     this.startAddress = state.getApplied().endAddress();
     this.slots = new ArrayList<>(expectedKeyCount);
     this.table = new Slot[Integer.highestOneBit(Math.max(8, expectedKeyCount)) * 4];
@@ -100,7 +107,7 @@ final class WorkingSet {
       return slot.writtenValue;
     }
     if (slot.source == Source.UNREAD) {
-      loadBase(slot, speculative);
+      loadBase(slot, defersStoreReads);
     }
     return slot.baseValue;
   }
@@ -166,7 +173,7 @@ final class WorkingSet {
 
   /** Brings the base values up to date, once every earlier command has been applied. */
   void endSpeculation() {
-    speculative = false;
+    defersStoreReads = false;
     budget.endSpeculation();
     CacheWindow window = cache.getWindow();
     if (window.getStartAddress() > startAddress) {

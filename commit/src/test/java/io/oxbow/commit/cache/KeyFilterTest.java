@@ -27,11 +27,13 @@ final class KeyFilterTest {
     try (CommittedStore store = createStore();
         StateView view = store.openView()) {
       while (filter.isLoading()) {
+        assertThat(filter.isSelective()).isFalse();
         assertThat(otherKeys).allMatch(filter::mayContain);
         filter.loadKeys(view, 100);
       }
     }
     assertThat(storedKeys).allMatch(filter::mayContain);
+    assertThat(filter.isSelective()).isTrue();
     assertThat(addedKeys).allMatch(filter::mayContain);
     assertThat(otherKeys.stream().filter(filter::mayContain).count()).isLessThan(KEY_COUNT / 10);
   }

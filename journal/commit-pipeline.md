@@ -3,22 +3,23 @@
 ## Problem
 
 The goal is 1,000,000 verdicts/s, also with only three cores for each member. That allows about 3 µs of CPU per write for everything.
-**The goal is missed: a write costs 9.6 µs in the standard workload and 14 µs in the reservations.** The design, the measurements and the
-next steps follow.
+**The goal is missed: a reservation costs each member 8.8 µs with the default settings, and 7.6 µs with a 2 GiB cache, before compaction.** The design, the
+measurements and the next steps follow.
 
 ## Decisions
 
 | Decision | Why | Not chosen (argued, not built) |
 | --- | --- | --- |
 | A worker runs a whole command speculatively. The serial stage runs a write again only if a value that it read differs | One execution per write. In the standard workload 0.7-1.3% run again serially | Prefetch only, which executes everything twice. An execution costs about 1 µs, so the serial stage alone would cap the rate near the goal |
-| A command waits for earlier commands of its replica sets before it is speculated | One site's blocks share their hot keys, so overlap would be repeated serially | Speculating on top of uncommitted commands. It would lift the one-core limit per site |
-| A cache miss counts as absent, and all misses are read after the pass | Most misses are new ids, so the guess is right and the reads are batched. The same repair as above fixes a wrong guess: 5-11% extra executions in the reservations, 100% when cold | A read at each miss |
+| A command waits for earlier commands of its replica sets before it is speculated, unless its sections are under 2 KiB | One site's blocks share their hot keys, so overlap would be repeated serially | Speculating on top of uncommitted commands. It would lift the one-core limit per site |
+| A Bloom filter of all keys answers for new ids | It needs no assumption about their order, and its memory is fixed | Key ranges per partition, which fail for random ids and for decimal counters |
+| While that filter is loading or saturated, a cache miss counts as absent, and all misses are read after the pass | Most misses are new ids, so the guess is right and the reads are batched. The same repair as above fixes a wrong guess: 5-11% extra executions in the reservations, 100% when cold | A read at each miss |
 | The cache is a ring of byte arrays with a chained index | No object per record, eviction without index work, and validation from the bucket alone | A hash map per generation, where an absent key probes all of them |
 | The retained log stores the flushed generations | They are already sorted and coalesced, and one boundary makes log and store agree after a crash | Logging each block, which sends a returning site every version of a hot key |
 | Views merge unflushed changes over a store snapshot | Reads and duplicate look-ups never force or await a flush | Flushing before a scan, which shrinks the generations under read load |
 | The leader lists expired verdicts in a command | Execution needs no range scan | Each member scanning on a command that holds only a time |
 
-## Measurements
+## First measurements
 
 `bench commit`, five members and the driver on 16 of 32 virtual CPUs. Other work kept the load average between 19 and 119, and CPU time per
 write rises with it, as cores and caches are shared. These are single runs, not alternated, so **no change's gain is established by
@@ -62,10 +63,87 @@ The steady state of the standard workload is flat:
 | Raft and links | 8% | 0.8 |
 | JIT, garbage collection, thread switches of workers, feed, the rest | 16% | 1.6 |
 
+## Each change by itself
+
+Reservations are now timed after an untimed warm-up of a quarter as many, so they are not comparable with the table above. The load average was
+70-200 on 32 CPUs, so rates say little and CPU time drifts between runs. But all five members execute the same writes at
+the same time, so **one run can compare variants, one on each member** (`--jvm-options hq-2=OPTION`; code and settings were switched by
+temporary system properties). Each figure is from one run of 5-6 million reservations, as CPU time of the named threads. Members with equal
+options differed by up to 0.1 µs in workers, 0.4 µs in C2 and 0.6 µs in compaction. No run had a violation.
+
+| Change | Threads | Without, µs per write | With |
+| --- | --- | --- | --- |
+| Key filter | Workers | 6.9 | 5.4 |
+| Consecutive ids in adjacent buckets and filter words | Workers; serial stage | 5.6; 1.1 | 5.4; 1.0 |
+| `InlineSmallCode=800`, `FreqInlineSize=120` | C2; workers | 1.1-1.6; 3.4 | 0.5; 3.4 |
+| A 2 GiB cache in place of 512 MiB (a setting, not the default) | All | 8.8 | 7.6 |
+| Reading a cache miss at once while the filter is selective | Workers | 4.7 | 4.5 |
+| Generations of 128 MiB in place of 64, with whole-file filters (two runs) | Workers; compaction | 5.4; 1.1 | 4.5; 0 |
+
+**Compaction in the last row is deferred, not removed, and the totals of 8.8 and 7.6 µs contain none**; it adds 0.7-1.4 µs. These runs started it at
+96 files in level 0, and a 300-site storm then showed that ingestion alone does not always schedule it. It is now scheduled after each ingestion,
+and starts at 48 files. Not isolated: that limit, direct buffers for table files (`malloc` left the profile, and `IsInstanceOf` entered it), the dense validation array, and less unlinking.
+
+| Tried | Result |
+| --- | --- |
+| ParallelGC with a 1.5 GB young generation | Workers gain 0.2 µs and collection loses 0.13. G1 stays, for its pauses |
+| Still less inlining (500, 70) | C2 gains 0.15 µs and workers lose 0.45 (standard) |
+| No uncommon traps | It replaces the inlining limits at best. With them, workers lose 0.4 µs (standard) |
+| Three compiler threads; no on-stack replacement | No gain |
+
+**WriteBatch against SST ingestion** (`pipeline.ingest_bytes`), in µs per write. This is a run of 40 s, not of ten minutes, so it flatters
+ingestion, whose compaction had not started. An earlier run in which both compacted gave 2.9 against 2.6 for these threads.
+
+| | Sorting and table files | Flush loop | Memtable flush | Compaction | Sum |
+| --- | --- | --- | --- | --- | --- |
+| WriteBatch | 0.66 | 0.80 | 0.50 | 0.82 | 2.8 |
+| Ingestion | 1.26 | 0.04 | 0 | 0 | 1.3 |
+
+WriteBatch also puts 0.8 µs on one thread, which would be a second limit of 1,250,000 writes a second. Ingestion stays.
+
+**One worker against eight** (`pipeline.worker_thread_count`), on 3,000,000 standard writes from 16 sites, in two runs at a load average near 70.
+The members had less than two CPUs each, so this shows what parallel speculation costs, and understates what it gains.
+
+| Workers | Verdicts/s | µs per write in workers | Executed again serially |
+| --- | --- | --- | --- |
+| 1 | 140,000 | 3.2 | 0.1% |
+| 8 | 174,000 | 3.4 | 0.9% |
+
+At 3.2 µs, one worker would cap the rate at 310,000 a second.
+
+**Live commands.** Consecutive live commands nearly always share a replica set. Each waited until the previous one was applied, and then
+queued for a worker behind backlog commands, while the serial stage waited for it. Now small sections do not wait, and workers take the earliest
+command. The effect on live latency is not established: at this machine load p99 stayed at 305-1,040 ms, against a limit of 100.
+
+## Roofline
+
+Reservations on a follower with a 2 GiB cache, from per-thread CPU time at a load average near 100. The workers' split is estimated from
+profiles. A limit is the inverse of a cost, so it is computed, not observed.
+
+| Stage | µs per write | Runs on | Limit, writes a second |
+| --- | --- | --- | --- |
+| Upload: 14 bytes a write, proposed still compressed | 0.15 more on the leader | Main loop | 6,000,000; 180,000 for a 20 Mbit/s uplink |
+| Raft, log sync and links, mostly per command | 0.9; 1.4 on the leader | Four threads | 2,600,000 for the leader's Raft loop |
+| Decoding | About 0.4 | Workers | |
+| Prefetch: working set, cache and filter | About 0.9; 1.1 more with a 512 MiB cache, for 0.04 store reads | Workers | |
+| Execution | About 2.0 | Workers | 2,400,000 for eight workers, with the two rows above |
+| Serial stage | 0.9 | One thread | **1,100,000** |
+| Sorting, retained log and table files | 1.4 | Four threads | 2,900,000 |
+| Compaction | 0 here; 0.7-1.4 once it runs | Three threads | 2,000,000 at this data size |
+| Feed: 23 bytes a write, a fifth of the sites | 0.2 | One thread | 5,000,000 |
+| JIT, which does not grow with the run; collection | 0.7; 0.1 | | |
+| All | 7.6 | | **1,050,000 on 8 cores; 420,000 with five members on 16 CPUs** |
+
+Twice PostgreSQL on 16 CPUs needs at most 3.2-5.2 µs per member. PostgreSQL executes once and its standbys replay pages. Here five members each
+execute and store, and execution, storage and the serial stage alone take 5.6 µs.
+
 ## Next steps, by expected gain
 
-1. **Replicate effects.** Speculation and store reads are half the cost, and all five members pay them. If only the leader executed, or
-   each member speculated a fifth of the commands and shared the results, the group's total would fall by about 40%.
-2. The serial stage's 1.1 µs caps the rate near 900,000/s on any number of cores. It visits per-write objects that another core built.
-   Building verdict runs on the worker, with CSNs relative to the command, would leave it only validation and installation.
-3. Cold reads cost 60 µs each with a block cache that small. That run was not profiled. Values supplied by the site would avoid the reads.
+1. **Share speculation.** If each member speculated a fifth of the commands and sent the reads and effects to the others, up to 2.6 of the
+   workers' 3.3 µs would go, less the cost of encoding and decoding them. It was not built.
+2. A rejection stores its whole message, and 39% of the reservations are rejected. Those bytes are copied five times and compressed three times.
+   A template id and the details would shrink the flush, the compaction and the cache's turnover together.
+3. The serial stage visits per-write objects that another core built. If the worker built the verdict runs, with CSNs relative to the command,
+   a command without a changed read would need only validation and installation.
+4. A store read costs about 30 µs, mostly in probes of level 0. The ring evicts stock records to make room for verdicts that nobody reads; a
+   separate ring for verdicts, or values supplied by the site, would avoid most of those reads.

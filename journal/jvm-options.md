@@ -15,7 +15,7 @@ One idle site node restarted on its data, three alternating runs, 32 cores at lo
 | `JvmOptions.SITE`: SerialGC, 32 MB initial heap, compact headers, two compiler threads | 3.10, 2.24, 2.27 s | 3.0-3.3 s | 125 MB | 88-89 MB |
 | The same with an AOT cache (40 MB) | 1.63, 0.78, 1.21 s | 1.8-2.2 s | 126 MB | 84 MB |
 
-The options of the second row were measured only together.
+The options of the second row were measured only together. The compiler limits came later ([site-capacity.md](site-capacity.md)).
 
 ## Decisions
 

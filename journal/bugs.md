@@ -24,4 +24,5 @@ Two failures were faults of the test. The workload let a shared reservation draw
 | Independent check | A scanner was told that it picked 5, the verdict said 2, and no exception was listed | Only a merged result travelled with the write, to save bytes. | Every predicted result does. |
 | Independent check | Two sites accepted different writes with one id, and the loser's look-up said `committed` | The losing site was sent the winner's verdict. | It is sent a `sequence_reused` rejection. |
 | `bench long-tail` | A site node reached 3.5 GB, with 140 MB of live heap | The serial collector grew the old generation toward `-Xmx` without collecting it. Any long-running node would have. | `HeapLimiter` collects when the heap has doubled. |
-| Trial of the manual | After a restore, the next restart of a site ran writes again that the restore had lost | The committed vector went back, so committed entries in the last segment of the tentative log counted as tentative. | The old vector is stored before the new history is installed. A repair that salvages such a segment does not consult it. |
+| Trial of the manual | After a restore, the next restart of a site ran writes again that the restore had lost | The committed vector went back, so committed entries in the last segment of the tentative log counted as tentative. | The old vector is stored before the new history is installed. A repair that salvages such a segment consults it too; no test covers that. |
+| `torture`, 30 minutes, seed 221852718759876 | `ExactlyOneVerdict`: a site listed no verdict for the last writes of a scanner that had roamed | They had committed through another site, and the request had no token that said so. | An empty page is confirmed with the commit group. The simulator now asks the same question, and failed on it before the fix. |

@@ -85,6 +85,28 @@ final class SimulatedScanner {
     return finished;
   }
 
+  /** Asks any site for the session's last verdict, as a client that has lost its token would. */
+  void fetchLastVerdictAnywhere() {
+    if (writes.isEmpty()) {
+      return;
+    }
+    String node = SimulatedCluster.SITES.get(random.nextInt(SimulatedCluster.SITES.size())) + "-a";
+    RequestContext context = new RequestContext(caller, SessionToken.EMPTY);
+    cluster.<List<WriteStatus>>sendRequest(
+        node,
+        4000,
+        (service, responder) ->
+            service.listVerdicts(context, session, writes.size() - 1L, 1, 0, responder),
+        answer -> {
+          if (answer.value() != null && answer.value().isEmpty()) {
+            recorder.addViolation(
+                Check.EXACTLY_ONE_VERDICT, node + " lists no last verdict of " + this);
+          } else if (answer.value() != null) {
+            recorder.recordVerdict(answer.value().getFirst(), /* isRetryResponse= */ false);
+          }
+        });
+  }
+
   /** Reports why the scanner has not finished although the faults have ended. */
   void reportUnfinished() {
     if (verdictSequence < acknowledgedSequence) {

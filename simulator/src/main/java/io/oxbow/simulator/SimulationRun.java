@@ -114,7 +114,8 @@ public final class SimulationRun {
                     && hasConverged(recorder.getHighestVerdictCsn()));
     if (converged) {
       simulation.getNodes().forEach(this::recordDigests);
-      simulation.runFor(1000);
+      scanners.forEach(SimulatedScanner::fetchLastVerdictAnywhere);
+      simulation.runFor(5000);
       recorder.finishCheck();
     } else {
       scanners.forEach(SimulatedScanner::reportUnfinished);

@@ -12,6 +12,7 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -94,8 +95,8 @@ final class SessionReads {
       Responder<List<WriteStatus>> responder) {
     long deadlineMillis = getNowMillis() + waitMillis;
     Runnable respondEmpty = () -> responder.respond(List.of(), context.token());
-    Consumer<LongConsumer> listRemotely =
-        onEmpty ->
+    BiConsumer<LongConsumer, Consumer<Refusal>> listRemotely =
+        (onEmpty, onRefusal) ->
             support
                 .commitGroup()
                 .listVerdicts(
@@ -115,12 +116,15 @@ final class SessionReads {
                                     context, remoteToken, key, statuses.getLast().sequence()));
                           }
                         },
-                        responder::refuse));
-    // Waiting here is pointless for verdicts of writes that this site has never seen.
-    boolean elsewhere =
-        getWrittenSequence(context, key) > afterSequence
-            && replica.getSession(key).getLastSequence() <= afterSequence
+                        onRefusal));
+    // The session may have gone on at another site. Waiting here is pointless if the token says so.
+    // A stream whose token says otherwise spares the commit group a query for each idle interval.
+    boolean mayBeElsewhere =
+        replica.getSession(key).getLastSequence() <= afterSequence
             && support.queries().isAvailable();
+    boolean elsewhere = mayBeElsewhere && getWrittenSequence(context, key) > afterSequence;
+    boolean askCommitGroup =
+        elsewhere || (mayBeElsewhere && (waitMillis <= 0 || context.token().findMark(key) == null));
     support
         .waiters()
         .awaitVerdicts(
@@ -151,7 +155,8 @@ final class SessionReads {
                       } else {
                         respondEmpty.run();
                       }
-                    });
+                    },
+                    responder::refuse);
               } else {
                 String name = key.getSession();
                 responder.respond(
@@ -162,7 +167,16 @@ final class SessionReads {
               }
               return true;
             },
-            elsewhere ? () -> listRemotely.accept(_ -> respondEmpty.run()) : respondEmpty);
+            () -> {
+              if (askCommitGroup) {
+                // Without evidence of a verdict, an unreachable group must not fail the request.
+                listRemotely.accept(
+                    _ -> respondEmpty.run(),
+                    elsewhere ? responder::refuse : _ -> respondEmpty.run());
+              } else {
+                respondEmpty.run();
+              }
+            });
   }
 
   private long getNowMillis() {

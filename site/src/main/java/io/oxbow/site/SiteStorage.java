@@ -22,7 +22,7 @@ final class SiteStorage implements AutoCloseable {
   static final String TAIL_DIRECTORY = "tentative-log";
   static final String COMMIT_LOG_DIRECTORY = "commit-log";
 
-  private static final String DISCARDED_VECTOR_FILE = TAIL_DIRECTORY + "/discarded-vector";
+  private static final String DISCARDED_VECTOR_FILE = "/discarded-vector";
   private static final int DISCARDED_VECTOR_FORMAT_VERSION = 1;
   private static final long MAX_SEGMENT_BYTES = 8 << 20;
   private static final long MIN_SEGMENT_BYTES = 4 << 10;
@@ -58,9 +58,7 @@ final class SiteStorage implements AutoCloseable {
       SnapshotReceiver.recoverInstallation(disk, store);
       tailSegments = SegmentLog.open(disk, TAIL_DIRECTORY, options);
       closers.push(tailSegments::close);
-      byte[] discarded = disk.readSmallFile(DISCARDED_VECTOR_FILE, DISCARDED_VECTOR_FORMAT_VERSION);
-      discardedVector =
-          discarded == null ? VersionVector.EMPTY : Vectors.readVector(new ByteReader(discarded));
+      discardedVector = readDiscardedVector(disk, TAIL_DIRECTORY);
       commitSegments = SegmentLog.open(disk, COMMIT_LOG_DIRECTORY, options);
     } catch (DamagedDataException e) {
       closers.forEach(Runnable::run);
@@ -81,6 +79,13 @@ final class SiteStorage implements AutoCloseable {
     return commitSegments;
   }
 
+  /** Reads what {@link #discardEntries} stored beside the tentative log in {@code directory}. */
+  static VersionVector readDiscardedVector(Disk disk, String directory) {
+    byte[] stored =
+        disk.readSmallFile(directory + DISCARDED_VECTOR_FILE, DISCARDED_VECTOR_FORMAT_VERSION);
+    return stored == null ? VersionVector.EMPTY : Vectors.readVector(new ByteReader(stored));
+  }
+
   /** Returns the vector of the entries that committed in a history which this node has left. */
   VersionVector getDiscardedVector() {
     return discardedVector;
@@ -97,7 +102,9 @@ final class SiteStorage implements AutoCloseable {
       ByteWriter output = new ByteWriter(64);
       Vectors.writeVector(output, discardedVector);
       disk.replaceSmallFile(
-          DISCARDED_VECTOR_FILE, DISCARDED_VECTOR_FORMAT_VERSION, output.toByteArray());
+          TAIL_DIRECTORY + DISCARDED_VECTOR_FILE,
+          DISCARDED_VECTOR_FORMAT_VERSION,
+          output.toByteArray());
     }
   }
 

@@ -13,6 +13,7 @@ import io.oxbow.service.QueryClient;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LogPrefixReader;
 import java.util.ArrayDeque;
@@ -50,6 +51,7 @@ final class TailSalvage {
   private final int stepBytes;
   private final Metrics.Counter salvagedWrites;
   private final ArrayDeque<String> directories;
+  private VersionVector discardedVector = VersionVector.EMPTY;
 
   TailSalvage(
       Environment environment,
@@ -99,6 +101,12 @@ final class TailSalvage {
 
   private void importNextLog() {
     if (!directories.isEmpty()) {
+      try {
+        discardedVector = SiteStorage.readDiscardedVector(disk, directories.getFirst());
+      } catch (DamagedDataException e) {
+        LOG.warn("importing {} may repeat writes that a restore lost", directories.getFirst(), e);
+        discardedVector = VersionVector.EMPTY;
+      }
       importEntries(new LogPrefixReader(disk, directories.getFirst()));
     }
   }
@@ -115,7 +123,9 @@ final class TailSalvage {
       }
       Entry entry = TentativeLog.decodeEntry(record);
       long writeCount = tail.getWriteCount();
-      replica.receiveEntries(List.of(entry));
+      if (!discardedVector.covers(entry.originId(), entry.timestamp())) {
+        replica.receiveEntries(List.of(entry));
+      }
       salvagedWrites.add(tail.getWriteCount() - writeCount);
       bytes += record.length;
     }

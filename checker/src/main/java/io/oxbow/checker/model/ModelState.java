@@ -18,6 +18,38 @@ public final class ModelState {
   private static final class Partition {
     final Map<String, Version> records = new HashMap<>();
     @Nullable RecordDigest cachedDigest;
+
+    /** The records under each prefix that has been scanned. Workloads scan only a few prefixes. */
+    final Map<String, Map<String, Version>> recordsByPrefix = new HashMap<>();
+
+    Map<String, Version> getPrefixIndex(String prefix) {
+      return prefix.isEmpty()
+          ? records
+          : recordsByPrefix.computeIfAbsent(prefix, this::findRecords);
+    }
+
+    /** Stores {@code version}, or deletes the record if it is null. Returns the previous one. */
+    @Nullable Version replaceRecord(String key, @Nullable Version version) {
+      cachedDigest = null;
+      recordsByPrefix.forEach(
+          (prefix, index) -> {
+            if (key.startsWith(prefix)) {
+              index.compute(key, (_, _) -> version);
+            }
+          });
+      return version == null ? records.remove(key) : records.put(key, version);
+    }
+
+    private Map<String, Version> findRecords(String prefix) {
+      Map<String, Version> found = new HashMap<>();
+      records.forEach(
+          (key, version) -> {
+            if (key.startsWith(prefix)) {
+              found.put(key, version);
+            }
+          });
+      return found;
+    }
   }
 
   private final Map<String, Partition> partitions = new HashMap<>();
@@ -35,17 +67,16 @@ public final class ModelState {
     return version == null ? 0 : version.csn();
   }
 
-  /** Visits the records with a key prefix, in no order. It takes time for the whole partition. */
+  /**
+   * Visits the records with a key prefix, in no order. Only the first scan of a prefix takes time
+   * for the whole partition.
+   */
   public void scanRecords(
-      String partition, String prefix, BiConsumer<String, Map<String, Object>> consumer) {
-    getPartition(partition)
-        .records
-        .forEach(
-            (key, version) -> {
-              if (key.startsWith(prefix)) {
-                consumer.accept(key, version.value());
-              }
-            });
+      String partitionName, String prefix, BiConsumer<String, Map<String, Object>> consumer) {
+    Partition partition = getPartition(partitionName);
+    partition
+        .getPrefixIndex(prefix)
+        .forEach((key, version) -> consumer.accept(key, version.value()));
   }
 
   public RecordDigest getDigest(String partitionName) {
@@ -69,12 +100,8 @@ public final class ModelState {
 
   /** Stores {@code value}, or deletes the record if it is null. */
   void putValue(String partitionName, String key, @Nullable Map<String, Object> value) {
-    Partition partition = getPartition(partitionName);
-    partition.cachedDigest = null;
-    Version previous =
-        value == null
-            ? partition.records.remove(key)
-            : partition.records.put(key, new Version(currentCsn, value));
+    Version version = value == null ? null : new Version(currentCsn, value);
+    Version previous = getPartition(partitionName).replaceRecord(key, version);
     lastChanges.add(new Change(partitionName, key, previous == null ? null : previous.value()));
   }
 

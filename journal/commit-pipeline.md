@@ -3,7 +3,7 @@
 ## Problem
 
 The goal is 1,000,000 verdicts/s, also with only three cores for each member. That allows about 3 µs of CPU per write for everything.
-**The goal is missed: a reservation costs each member 8.8 µs with the default settings, and 7.6 µs with a 2 GiB cache, before compaction.** The design, the
+**The goal is missed: a write costs each member 6.8 µs, so five members on 16 CPUs give about 425,000 verdicts/s.** The design, the
 measurements and the next steps follow.
 
 ## Decisions
@@ -114,6 +114,17 @@ At 3.2 µs, one worker would cap the rate at 310,000 a second.
 **Live commands.** Consecutive live commands nearly always share a replica set. Each waited until the previous one was applied, and then
 queued for a worker behind backlog commands, while the serial stage waited for it. Now small sections do not wait, and workers take the earliest
 command. The effect on live latency is not established: at this machine load p99 stayed at 305-1,040 ms, against a limit of 100.
+
+## Result
+
+Single runs of the last version on 16 CPUs, at a load average of 20-45, with no violation. Each member used about 2.9 of its 3.2 CPUs.
+
+| Workload | Verdicts/s | µs per write and member | Before | Live verdict p99 |
+| --- | --- | --- | --- | --- |
+| Standard, 16,000,000 writes, 40 sites, default settings | 433,000 | 6.8 | 301,000; 9.6 µs | 246 ms |
+| Reservations, 6,000,000 writes, a 2 GiB cache, warmed up | 419,000 | 6.8 | 195,000; 14.1 µs, with 512 MiB and no warm-up | 257 ms |
+
+Three workers and two flush threads, to match those CPUs, gave 300,000 reservations a second and a p99 of 196 ms, at a higher machine load.
 
 ## Roofline
 

@@ -51,3 +51,5 @@ Reads repeat one URL; a browser caches CORS preflights per URL, so the first rea
   does not say which won. Sending the `noop` again does: the answer is `sequence_reused` if it lost.
 - **No acknowledgement records in the outbox.** After a restart the client resends everything, which is idempotent and saves a sync per write.
 - Porting the client found two bugs by reading: a prediction that overtook its acknowledgement was dropped, and a malformed session token was blamed on the write.
+- The suite on two cores found a deadlock that 32 cores hid. `HttpClient.sendAsync` completes on the common pool, which then has one thread, and a caller was on it.
+  Attempts now use blocking sends on the client's own threads.

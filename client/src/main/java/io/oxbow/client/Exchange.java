@@ -3,7 +3,9 @@ package io.oxbow.client;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.Protocol;
+import java.io.IOException;
 import java.net.ConnectException;
+import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
@@ -13,8 +15,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
@@ -30,6 +33,18 @@ final class Exchange {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * Runs blocking sends. {@code sendAsync} completes on the common pool, which has one thread on a
+   * small device, and the caller may be that thread. The request permits bound these threads.
+   */
+  private static final ExecutorService ATTEMPT_THREADS =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "oxbow-request");
+            thread.setDaemon(true);
+            return thread;
+          });
+
   private record Completion(
       int nodeIndex, @Nullable HttpResponse<byte[]> response, @Nullable Throwable failure) {}
 
@@ -38,7 +53,7 @@ final class Exchange {
   private final long failoverNanos;
   private final long deadlineNanos;
   private final int firstIndex;
-  private final Map<Integer, CompletableFuture<?>> openAttempts = new HashMap<>();
+  private final Map<Integer, Future<?>> openAttempts = new HashMap<>();
   private final BlockingQueue<Completion> completions = new LinkedBlockingQueue<>();
 
   /** Nodes whose failure a quick retry will not cure. */
@@ -114,18 +129,21 @@ final class Exchange {
     for (int skipped = 0; skipped < pool.getNodeCount(); skipped++) {
       int nodeIndex = (firstIndex + attemptCount++) % pool.getNodeCount();
       if (!openAttempts.containsKey(nodeIndex) && !exhaustedNodes.contains(nodeIndex)) {
-        CompletableFuture<HttpResponse<byte[]>> attempt =
-            pool.getHttpClient()
-                .sendAsync(
-                    pool.buildRequest(nodeIndex, request, sent).build(),
-                    BodyHandlers.ofByteArray());
-        openAttempts.put(nodeIndex, attempt);
-        var unused =
-            attempt.whenComplete(
-                (response, failure) ->
-                    completions.add(new Completion(nodeIndex, response, failure)));
+        HttpRequest attempt = pool.buildRequest(nodeIndex, request, sent).build();
+        openAttempts.put(
+            nodeIndex,
+            ATTEMPT_THREADS.submit(() -> completions.add(sendAttempt(nodeIndex, attempt))));
         return;
       }
+    }
+  }
+
+  private Completion sendAttempt(int nodeIndex, HttpRequest attempt) throws InterruptedException {
+    try {
+      return new Completion(
+          nodeIndex, pool.getHttpClient().send(attempt, BodyHandlers.ofByteArray()), null);
+    } catch (IOException | RuntimeException e) {
+      return new Completion(nodeIndex, null, e);
     }
   }
 
@@ -148,11 +166,7 @@ final class Exchange {
     return response.body();
   }
 
-  private void recordFailure(int nodeIndex, Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException
-            ? Objects.requireNonNullElse(failure.getCause(), failure)
-            : failure;
+  private void recordFailure(int nodeIndex, Throwable cause) {
     if (cause instanceof SSLHandshakeException) {
       exhaustedNodes.add(nodeIndex);
     } else if (!(cause instanceof ConnectException)) {

@@ -21,7 +21,9 @@ class DemoTest {
   @ParameterizedTest
   @ValueSource(strings = {"demo", "demo --secure"})
   void demoPassesItsChecks(String command) throws Exception {
-    Commands.Result result = runProcess(createProcess(directory, command));
+    ProcessBuilder demo = createProcess(directory, command);
+    demo.environment().put("JAVA_TOOL_OPTIONS", TestClusters.QUICK_START_OPTION);
+    Commands.Result result = runProcess(demo);
     assertThat(result.output())
         .contains("pallet_held", "merged", "All 7 checks passed")
         .doesNotContain("FAILED");

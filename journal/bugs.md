@@ -26,3 +26,10 @@ Two failures were faults of the test. The workload let a shared reservation draw
 | `bench long-tail` | A site node reached 3.5 GB, with 140 MB of live heap | The serial collector grew the old generation toward `-Xmx` without collecting it. Any long-running node would have. | `HeapLimiter` collects when the heap has doubled. |
 | Trial of the manual | After a restore, the next restart of a site ran writes again that the restore had lost | The committed vector went back, so committed entries in the last segment of the tentative log counted as tentative. | The old vector is stored before the new history is installed. A repair that salvages such a segment consults it too; no test covers that. |
 | `torture`, 30 minutes, seed 221852718759876 | `ExactlyOneVerdict`: a site listed no verdict for the last writes of a scanner that had roamed | They had committed through another site, and the request had no token that said so. | An empty page is confirmed with the commit group. The simulator now asks the same question, and failed on it before the fix. |
+| `simulate`, 12 of about 8,000 seeds from 100001 | The same empty page, at a site whose uplink had not reopened yet | The site could not ask, and answered with what it had. | It refuses with `commit_unreachable` if the client is past all that it holds. A run now also has to converge to every site being connected. |
+
+## Open
+
+`simulate --seed 109676` at commit bc2a5d4 flips a bit in a checkpoint that is being served. The receiver installs it, detects the damage and stops, so one bad disk
+takes a second member out until an operator empties it. No wrong data is served. The receiver should verify a checkpoint's content before it replaces
+its store, and the sender should then check its own. The simulator still counts this as a failure.

@@ -153,6 +153,7 @@ public final class SimulationRun {
       NodeStatus status = service == null ? null : service.getStatus();
       if (status == null
           || !status.ready()
+          || Boolean.FALSE.equals(status.details().get("site_connected"))
           || status.tentativeCount() > 0
           || status.csn() < minimumCsn) {
         return false;

@@ -123,8 +123,11 @@ final class SessionReads {
         replica.getSession(key).getLastSequence() <= afterSequence
             && support.queries().isAvailable();
     boolean elsewhere = mayBeElsewhere && getWrittenSequence(context, key) > afterSequence;
+    // A client that has verdicts which this site lacks must not be told that there are no more.
+    boolean mustAsk =
+        elsewhere || (waitMillis <= 0 && replica.getSession(key).getLastSequence() < afterSequence);
     boolean askCommitGroup =
-        elsewhere || (mayBeElsewhere && (waitMillis <= 0 || context.token().findMark(key) == null));
+        mustAsk || (mayBeElsewhere && (waitMillis <= 0 || context.token().findMark(key) == null));
     support
         .waiters()
         .awaitVerdicts(
@@ -171,8 +174,7 @@ final class SessionReads {
               if (askCommitGroup) {
                 // Without evidence of a verdict, an unreachable group must not fail the request.
                 listRemotely.accept(
-                    _ -> respondEmpty.run(),
-                    elsewhere ? responder::refuse : _ -> respondEmpty.run());
+                    _ -> respondEmpty.run(), mustAsk ? responder::refuse : _ -> respondEmpty.run());
               } else {
                 respondEmpty.run();
               }

@@ -27,6 +27,9 @@ final class SimulatedLink implements Link {
   private long unconsumedBytes;
   private boolean deliveryScheduled;
 
+  /** Incremented to cancel the scheduled delivery. */
+  private long deliveryEpoch;
+
   /** The connection has ended at this end's kernel. */
   private boolean disconnected;
 
@@ -109,6 +112,19 @@ final class SimulatedLink implements Link {
     sendPacket(0, SimulatedLink::abort);
   }
 
+  /** Reschedules the queued packets after the removal of the route's bandwidth limit. */
+  void removeTransmissionDelays() {
+    busyUntilNanos = simulation.getNowNanos();
+    for (int remainingCount = packets.size(); remainingCount > 0; remainingCount--) {
+      Packet packet = packets.remove();
+      long arrivalNanos = Math.min(packet.arrivalNanos(), busyUntilNanos + route.drawDelayNanos());
+      packets.add(new Packet(arrivalNanos, 0, packet.byteCount(), packet.onArrival()));
+    }
+    deliveryEpoch++;
+    deliveryScheduled = false;
+    scheduleDelivery();
+  }
+
   private void acceptConnection(Channel channel) {
     SimulatedProcess process = simulation.getNode(nodeName).getProcess();
     Binding listener = process == null ? null : process.getSockets().getListener(channel);
@@ -169,6 +185,9 @@ final class SimulatedLink implements Link {
 
   private void sendPacket(int byteCount, Consumer<SimulatedLink> onArrival) {
     long transmissionNanos = route.recordMessage(byteCount);
+    if (transmissionNanos > 0) {
+      route.addThrottledLink(this);
+    }
     busyUntilNanos = Math.max(busyUntilNanos, simulation.getNowNanos()) + transmissionNanos;
     packets.add(
         new Packet(
@@ -180,14 +199,18 @@ final class SimulatedLink implements Link {
     Packet first = packets.peek();
     if (first != null && !deliveryScheduled) {
       deliveryScheduled = true;
+      long epoch = deliveryEpoch;
       simulation.scheduleNanos(
-          first.arrivalNanos() - simulation.getNowNanos(), this::deliverFirstPacket);
+          first.arrivalNanos() - simulation.getNowNanos(), () -> deliverFirstPacket(epoch));
     }
   }
 
-  private void deliverFirstPacket() {
+  private void deliverFirstPacket(long epoch) {
+    if (epoch != deliveryEpoch) {
+      return;
+    }
     if (route.isCut()) {
-      route.runAfterHeal(this::deliverFirstPacket);
+      route.runAfterHeal(() -> deliverFirstPacket(epoch));
       return;
     }
     deliveryScheduled = false;

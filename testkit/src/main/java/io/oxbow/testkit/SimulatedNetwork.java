@@ -4,8 +4,10 @@ import static io.oxbow.testkit.Simulation.NANOS_PER_MILLI;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -61,10 +63,13 @@ public final class SimulatedNetwork {
     getRoute(second, first).delayNanos = delayNanos;
   }
 
-  /** Limits each direction of each link between two nodes; 0 removes the limit. */
+  /**
+   * Limits each direction of each link between two nodes. A {@code bytesPerSecond} of 0 removes the
+   * limit, also for queued packets.
+   */
   public void setBandwidth(String first, String second, long bytesPerSecond) {
-    getRoute(first, second).bytesPerSecond = bytesPerSecond;
-    getRoute(second, first).bytesPerSecond = bytesPerSecond;
+    getRoute(first, second).setBandwidth(bytesPerSecond);
+    getRoute(second, first).setBandwidth(bytesPerSecond);
   }
 
   /** Closes the links between two nodes at both ends, losing the messages in flight. */
@@ -92,6 +97,7 @@ public final class SimulatedNetwork {
   /** One direction between two nodes. */
   final class Route {
     private final List<Runnable> retransmissions = new ArrayList<>();
+    private final Set<SimulatedLink> throttledLinks = new LinkedHashSet<>();
     private boolean cut;
     private long delayNanos = DEFAULT_DELAY_NANOS;
     private long bytesPerSecond;
@@ -113,6 +119,18 @@ public final class SimulatedNetwork {
 
     void runAfterHeal(Runnable retransmission) {
       retransmissions.add(retransmission);
+    }
+
+    void addThrottledLink(SimulatedLink link) {
+      throttledLinks.add(link);
+    }
+
+    private void setBandwidth(long newBytesPerSecond) {
+      bytesPerSecond = newBytesPerSecond;
+      if (newBytesPerSecond == 0) {
+        throttledLinks.forEach(SimulatedLink::removeTransmissionDelays);
+        throttledLinks.clear();
+      }
     }
 
     private void heal() {

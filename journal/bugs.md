@@ -14,8 +14,10 @@ A seed reproduces its failure at the parent of the commit that fixed it. Bugs th
 | Code review; `ReadApiTest` | One request could close a site node's query link, again and again for 3 s | Two valid session tokens merged into one that the commit node refused as malformed. | The merged token has a limit, well below that of the decoder. |
 | Code review; `RejectionIndexTest` | A site predicted success for a write whose required write it knew to be rejected | The index of recent rejections ignored a verdict that a retry had brought from another site. | Such a verdict drops the session from the index. |
 
-Two failures were faults of the test. The workload let a shared reservation draw on one site's own partition, so another site's release was rightly
+Three failures were faults of the test. The workload let a shared reservation draw on one site's own partition, so another site's release was rightly
 `forbidden`, which the model does not know. And the fault injector could back up a disk after flipping a bit in it, and restore it later (seed 619).
+In seed 101710 a commit member caught up 0.8 s after the timeout, because packets queued on a throttled link stayed throttled for 90 s after the fault
+had ended. Ending the fault now releases them; the timeout is unchanged.
 
 ## Found on real processes
 

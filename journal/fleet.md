@@ -1,0 +1,56 @@
+# The whole fleet
+
+905 processes on 80 machines; [docs/capacity.md](../docs/capacity.md) has the setup and the final figures. The machines are 8-core virtual machines, 3 ms apart, with traffic tunnelled in software.
+Their speed differs, and the commit group moved to the less contended ones after run 3. Each run is single, and most contain several changes, so few gains are isolated.
+
+## Every run
+
+| # | Sites, cut | Build or change | Result | Violations |
+| --- | --- | --- | --- | --- |
+| 1a | 30, 12 | `3ba3fdf` | Healed in 17.3 s; 281,000 verdicts/s; 22 bytes per write | 0 |
+| 1b | 30, 12 | Site nodes with C1 only, on other machines | 35.6 s; connected nodes 167 MB in place of 232 | 0 |
+| 1c | 30, 12 | Huge pages and a larger young generation, on other machines | 18.0 s; no gain | 0 |
+| 2 | 300, 120 | `91d0729` | **17,000 writes/s**, less than the live load. Healed after 360 s, only because that load ended at 150 s | Not checked |
+| 3 | 300, 0 | The same, for profiling | Fell to about 15,000 of 40,000 writes/s. Stopped | Not checked |
+| 4 | 300, 120 | Live rounds | Holds 40,000 writes/s. The storm drained at 26,000-160,000/s. Stopped after 100 s | Not checked |
+| 5 | 300, 120 | Paced live blocks, small sections speculated at once, the key filter | 241 s; the rate fell from 330,000 to 140,000/s. Load ended at 170 s | 0 |
+| 6 | 300, 120 | Compaction scheduled after ingestion, at 48 files | **197 s**. Load ended at 175 s | 0 |
+| 7 | 300, 120 over 60 s | About `9700c9c`, a 2 GiB cache; leader's power loss, a destroyed machine, 72 snapshots | Worst site 117 s; all healed at 162 s | **23** |
+| 8 | 300, 30 flapping | `bc2a5d4`; 210 s at 40,000 writes/s | Verdict p50 110 ms, p99 231 ms | 0 |
+
+No run held the foreground limits. **Not run:** ten minutes of steady load (run 8 is three and a half); a spread storm without faults; an at-once storm with faults, or with the 2 GiB cache.
+In runs 5 and 6 `wire_bytes_per_write` is too low, because the proxies stop counting when the load ends.
+
+## What only showed at scale
+
+**Live commands ran one at a time.** A command was speculated only after earlier commands of its replica sets had been applied. With 30 sites that costs little. With 180, each live command shares a site
+with its predecessor, so one worker did everything at 40 µs a write, half of it in store reads. The commands' queue then filled the pipeline budget, and backlog got nothing. The first guess, too many tiny commands, was wrong:
+there were only 215 a second. The leader now dispatches the live lane in rounds of up to eight commands with no site in common. That alone took the group from 15,000 to the full 40,000 writes/s.
+
+**Tiny blocks occupied the leader.** A site sent a block every 4 ms if it had a write, so most held one or two. In run 4 the leader's machine spent 30% of its time in the kernel while its workers used 1.3 cores.
+Credits now name an interval that bounds the fleet's block rate. It costs latency: up to 20 ms at 300 sites, and 40 ms during a drain. Creating a zstd context for each block was 10% of the workers' time; it is now reused.
+
+**Compaction did not start.** In run 5, members had over 500 table files although level 0's trigger was 96, and store reads took three quarters of the leader's workers. One member compacted normally and was 60% idle.
+The suspected cause is that RocksDB looks for a compaction while the ingestion still reserves its key range, and then not again; that was not confirmed in its source. With a request after each ingestion, and a trigger of 48, two members had 46 and 95
+files where they were sampled. The drain still slows as the store grows, from 280,000 to 160,000 backlog writes/s in run 6.
+
+**The checker walked a partition for every scan.** With an index of scanned prefixes, 58 million writes take 6.5 minutes in place of 11. It used 7-10 GB of memory.
+
+## The 23 violations of run 7
+
+All are `ExactlyOneVerdict`: the final audit asked a node for a session's last verdicts again, and got none. Every write had had its verdict once, and all 5,440 replica digests equal the model.
+The audit took a failed request for an empty page, and the pattern is that of idle connections to the destroyed machine:
+
+- All 23 are at five nodes of the replaced machine, and are the audit's first requests to each: one at three nodes, all ten at two.
+- There are none at its four nodes that scanners prefer, or at the three others of cut sites, which the heal watcher polls. The driver had been using those connections since the fault.
+
+The audit now repeats a request that gets no response. The history does not record why a request failed, and the run was not repeated, so this is likely and not proven.
+
+## Open
+
+- The drain is bound by the members' processors, at 18 µs per write in run 6. In run 5's profile of a follower, workers took 43%, compaction 29%, and the serial stage and sorting 7% each.
+- Live bytes in flight count against the backlog's budget, which stayed near its 1 MiB minimum because the pipeline's latency was above its 40 ms target. A slow group can therefore still starve backlog.
+- For some seconds after a new fleet's load starts, a few sites wait up to 23 s for verdicts. The JVMs are still compiling then, but the cause was not established.
+- An acknowledgement crosses the 3 ms network twice, on site machines that are half busy. How much of its p99 is the product's was not separated.
+- Rebuilding a commit member runs at 19 MB/s.
+- The data-size runs used the build of run 4, before the key filter, which reads the store's keys in the background after a restart.

@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
  * @param sessionToken empty if the response had none
  */
 public record HttpReply(int status, String sessionToken, byte[] body) {
-  static final HttpReply NO_RESPONSE = new HttpReply(0, "", new byte[0]);
+  public static final HttpReply NO_RESPONSE = new HttpReply(0, "", new byte[0]);
 
   public boolean isSuccess() {
     return status / 100 == 2;

@@ -30,6 +30,7 @@ public final class FinalAudit {
   private static final long CONVERGENCE_TIMEOUT_MICROS = 120_000_000;
   private static final long REQUEST_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_SCAN_ATTEMPTS = 10;
+  private static final int MAX_PAGE_ATTEMPTS = 100;
   private static final int MAX_CONCURRENT_SCANS = 16;
   private static final int PAGE_LIMIT = 10_000;
 
@@ -130,11 +131,7 @@ public final class FinalAudit {
       long sequence = Math.max(0, session.getValue() - refetchedCount);
       while (sequence < session.getValue()) {
         String path = ApiMessages.getVerdictsPath(session.getKey(), sequence);
-        List<JsonObject> page =
-            client
-                .fetchPath(nodeIndex, path, REQUEST_TIMEOUT_MILLIS)
-                .parseBody()
-                .getObjects("verdicts");
+        List<JsonObject> page = fetchVerdictPage(client, nodeIndex, path);
         if (page.isEmpty() || page.getLast().getInteger("sequence") != sequence + page.size()) {
           String node = client.getNodes().get(nodeIndex).name();
           driver.recordEvent(new MissingVerdict(node, session.getKey(), sequence + 1));
@@ -144,6 +141,23 @@ public final class FinalAudit {
         sequence += page.size();
       }
     }
+  }
+
+  /**
+   * Repeats a request that gets no response. Idle connections to a machine that was replaced fail
+   * one by one on their next use, which says nothing about the node's verdicts.
+   */
+  private static List<JsonObject> fetchVerdictPage(SiteClient client, int nodeIndex, String path) {
+    long deadlineMicros = WallClock.getMicros() + REQUEST_TIMEOUT_MILLIS * 1_000;
+    HttpReply reply = client.fetchPath(nodeIndex, path, REQUEST_TIMEOUT_MILLIS);
+    for (int attempt = 1;
+        attempt < MAX_PAGE_ATTEMPTS
+            && WallClock.getMicros() < deadlineMicros
+            && reply.status() == HttpReply.NO_RESPONSE.status();
+        attempt++) {
+      reply = client.fetchPath(nodeIndex, path, REQUEST_TIMEOUT_MILLIS);
+    }
+    return reply.parseBody().getObjects("verdicts");
   }
 
   private void recordDigest(Fleet.Node node, String partition) {

@@ -29,6 +29,7 @@ had ended. Ending the fault now releases them; the timeout is unchanged.
 | Trial of the manual | After a restore, the next restart of a site ran writes again that the restore had lost | The committed vector went back, so committed entries in the last segment of the tentative log counted as tentative. | The old vector is stored before the new history is installed. A repair that salvages such a segment consults it too; no test covers that. |
 | `torture`, 30 minutes, seed 221852718759876 | `ExactlyOneVerdict`: a site listed no verdict for the last writes of a scanner that had roamed | They had committed through another site, and the request had no token that said so. | An empty page is confirmed with the commit group. The simulator now asks the same question, and failed on it before the fix. |
 | `simulate`, 12 of about 8,000 seeds from 100001 | The same empty page, at a site whose uplink had not reopened yet | The site could not ask, and answered with what it had. | It refuses with `commit_unreachable` if the client is past all that it holds. A run now also has to converge to every site being connected. |
+| `simulate`, seed 109752, 1 of 10,000 | A commit node stopped while it served the feed | A flipped bit in the last synced chunks of the feed log, followed by a power loss, passed for a torn tail, and the index still named them. | Recovery empties the feed log if its index reaches past its chunks. |
 
 ## Open
 

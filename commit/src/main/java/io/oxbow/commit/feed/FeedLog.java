@@ -237,7 +237,11 @@ public final class FeedLog implements AutoCloseable {
       }
       lastToCsn = generation.toCsn();
     }
-    if (lastToCsn != storeCsn || generationsByToCsn.isEmpty()) {
+    // Damage to the last synced chunks can pass for a torn tail. Their positions would be reused.
+    if (lastToCsn != storeCsn
+        || generationsByToCsn.isEmpty()
+        || generationsByToCsn.lastEntry().getValue().directoryPosition()
+            >= chunkLog.getEndPosition()) {
       reset(storeCsn);
     } else {
       startCsn = generationsByToCsn.firstEntry().getValue().fromCsn();

@@ -123,7 +123,14 @@ public final class CommitNode implements NodeService {
             settings.pipeline(),
             settings.retention(),
             new ExecutionPipeline.Components(
-                executorLoop, state, feedLog, feed, log, stateMachine::reportResult));
+                executorLoop,
+                state,
+                feedLog,
+                feed,
+                log,
+                nodeName,
+                settings.link(),
+                stateMachine::reportResult));
     admission =
         new Admission(
             environment,
@@ -317,6 +324,7 @@ public final class CommitNode implements NodeService {
 
     @Override
     public void onLeaderChanged(long term, @Nullable String leader) {
+      pipeline.onLeaderChanged(leader);
       environment
           .getMainLoop()
           .execute(

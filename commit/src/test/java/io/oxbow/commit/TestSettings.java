@@ -37,7 +37,8 @@ final class TestSettings {
             random.nextInt(100, 2000),
             1L << 30,
             random.nextInt(3),
-            20);
+            20,
+            1 << random.nextInt(11));
     FeedSettings feed =
         new FeedSettings(2 << 10, maxFrameBytes, 8 << 10, 50, 1000, random.nextInt(500), 2);
     return new CommitSettings(

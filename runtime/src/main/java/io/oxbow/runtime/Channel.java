@@ -13,7 +13,9 @@ public enum Channel {
   /** To any commit node: frames, snapshots and queries. */
   FEED(5),
   /** To any commit node: one comparison of a key range. */
-  DIGEST(6);
+  DIGEST(6),
+  /** Between commit nodes: the effects that the leader computed. */
+  EFFECTS(7);
 
   private final int wireId;
 

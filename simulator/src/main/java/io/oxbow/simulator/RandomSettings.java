@@ -111,7 +111,8 @@ final class RandomSettings {
         drawLimit(200, defaults.durableMillis()),
         defaults.maxCompactionDebtBytes(),
         defaults.minEpochMillis(),
-        defaults.maxEpochMillis());
+        defaults.maxEpochMillis(),
+        drawLimit(1, defaults.sharedCommandBytes()));
   }
 
   private FeedSettings drawFeedSettings() {

@@ -43,6 +43,7 @@ public final class SimulationRun {
           "digest_matches",
           "consensus_checkpoints_fetched",
           "commit_duplicates",
+          "commit_shared_commands",
           "commit_skipped_blocks");
 
   private final Simulation simulation;

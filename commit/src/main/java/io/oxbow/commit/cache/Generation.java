@@ -21,9 +21,10 @@ public final class Generation {
   private final @Nullable PartitionChanges[] recentPartitions =
       new PartitionChanges[RECENT_PARTITION_SLOTS];
 
-  private List<PartitionChanges> epochPartitions = new ArrayList<>();
+  private final ChangedPartitions epochPartitions = new ChangedPartitions();
+  private final ChangedPartitions commandPartitions = new ChangedPartitions();
   private @Nullable PartitionChanges lastPartition;
-  private long epochStartAddress = 1;
+
   private long sizeBytes;
   private long largestPartitionBytes;
 
@@ -49,9 +50,8 @@ public final class Generation {
   /** Records that the cache entry at {@code address} is a change that the store lacks. */
   public void addChange(RecordKey key, long address, int entryBytes) {
     PartitionChanges changes = getOrCreatePartition(key);
-    if (changes.getLastAddress() < epochStartAddress) {
-      epochPartitions.add(changes);
-    }
+    epochPartitions.recordChange(changes);
+    commandPartitions.recordChange(changes);
     changes.addAddress(address, entryBytes);
     sizeBytes += entryBytes;
     largestPartitionBytes = Math.max(largestPartitionBytes, changes.getSizeBytes());
@@ -62,12 +62,12 @@ public final class Generation {
     sizeBytes += entryBytes;
   }
 
-  /** Returns the partitions that changed since the last call, and starts again at that address. */
-  public List<PartitionChanges> takeEpochPartitions(long endAddress) {
-    List<PartitionChanges> taken = epochPartitions;
-    epochPartitions = new ArrayList<>();
-    epochStartAddress = endAddress;
-    return taken;
+  public ChangedPartitions getEpochPartitions() {
+    return epochPartitions;
+  }
+
+  public ChangedPartitions getCommandPartitions() {
+    return commandPartitions;
   }
 
   private PartitionChanges getOrCreatePartition(RecordKey key) {

@@ -55,6 +55,16 @@ public final class KeyFilter {
     return loaded && 2 * setBitCount < sampleCount * Long.SIZE;
   }
 
+  /**
+   * Loads the words of the first {@code count} {@link RecordKey#getLocalityHash}es into the
+   * processor's cache. The loads are independent, so their misses overlap.
+   */
+  public void prefetchWords(int[] localityHashes, int count) {
+    for (int index = 0; index < count; index++) {
+      var _ = (long) WORD.getOpaque(words, localityHashes[index] & (words.length - 1));
+    }
+  }
+
   public void add(RecordKey key) {
     int index = getWordIndex(key);
     long bits = getBits(key);

@@ -118,6 +118,13 @@ public final class RecordCache {
     return buckets[localityHash & (buckets.length - 1)] >>> FILTER_BITS >= minAddress;
   }
 
+  /** Does for the buckets what {@link KeyFilter#prefetchWords} does. Any thread may call this. */
+  public void prefetchBuckets(int[] localityHashes, int count) {
+    for (int index = 0; index < count; index++) {
+      var _ = (long) BUCKET.getOpaque(buckets, localityHashes[index] & (buckets.length - 1));
+    }
+  }
+
   /**
    * Appends a version of {@code key}, and returns its address.
    *

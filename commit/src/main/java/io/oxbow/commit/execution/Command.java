@@ -30,6 +30,11 @@ public record Command(long timeMillis, long memoryBytes, List<Section> sections)
   /** One submission. The leader derives {@code replicaSet} from the authenticated site. */
   public record Section(Kind kind, String replicaSet, long submitterId, byte[] payload) {}
 
+  /** Returns whether all sections are uploads, of whose results only the leader needs any. */
+  boolean isUploadOnly() {
+    return sections.stream().allMatch(section -> section.kind() == Kind.UPLOAD);
+  }
+
   public byte[] encode() {
     ByteWriter output =
         new ByteWriter(sections.stream().mapToInt(section -> section.payload().length + 48).sum());

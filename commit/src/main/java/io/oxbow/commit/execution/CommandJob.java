@@ -16,7 +16,7 @@ import java.util.Map;
  * The execution of one command. A worker constructs it, which decodes the command and runs it
  * against a recent state; the executor loop then calls {@link #commit} in log order.
  */
-final class CommandJob {
+final class CommandJob implements PreparedCommand {
   /** A key may depend on an earlier read, so each batch of reads can uncover another. */
   private static final int MAX_SPECULATIVE_PASSES = 4;
 
@@ -54,19 +54,19 @@ final class CommandJob {
   }
 
   /** Runs the final pass after the applied state, and adds its changes to {@code generation}. */
-  CommandPass commit(Generation generation, ExecutionMetrics metrics) {
+  @Override
+  public Summary commit(Generation generation, ExecutionMetrics metrics) {
     AppliedState applied = state.getApplied();
     records.endSpeculation();
     VerdictWriter verdicts = new VerdictWriter(state, records, timeMillis);
     CommandPass pass = new CommandPass(records, runner, verdicts, applied.catalog(), applied.csn());
     pass.run(sections);
     records.install(generation);
-    metrics.verdicts().add(pass.getVerdictCount());
-    metrics.duplicates().add(pass.getDuplicateCount());
+
     metrics.executions().add(runner.getExecutionCount());
     metrics.serialExecutions().add(runner.getExecutionCount() - speculativeExecutionCount);
     metrics.storeReads().add(records.getStoreReadCount());
-    return pass;
+    return pass.createSummary();
   }
 
   private PendingWrite prepareWrite(Write write) {

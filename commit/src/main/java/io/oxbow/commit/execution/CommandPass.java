@@ -60,24 +60,9 @@ final class CommandPass {
     this.csn = csn;
   }
 
-  Catalog getCatalog() {
-    return catalog;
-  }
-
-  long getCsn() {
-    return csn;
-  }
-
-  int getVerdictCount() {
-    return verdictCount;
-  }
-
-  int getDuplicateCount() {
-    return duplicateCount;
-  }
-
-  CommandResult createResult(long term) {
-    return new CommandResult(term, skippedLinkIds, directResults);
+  PreparedCommand.Summary createSummary() {
+    return new PreparedCommand.Summary(
+        csn, catalog, verdictCount, duplicateCount, skippedLinkIds, directResults);
   }
 
   void run(List<DecodedSection> sections) {

@@ -11,6 +11,7 @@ record ExecutionMetrics(
     Counter serialExecutions,
     Counter storeReads,
     Counter skippedBlocks,
+    Counter sharedCommands,
     Counter stalls) {
 
   ExecutionMetrics(Metrics metrics) {
@@ -21,6 +22,7 @@ record ExecutionMetrics(
         metrics.getCounter("commit_serial_executions", "Runs of a write on the executor loop"),
         metrics.getCounter("commit_store_reads", "Reads that missed the write-back cache"),
         metrics.getCounter("commit_skipped_blocks", "Blocks that were out of order or malformed"),
+        metrics.getCounter("commit_shared_commands", "Commands whose effects came from the leader"),
         metrics.getCounter("commit_flush_stalls", "Times that execution waited for a flush"));
   }
 }

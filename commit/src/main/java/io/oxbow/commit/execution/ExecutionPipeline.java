@@ -1,7 +1,11 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.RecordCache;
+import io.oxbow.commit.effects.EffectPublisher;
+import io.oxbow.commit.effects.EffectSubscriber;
+import io.oxbow.commit.execution.PreparedCommand.Summary;
 import io.oxbow.commit.execution.SpeculationQueue.QueuedCommand;
 import io.oxbow.commit.feed.Epoch;
 import io.oxbow.commit.feed.FeedLog;
@@ -14,6 +18,7 @@ import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
+import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
@@ -24,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The serial stage: it commits speculated commands in log order into the cache, and hands the
@@ -38,6 +44,8 @@ public final class ExecutionPipeline {
       FeedLog feedLog,
       FeedServer feed,
       ReplicatedLog log,
+      String nodeName,
+      MessageLink.Timeouts linkTimeouts,
       Consumer<CommandResult> onApplied) {}
 
   /** Where a checkpoint stands in the log and in the commit order. */
@@ -50,6 +58,8 @@ public final class ExecutionPipeline {
   private final CommitState state;
   private final Executor workers;
   private final GenerationFlusher flusher;
+  private final EffectPublisher publisher;
+  private final EffectSubscriber subscriber;
   private final ExecutionMetrics metrics;
   private SpeculationQueue queue;
 
@@ -79,6 +89,21 @@ public final class ExecutionPipeline {
     flusher =
         new GenerationFlusher(
             environment, settings, retention, state, components.feedLog(), components.log());
+    publisher =
+        new EffectPublisher(
+            environment,
+            components.linkTimeouts(),
+            state,
+            components.log(),
+            settings.sharedCommandBytes());
+    subscriber =
+        new EffectSubscriber(
+            environment,
+            loop,
+            components.linkTimeouts(),
+            components.nodeName(),
+            components.log(),
+            this::releaseAnsweredCommands);
     metrics = new ExecutionMetrics(environment.getMetrics());
     queue = createQueue();
     startFromApplied();
@@ -99,6 +124,10 @@ public final class ExecutionPipeline {
   /** Any thread may call this. */
   public long getCompactionDebtBytes() {
     return flusher.getCompactionDebtBytes();
+  }
+
+  public void onLeaderChanged(@Nullable String leader) {
+    subscriber.onLeaderChanged(leader);
   }
 
   public void addEntries(List<CommittedEntry> entries) {
@@ -156,7 +185,16 @@ public final class ExecutionPipeline {
 
   private SpeculationQueue createQueue() {
     return new SpeculationQueue(
-        loop, workers, settings.workerThreadCount(), state, this::applyPreparedCommands);
+        loop,
+        workers,
+        settings.workerThreadCount(),
+        state,
+        subscriber,
+        this::applyPreparedCommands);
+  }
+
+  private void releaseAnsweredCommands() {
+    queue.releaseAnsweredCommands();
   }
 
   private void startFromApplied() {
@@ -175,23 +213,52 @@ public final class ExecutionPipeline {
         metrics.stalls().increment();
         return;
       }
-      long appliedIndex = state.getApplied().index();
-      Invariants.check(
-          next.index == appliedIndex + 1, "entry %s follows entry %s", next.index, appliedIndex);
+
       Generation generation = generations.getLast();
-      CommandPass pass = next.job.commit(generation, metrics);
-      publishState(next.index, pass.getCsn(), pass.getCatalog());
-      queue.removeApplied();
-      components.log().acknowledgeDelivery(next.index);
-      CommandResult result = pass.createResult(next.command.sections().isEmpty() ? 0 : next.term);
-      metrics.skippedBlocks().add(result.skippedLinkIds().size());
-      components.onApplied().accept(result);
+      applyCommand(next, next.job, generation);
       if (generation.getSizeBytes() >= settings.getGenerationLimitBytes()
           || generation.getLargestPartitionBytes() >= settings.generationPartitionBytes()) {
         closeGeneration();
       }
       closeEpochIfDue();
     }
+  }
+
+  private void applyCommand(QueuedCommand queued, PreparedCommand job, Generation generation) {
+    AppliedState before = state.getApplied();
+    Invariants.check(
+        queued.index == before.index() + 1,
+        "entry %s follows entry %s",
+        queued.index,
+        before.index());
+    long generationBytes = generation.getSizeBytes();
+    Summary summary = job.commit(generation, metrics);
+    publishState(queued.index, summary.csn(), summary.catalog());
+    AppliedState after = state.getApplied();
+    List<PartitionChanges> partitions =
+        generation.getCommandPartitions().takePartitions(after.endAddress());
+    if (publisher.isAwaited(queued.sizeBytes) && queued.command.isUploadOnly()) {
+      publisher.publishEffects(
+          new EffectPublisher.AppliedCommand(
+              before,
+              after,
+              partitions,
+              generation.getSizeBytes() - generationBytes,
+              summary.verdictCount(),
+              summary.duplicateCount()));
+    }
+    queue.removeApplied();
+    components.log().acknowledgeDelivery(queued.index);
+    metrics.verdicts().add(summary.verdictCount());
+    metrics.duplicates().add(summary.duplicateCount());
+    metrics.skippedBlocks().add(summary.skippedLinkIds().size());
+    components
+        .onApplied()
+        .accept(
+            new CommandResult(
+                queued.command.sections().isEmpty() ? 0 : queued.term,
+                summary.skippedLinkIds(),
+                summary.directResults()));
   }
 
   private long getMaxUnflushedBytes() {
@@ -243,7 +310,7 @@ public final class ExecutionPipeline {
               new Epoch(
                   epochStartAddress,
                   applied,
-                  generations.getLast().takeEpochPartitions(applied.endAddress())));
+                  generations.getLast().getEpochPartitions().takePartitions(applied.endAddress())));
       epochStartCsn = applied.csn();
       epochStartMillis = clock.getMonotonicMillis();
     }

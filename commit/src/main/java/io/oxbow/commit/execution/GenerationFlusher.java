@@ -117,7 +117,7 @@ final class GenerationFlusher {
           for (Part part : parts) {
             workers.execute(
                 () -> {
-                  preparePart(part, end.window(), ingest);
+                  preparePart(part, end, ingest);
                   loop.execute(
                       () -> {
                         step.pendingPartCount--;
@@ -151,16 +151,21 @@ final class GenerationFlusher {
     return parts;
   }
 
-  private void preparePart(Part part, CacheWindow window, boolean ingest) {
+  private void preparePart(Part part, AppliedState end, boolean ingest) {
+    CacheWindow window = end.window();
     EffectBatch batch = new EffectBatch(Math.toIntExact(part.sizeBytes));
     for (PartitionChanges changes : part.partitions) {
-      long[] sorted = EntrySorter.sortLatest(window, changes.copyAddresses(0, Long.MAX_VALUE - 1));
+      long[] sorted = EntrySorter.sortLatest(window, changes.copyAddresses(0, end.endAddress()));
       for (long address : sorted) {
         window.copyTo(address, batch);
       }
       String partition = changes.getPartition();
       if (!partition.equals(SessionRecord.PARTITION)) {
-        part.chunks.put(partition, ChunkEncoder.encodeChunks(partition, window, sorted));
+        part.chunks.put(
+            partition,
+            changes.listEncodedRanges(0, end.endAddress()).isEmpty()
+                ? ChunkEncoder.encodeChunks(partition, window, sorted)
+                : ChunkEncoder.encodeChanges(changes, window, 0, end.endAddress()));
       }
     }
     if (ingest) {

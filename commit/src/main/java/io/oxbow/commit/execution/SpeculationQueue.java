@@ -1,8 +1,10 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.effects.EffectSubscriber;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.engine.WriteExecutor;
+import io.oxbow.replication.wire.CommandEffects;
 import io.oxbow.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * earlier commands of its replica sets have been applied: one site's blocks share most of their hot
  * keys, so an earlier start would only be repeated. Small sections are exempt: consecutive live
  * commands nearly always share a replica set, and waiting would put a round trip to a worker
- * between any two of them. Owned by the executor loop.
+ * between any two of them. A follower waits for the leader's effects of a large command, and
+ * speculates it only if they do not come. Owned by the executor loop.
  */
 final class SpeculationQueue {
   /** Speculated commands hold their records on the heap, so their number is bounded. */
@@ -45,10 +48,12 @@ final class SpeculationQueue {
   private final EventLoop loop;
   private final Executor workers;
   private final CommitState state;
+  private final EffectSubscriber leaderEffects;
   private final int maxStartedWeight;
   private final Runnable onPrepared;
   private final Deque<QueuedCommand> commands = new ArrayDeque<>();
   private final Map<String, Deque<QueuedCommand>> commandsBySet = new HashMap<>();
+  private final Queue<QueuedCommand> awaitingLeader = new ArrayDeque<>();
   private final NavigableSet<QueuedCommand> startable = new TreeSet<>(LOG_ORDER);
 
   /** Started commands that no worker has taken. The earliest delays the most others. */
@@ -62,27 +67,37 @@ final class SpeculationQueue {
     final long index;
     final long term;
     final Command command;
+    final int sizeBytes;
     private final Set<String> replicaSets = new LinkedHashSet<>();
     private final int weight;
     private int blockedSetCount;
+    private boolean awaitsLeader;
+    private @Nullable CommandEffects effects;
     private @Nullable WriteExecutor executor;
-    @Nullable CommandJob job;
+    @Nullable PreparedCommand job;
 
     QueuedCommand(CommittedEntry entry) {
       index = entry.index();
       term = entry.term();
       command = Command.decode(entry.command());
+      sizeBytes = entry.command().length;
       for (Command.Section section : command.sections()) {
         if (section.payload().length > SMALL_SECTION_BYTES) {
           replicaSets.add(section.replicaSet());
         }
       }
-      weight = Math.clamp(entry.command().length / SMALL_SECTION_BYTES, 1, MAX_COMMAND_WEIGHT);
+      weight = Math.clamp(sizeBytes / SMALL_SECTION_BYTES, 1, MAX_COMMAND_WEIGHT);
     }
   }
 
   SpeculationQueue(
-      EventLoop loop, Executor workers, int workerCount, CommitState state, Runnable onPrepared) {
+      EventLoop loop,
+      Executor workers,
+      int workerCount,
+      CommitState state,
+      EffectSubscriber leaderEffects,
+      Runnable onPrepared) {
+    this.leaderEffects = leaderEffects;
     this.loop = loop;
     this.workers = workers;
     this.state = state;
@@ -103,8 +118,23 @@ final class SpeculationQueue {
       queued.blockedSetCount += ofSet.isEmpty() ? 0 : 1;
       ofSet.add(queued);
     }
-    if (queued.blockedSetCount == 0) {
-      startable.add(queued);
+    queued.awaitsLeader =
+        queued.command.isUploadOnly() && leaderEffects.awaitEffects(queued.index, queued.sizeBytes);
+    if (queued.awaitsLeader) {
+      awaitingLeader.add(queued);
+    } else {
+      takeEffects(queued);
+    }
+    startCommands();
+  }
+
+  /** Starts the commands for which the leader has answered, or no longer will. */
+  void releaseAnsweredCommands() {
+    for (QueuedCommand next;
+        (next = awaitingLeader.peek()) != null
+            && !leaderEffects.awaitEffects(next.index, next.sizeBytes); ) {
+      next.awaitsLeader = false;
+      takeEffects(awaitingLeader.remove());
     }
     startCommands();
   }
@@ -127,13 +157,20 @@ final class SpeculationQueue {
     startCommands();
   }
 
+  private void takeEffects(QueuedCommand queued) {
+    queued.effects = leaderEffects.takeEffects(queued.index);
+    if (queued.effects != null || queued.blockedSetCount == 0) {
+      startable.add(queued);
+    }
+  }
+
   private @Nullable Deque<QueuedCommand> releaseSuccessor(Deque<QueuedCommand> ofSet) {
     ofSet.remove();
     QueuedCommand next = ofSet.peek();
     if (next == null) {
       return null;
     }
-    if (--next.blockedSetCount == 0) {
+    if (--next.blockedSetCount == 0 && !next.awaitsLeader && next.effects == null) {
       startable.add(next);
     }
     return ofSet;
@@ -149,22 +186,26 @@ final class SpeculationQueue {
           idleExecutors.isEmpty() ? WriteExecutor.createForCommitGroup() : idleExecutors.pop();
       startedWeight += queued.weight;
       awaitingWorker.add(queued);
-      workers.execute(this::speculateEarliestCommand);
+      workers.execute(this::prepareEarliestCommand);
     }
   }
 
   /** Runs on a worker. */
-  private void speculateEarliestCommand() {
+  private void prepareEarliestCommand() {
     QueuedCommand queued = awaitingWorker.remove();
-    long memoryBytes = queued.command.memoryBytes();
-    MemoryBudget budget =
-        new MemoryBudget(memoryBytes, memoryBytes * queued.weight / WEIGHT_PER_MEMORY_BUDGET);
-    CommandJob job =
-        new CommandJob(state, queued.command, budget, Objects.requireNonNull(queued.executor));
+    PreparedCommand job =
+        queued.effects == null ? speculateCommand(queued) : new EffectsJob(state, queued.effects);
     loop.execute(
         () -> {
           queued.job = job;
           onPrepared.run();
         });
+  }
+
+  private CommandJob speculateCommand(QueuedCommand queued) {
+    long memoryBytes = queued.command.memoryBytes();
+    MemoryBudget budget =
+        new MemoryBudget(memoryBytes, memoryBytes * queued.weight / WEIGHT_PER_MEMORY_BUDGET);
+    return new CommandJob(state, queued.command, budget, Objects.requireNonNull(queued.executor));
   }
 }

@@ -1,6 +1,9 @@
 package io.oxbow.commit.feed;
 
 import io.oxbow.commit.cache.CacheWindow;
+import io.oxbow.commit.cache.EntrySorter;
+import io.oxbow.commit.cache.PartitionChanges;
+import io.oxbow.commit.cache.PartitionChanges.EncodedRange;
 import io.oxbow.replication.state.EffectChunks;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +14,28 @@ public final class ChunkEncoder {
   private static final int MAX_RAW_CHUNK_BYTES = 256 << 10;
 
   private ChunkEncoder() {}
+
+  /** Returns the chunks of the changes between two command boundaries, reusing encoded ones. */
+  public static List<byte[]> encodeChanges(
+      PartitionChanges changes, CacheWindow window, long fromAddress, long toAddress) {
+    List<byte[]> chunks = new ArrayList<>(1);
+    long address = fromAddress;
+    for (EncodedRange range : changes.listEncodedRanges(fromAddress, toAddress)) {
+      chunks.addAll(encodeLatest(changes, window, address, range.fromAddress()));
+      chunks.addAll(range.chunks());
+      address = range.toAddress();
+    }
+    chunks.addAll(encodeLatest(changes, window, address, toAddress));
+    return chunks;
+  }
+
+  private static List<byte[]> encodeLatest(
+      PartitionChanges changes, CacheWindow window, long fromAddress, long toAddress) {
+    long[] addresses = changes.copyAddresses(fromAddress, toAddress);
+    return addresses.length == 0
+        ? List.of()
+        : encodeChunks(changes.getPartition(), window, EntrySorter.sortLatest(window, addresses));
+  }
 
   public static List<byte[]> encodeChunks(String partition, CacheWindow window, long[] addresses) {
     List<byte[]> chunks = new ArrayList<>(1);

@@ -1,7 +1,5 @@
 package io.oxbow.commit.feed;
 
-import io.oxbow.commit.cache.CacheWindow;
-import io.oxbow.commit.cache.EntrySorter;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.state.AppliedState;
 import java.util.HashMap;
@@ -94,11 +92,9 @@ final class RecentChanges {
   private List<byte[]> getChunks(RetainedEpoch epoch, PartitionChunks partition) {
     List<byte[]> chunks = partition.chunks;
     if (chunks == null) {
-      CacheWindow window = state.window();
-      long[] addresses = partition.changes.copyAddresses(epoch.fromAddress(), epoch.toAddress());
       chunks =
-          ChunkEncoder.encodeChunks(
-              partition.changes.getPartition(), window, EntrySorter.sortLatest(window, addresses));
+          ChunkEncoder.encodeChanges(
+              partition.changes, state.window(), epoch.fromAddress(), epoch.toAddress());
       partition.chunks = chunks;
     }
     return chunks;

@@ -21,6 +21,8 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  * @param maxCompactionDebtBytes backlog is not admitted while compaction lags by more than this
  * @param minEpochMillis the least interval at which changes are handed to the feed
  * @param maxEpochMillis that interval while commands are queued, when coalescing pays
+ * @param sharedCommandBytes the leader sends the followers its effects of an upload command of this
+ *     compressed size, which they then need not execute
  */
 public record PipelineSettings(
     int workerThreadCount,
@@ -34,11 +36,13 @@ public record PipelineSettings(
     int durableMillis,
     long maxCompactionDebtBytes,
     int minEpochMillis,
-    int maxEpochMillis) {
+    int maxEpochMillis,
+    int sharedCommandBytes) {
 
   public static final PipelineSettings DEFAULTS =
       new PipelineSettings(
-          8, 4, 512 << 20, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 2, 20);
+          8, 4, 512 << 20, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 2, 20,
+          4 << 10);
 
   public PipelineSettings {
     checkRange("workerThreadCount", workerThreadCount, 1, 1024);
@@ -53,6 +57,7 @@ public record PipelineSettings(
     checkRange("maxCompactionDebtBytes", maxCompactionDebtBytes, 1, Long.MAX_VALUE);
     checkRange("minEpochMillis", minEpochMillis, 0, 10_000);
     checkRange("maxEpochMillis", maxEpochMillis, minEpochMillis, 10_000);
+    checkRange("sharedCommandBytes", sharedCommandBytes, 1, Integer.MAX_VALUE);
   }
 
   /** Returns the size of the filter of existing keys. */

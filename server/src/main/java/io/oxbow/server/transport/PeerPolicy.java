@@ -44,7 +44,9 @@ record PeerPolicy(
     }
     Topology.Node peer = checkPeer(hello.sourceName(), identity);
     boolean isCommitGroupChannel =
-        hello.channel() == Channel.CONSENSUS || hello.channel() == Channel.CATCH_UP;
+        hello.channel() == Channel.CONSENSUS
+            || hello.channel() == Channel.CATCH_UP
+            || hello.channel() == Channel.EFFECTS;
     if (isCommitGroupChannel && !peer.isCommitNode()) {
       throw new LinkRefusedException(
           "site node " + peer.name() + " may not use channel " + hello.channel());

@@ -1,0 +1,21 @@
+# Measurements
+
+Every benchmark run behind [docs/performance.md](../docs/performance.md), and the earlier ones. [baseline.md](baseline.md) has the comparisons with the `baseline` tag, and
+[fleet.md](fleet.md) the runs on separate machines. Unless a section says otherwise, the machine is a 32-core AMD EPYC virtual machine with Java 25 that ran nothing else.
+
+## Before tuning
+
+Single runs at `8096bdf`, with no violation in any run whose check finished.
+
+| Benchmark | Result |
+| --- | --- |
+| `storm`, 24 sites, 10 cut with 400,000 | Healed in 39.6 s. Ack p99 100 ms, live verdict p99 489 ms. Cut site node 314 MB, connected 169 MB. The cut sites used 580 of 981 CPU seconds |
+| `commit`, standard, 120 × 400,000 | 575,000 verdicts/s, 8.3 µs per write and member, live p99 363 ms, 2.8 GB. Without admission control it drained in about 103 s in place of 83; that run's check timed out |
+| `snapshot`, 1,000,000 records | 1.74 times the wire time |
+| `steady` | Longest wait 227 ms after a kill, 385 ms in a pause. 9,300 single and 46,000 batched writes/s |
+| `replay`, `disjoint` and `hot-key` | 400,000: 4.9 and 7.0 CPU seconds, 0.6 and 7.0 s stale. 4,000,000: 176 and 99 CPU seconds |
+
+`long-tail` with 12,000,000 writes at `fe58a1b`, on a machine with a load average of 40: built in 271 s, restarted in 99.6 s, healed in 177.7 s. The largest cut site node had 1.63 GB. No violation.
+
+`commit` with all five members and the driver on 16 CPUs of a machine that other work was using, single runs: `standard` with 40 sites and 16,000,000 writes made 433,000 verdicts/s, and `reservations`
+with a 2 GiB cache 419,000. Both cost 6.8 µs per write and member, with a live p99 of about 250 ms.

@@ -18,7 +18,7 @@ abstract class AccessSet implements RecordReader {
 
   private final KeyTable keys;
   private final RecordReader base;
-  private final List<KeyAccess> accesses = new ArrayList<>();
+  private final List<KeyAccess> accesses = new ArrayList<>(4);
   private @Nullable Map<RecordKey, KeyAccess> accessesByKey;
 
   AccessSet(KeyTable keys, RecordReader base) {
@@ -28,6 +28,13 @@ abstract class AccessSet implements RecordReader {
 
   /** Returns the value of the key just before the write. */
   abstract byte @Nullable [] loadInput(KeyAccess access);
+
+  final RecordKey getKey(KeyAccess access) {
+    if (access.key == null) {
+      access.key = RecordKey.wrap(keys.loadKey(access.keyNode));
+    }
+    return access.key;
+  }
 
   final byte @Nullable [] getInput(KeyAccess access) {
     if (!access.hasInput) {
@@ -43,7 +50,7 @@ abstract class AccessSet implements RecordReader {
       return keys.loadBaseValue(access.keyNode);
     }
     access.isInputFromBase = isCacheValid;
-    return base.read(access.key);
+    return base.read(getKey(access));
   }
 
   @Override
@@ -73,11 +80,11 @@ abstract class AccessSet implements RecordReader {
   final void addAccess(KeyAccess access) {
     accesses.add(access);
     if (accessesByKey != null) {
-      accessesByKey.put(access.key, access);
+      accessesByKey.put(getKey(access), access);
     } else if (accesses.size() > MAX_UNINDEXED_COUNT) {
       accessesByKey = new HashMap<>();
       for (KeyAccess other : accesses) {
-        accessesByKey.put(other.key, other);
+        accessesByKey.put(getKey(other), other);
       }
     }
   }
@@ -85,7 +92,7 @@ abstract class AccessSet implements RecordReader {
   private KeyAccess findOrAddAccess(RecordKey key) {
     KeyAccess access = findAccess(key);
     if (access == null) {
-      access = new KeyAccess(key, keys.findNode(key), NULL);
+      access = new KeyAccess(key, keys.findNode(key));
       addAccess(access);
     }
     return access;
@@ -96,7 +103,9 @@ abstract class AccessSet implements RecordReader {
       return accessesByKey.get(key);
     }
     for (KeyAccess access : accesses) {
-      if (access.key.equals(key)) {
+      if (access.keyHash == key.hashCode()
+          && (access.key != null ? access.key.equals(key) : keys.hasKey(access.keyNode, key))) {
+        access.key = key;
         return access;
       }
     }

@@ -4,6 +4,7 @@ import static io.oxbow.replay.ValueTable.NONE;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.Stamp;
+import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.PagedHeap;
 import io.oxbow.replay.memory.Treap;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +32,18 @@ final class AccessTable {
   private static final int NODE_BYTES = 48;
 
   private final PagedHeap heap;
+  private final BumpAllocator allocator;
   private final ValueTable values;
+  private final ValueTable passValues;
   private final WriteTable writes;
   private final Treap writers;
   private final Treap readers;
 
-  AccessTable(PagedHeap heap, ValueTable values, WriteTable writes) {
+  AccessTable(PagedHeap heap, BumpAllocator allocator, ValueTable passValues, WriteTable writes) {
     this.heap = heap;
-    this.values = values;
+    this.allocator = allocator;
+    this.passValues = passValues;
+    values = new ValueTable(heap);
     this.writes = writes;
     writers = new Treap(heap, 0, CHAIN_LINKS);
     readers = new Treap(heap, Treap.HEADER_BYTES, CHAIN_LINKS);
@@ -57,27 +62,36 @@ final class AccessTable {
   }
 
   private int addNode(int writeNode, KeyAccess access, Treap chain, int previous) {
-    int node = heap.allocateZeroed(NODE_BYTES);
+    int node = allocator.allocateZeroed(NODE_BYTES);
     heap.putInt(node, KEY_NODE, access.keyNode);
     heap.putInt(node, WRITE_NODE, writeNode);
-    updateNode(node, access);
+    setRead(node, access.isRead);
+    if (access.isWritten) {
+      setOutput(node, access.output);
+    }
     chain.insertAfter(access.keyNode, previous, node);
     return node;
   }
 
-  /** Records {@code access} in a node that is already in the right chain. */
-  void updateNode(int node, KeyAccess access) {
-    heap.putInt(node, IS_READ, access.isRead ? 1 : 0);
-    if (access.isWritten) {
-      heap.putInt(node, OUTPUT, values.replace(heap.getInt(node, OUTPUT), access.output));
-    }
+  void setRead(int node, boolean isRead) {
+    heap.putInt(node, IS_READ, isRead ? 1 : 0);
   }
 
-  /** Frees a node that has no observed input. */
+  void setOutput(int writer, byte @Nullable [] output) {
+    heap.putInt(writer, OUTPUT, values.replace(heap.getInt(writer, OUTPUT), output));
+  }
+
   void freeNode(int node) {
-    (isWriter(node) ? writers : readers).remove(getKeyNode(node), node);
-    values.free(heap.getInt(node, OUTPUT));
+    values.free(removeNode(node));
+  }
+
+  /** Frees a node, and returns the handle of its output, which the caller then owns. */
+  int removeNode(int node) {
+    int output = heap.getInt(node, OUTPUT);
+    (output != NONE ? writers : readers).remove(getKeyNode(node), node);
+    passValues.free(heap.getInt(node, OBSERVED_INPUT));
     heap.free(node);
+    return output;
   }
 
   int getKeyNode(int node) {
@@ -113,13 +127,25 @@ final class AccessTable {
     return values.load(heap.getInt(writer, OUTPUT));
   }
 
+  boolean matchesOutput(int writer, byte @Nullable [] value) {
+    return values.matches(heap.getInt(writer, OUTPUT), value);
+  }
+
   /** Returns whether the input that the write read is recorded, because it may have changed. */
   boolean hasObservedInput(int node) {
     return heap.getInt(node, OBSERVED_INPUT) != NONE;
   }
 
   void setObservedInput(int node, byte @Nullable [] input) {
-    heap.putInt(node, OBSERVED_INPUT, values.replace(NONE, input));
+    heap.putInt(node, OBSERVED_INPUT, passValues.store(input));
+  }
+
+  /** Notes that the input of {@code node}, if there is one, is no longer {@code oldInput}. */
+  void invalidateNode(int node, byte @Nullable [] oldInput) {
+    if (node != NULL && isRead(node) && !hasObservedInput(node)) {
+      setObservedInput(node, oldInput);
+      writes.enqueueVisit(getWriteNode(node));
+    }
   }
 
   byte @Nullable [] takeObservedInput(int node) {
@@ -147,6 +173,11 @@ final class AccessTable {
     return node != NULL && isWriter(node)
         ? writers.getPrevious(node)
         : findPrevious(writers, keyNode, stamp);
+  }
+
+  /** Returns the access to the same key that follows {@code node}, or NULL. */
+  int findNextOfKey(int node) {
+    return findNextOfKey(getKeyNode(node), writes.getStamp(getWriteNode(node)), node);
   }
 
   /** Returns the first access after {@code stamp}, whose own access is {@code node} or NULL. */

@@ -1,11 +1,16 @@
 package io.oxbow.replay;
 
+import static io.oxbow.replay.memory.PagedHeap.NULL;
+
 import io.oxbow.engine.RecordKey;
 import org.jspecify.annotations.Nullable;
 
 /** What one execution does to one key, before an {@link AccessTable} records it. */
 final class KeyAccess {
-  final RecordKey key;
+  /** Null for an access of the previous execution until something needs the key. */
+  @Nullable RecordKey key;
+
+  final int keyHash;
 
   /** The key's node in the {@link KeyTable}, or NULL if it has none yet. */
   int keyNode;
@@ -32,8 +37,14 @@ final class KeyAccess {
 
   boolean hasOldInput;
 
-  KeyAccess(RecordKey key, int keyNode, int oldNode) {
+  /** Creates an access that the previous execution, if any, did not have. */
+  KeyAccess(RecordKey key, int keyNode) {
+    this(key.hashCode(), keyNode, NULL);
     this.key = key;
+  }
+
+  KeyAccess(int keyHash, int keyNode, int oldNode) {
+    this.keyHash = keyHash;
     this.keyNode = keyNode;
     this.oldNode = oldNode;
   }

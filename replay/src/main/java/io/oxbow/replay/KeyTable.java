@@ -1,102 +1,111 @@
 package io.oxbow.replay;
 
 import static io.oxbow.replay.ValueTable.NONE;
+import static io.oxbow.replay.memory.OrderedIndex.NO_ENTRY;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.RecordKey;
-import io.oxbow.replay.memory.BPlusTree;
+import io.oxbow.replay.memory.BumpAllocator;
+import io.oxbow.replay.memory.HashIndex;
+import io.oxbow.replay.memory.OrderedIndex;
+import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PagedHeap;
-import java.util.Arrays;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The key index in paged memory: one node per key that the tail reads or writes. Owned by one
- * thread.
+ * One node in paged memory per key that the tail reads or writes. A hash index finds them, and an
+ * ordered index lists those with a tentative value. Owned by one thread.
  *
- * <p>A pass modifies the access chains in place. Before it first modifies a key's chains, it
+ * <p>A pass modifies the access chains in place. Before it first changes a key's last writer, it
  * <em>freezes</em> the key: it saves the key's tentative value, which readers use while the pass
  * runs. Publication is then just the end of the pass, and cleanup discards the saved values.
  */
-final class KeyTable {
-  // Flags in a node. The index mirrors the first two, so that a scan skips keys without them.
+final class KeyTable implements OrderedIndex.Owner {
+  // Flags in a node. The ordered index mirrors the first two, and holds the keys that have either.
   private static final int HAS_WRITER = 1;
   private static final int HAS_VALUE_DURING_PASS = 2;
   private static final int FROZEN = 4;
+  private static final int INDEX_FLAGS = HAS_WRITER | HAS_VALUE_DURING_PASS;
+  private static final int FLAG_BITS = 8;
 
   // Offsets in a node, after the headers of its access chains.
   private static final int BASE_VALUE = AccessTable.CHAIN_HEADER_BYTES;
   private static final int BASE_EPOCH = BASE_VALUE + 4;
-  private static final int FROZEN_VALUE = BASE_EPOCH + 4;
+  private static final int OBSERVED_BASE = BASE_EPOCH + 4;
+  private static final int FROZEN_VALUE = OBSERVED_BASE + 4;
   private static final int NEXT_FROZEN = FROZEN_VALUE + 4;
-  private static final int FLAGS = NEXT_FROZEN + 4;
-  private static final int KEY_LENGTH = FLAGS + 4;
-  private static final int KEY = KEY_LENGTH + 4;
-
-  private static final int RECENT_KEY_COUNT = 1 << 12;
+  private static final int ENTRY_ID = NEXT_FROZEN + 4;
+  private static final int HASH = ENTRY_ID + 4;
+  private static final int KEY_LENGTH_AND_FLAGS = HASH + 4;
+  private static final int KEY = KEY_LENGTH_AND_FLAGS + 4;
 
   private final PagedHeap heap;
+  private final BumpAllocator allocator;
   private final ValueTable values;
   private final AccessTable accesses;
-  private final BPlusTree index;
+  private final HashIndex hashIndex = new HashIndex();
+  private final OrderedIndex orderedIndex;
 
-  // A direct-mapped cache in front of the index, by the hash of the key.
-  private final int[] recentNodes = new int[RECENT_KEY_COUNT];
-  private final int[] recentHashes = new int[RECENT_KEY_COUNT];
-
-  /** A node's base value is valid only if it was stored in this epoch. */
+  /** A node's base value is valid only if it was stored in this epoch, which is never 0. */
   private int baseEpoch = 1;
 
   private int firstFrozen;
 
-  KeyTable(PagedHeap heap, BPlusTree index, ValueTable values, AccessTable accesses) {
+  KeyTable(PageCache pages, PagedHeap heap, AccessTable accesses) {
     this.heap = heap;
-    this.index = index;
-    this.values = values;
     this.accesses = accesses;
+    allocator = new BumpAllocator(heap);
+    values = new ValueTable(heap);
+    orderedIndex = new OrderedIndex(pages, this);
   }
 
   /** Returns the node of {@code key}, or NULL. */
   int findNode(RecordKey key) {
-    int slot = getRecentSlot(key);
-    int node = recentNodes[slot];
-    if (node != NULL
-        && recentHashes[slot] == key.hashCode()
-        && Arrays.equals(loadEncodedKey(node), key.getEncoded())) {
-      return node;
-    }
-    node = index.find(key.getEncoded());
-    if (node != NULL) {
-      recentNodes[slot] = node;
-      recentHashes[slot] = key.hashCode();
-    }
-    return node;
+    return hashIndex.find(key.hashCode(), node -> hasKey(node, key));
   }
 
-  /** Returns the node of the least key from {@code encodedKey} on with a published value. */
-  int findPublishedCeiling(byte[] encodedKey, boolean isPassRunning) {
-    return index.findCeiling(encodedKey, isPassRunning ? HAS_VALUE_DURING_PASS : HAS_WRITER);
+  /** Returns false only if {@code key} has no node. See {@link HashIndex#isFirstSlotUsed}. */
+  boolean mayHaveNode(RecordKey key) {
+    return hashIndex.isFirstSlotUsed(key.hashCode());
   }
 
-  /**
-   * Adds a node for a key that has none.
-   *
-   * @param isWritten whether its first access is a writer, to spare {@link #refreshFlags} a search
-   * @param isPublished whether that access is visible at once
-   */
-  int addNode(RecordKey key, boolean isWritten, boolean isPublished) {
+  /** Returns the nodes with a published value from {@code from} on, in key order. */
+  Iterator<Integer> scanPublished(RecordKey from, boolean isPassRunning) {
+    return orderedIndex.scan(from.getEncoded(), getPublishedFlag(isPassRunning));
+  }
+
+  /** Adds a node, with no accesses, for a key that has none. */
+  int addNode(RecordKey key) {
     byte[] encoded = key.getEncoded();
-    int flags = !isWritten ? 0 : HAS_WRITER | (isPublished ? HAS_VALUE_DURING_PASS : 0);
-    int node = heap.allocate(KEY + encoded.length);
+    int node = allocator.allocate(KEY + encoded.length);
     heap.clearBytes(node, KEY);
-    heap.putInt(node, FLAGS, flags);
-    heap.putInt(node, KEY_LENGTH, encoded.length);
+    heap.putInt(node, HASH, key.hashCode());
+    heap.putInt(node, KEY_LENGTH_AND_FLAGS, encoded.length << FLAG_BITS);
     heap.putBytes(node, KEY, encoded, 0, encoded.length);
-    index.insert(encoded, node, flags);
+    hashIndex.insert(key.hashCode(), node);
     return node;
   }
 
-  RecordKey loadKey(int node) {
-    return RecordKey.wrap(loadEncodedKey(node));
+  int getHash(int node) {
+    return heap.getInt(node, HASH);
+  }
+
+  boolean hasKey(int node, RecordKey key) {
+    byte[] encoded = key.getEncoded();
+    return getKeyLength(node) == encoded.length && heap.matchesBytes(node, KEY, encoded);
+  }
+
+  @Override
+  public byte[] loadKey(int node) {
+    byte[] encoded = new byte[getKeyLength(node)];
+    heap.getBytes(node, KEY, encoded, 0, encoded.length);
+    return encoded;
+  }
+
+  @Override
+  public void setEntryId(int node, int entryId) {
+    heap.putInt(node, ENTRY_ID, entryId);
   }
 
   boolean hasBaseValue(int node) {
@@ -107,42 +116,71 @@ final class KeyTable {
     return values.load(heap.getInt(node, BASE_VALUE));
   }
 
+  /** Returns whether the base value is cached and equals {@code value}. */
+  boolean matchesBaseValue(int node, byte @Nullable [] value) {
+    return hasBaseValue(node) && values.matches(heap.getInt(node, BASE_VALUE), value);
+  }
+
   void setBaseValue(int node, byte @Nullable [] value) {
     heap.putInt(node, BASE_VALUE, values.replace(heap.getInt(node, BASE_VALUE), value));
     heap.putInt(node, BASE_EPOCH, baseEpoch);
+  }
+
+  void invalidateBaseValue(int node) {
+    heap.putInt(node, BASE_EPOCH, 0);
   }
 
   void invalidateBaseValues() {
     baseEpoch++;
   }
 
+  /** Returns whether a {@link CommitRemoval} has yet to compare the key's base value. */
+  boolean hasObservedBase(int node) {
+    return heap.getInt(node, OBSERVED_BASE) != NONE;
+  }
+
+  /** Stores the value handle {@code handle}, and returns the previous one. */
+  int swapObservedBase(int node, int handle) {
+    int previous = heap.getInt(node, OBSERVED_BASE);
+    heap.putInt(node, OBSERVED_BASE, handle);
+    return previous;
+  }
+
   boolean hasPublishedValue(int node, boolean isPassRunning) {
-    return (heap.getInt(node, FLAGS) & (isPassRunning ? HAS_VALUE_DURING_PASS : HAS_WRITER)) != 0;
+    return hasFlag(node, getPublishedFlag(isPassRunning));
   }
 
   /** Returns the tentative value of a node that {@link #hasPublishedValue}. */
   byte @Nullable [] loadPublishedValue(int node, boolean isPassRunning) {
-    return isPassRunning && isFrozen(node)
+    return isPassRunning && hasFlag(node, FROZEN)
         ? values.load(heap.getInt(node, FROZEN_VALUE))
         : accesses.loadOutput(accesses.getLastWriter(node));
   }
 
   /** Publishes the output of a writer that was just appended to the key's chain. */
   void publishAppendedValue(int node, byte @Nullable [] value) {
-    if (isFrozen(node)) {
-      setFrozenValue(node, value);
+    if (hasFlag(node, FROZEN)) {
+      heap.putInt(node, FROZEN_VALUE, values.replace(heap.getInt(node, FROZEN_VALUE), value));
     }
     refreshFlags(node);
   }
 
   /** Saves the published value, unless the running pass already has. */
   void freezeNode(int node) {
-    if (!isFrozen(node)) {
-      int lastWriter = accesses.getLastWriter(node);
-      if (lastWriter != NULL) {
-        setFrozenValue(node, accesses.loadOutput(lastWriter));
-      }
-      heap.putInt(node, FLAGS, heap.getInt(node, FLAGS) | FROZEN);
+    if (!hasFlag(node, FROZEN)) {
+      int writer = accesses.getLastWriter(node);
+      freezeNode(node, writer == NULL ? NONE : values.store(accesses.loadOutput(writer)));
+    }
+  }
+
+  /** Does the same, and takes ownership of {@code output}, the handle of the last writer. */
+  void freezeNode(int node, int output) {
+    int lengthAndFlags = heap.getInt(node, KEY_LENGTH_AND_FLAGS);
+    if ((lengthAndFlags & FROZEN) != 0) {
+      values.free(output);
+    } else {
+      heap.putInt(node, KEY_LENGTH_AND_FLAGS, lengthAndFlags | FROZEN);
+      heap.putInt(node, FROZEN_VALUE, output);
       heap.putInt(node, NEXT_FROZEN, firstFrozen);
       firstFrozen = node;
     }
@@ -157,47 +195,60 @@ final class KeyTable {
     firstFrozen = heap.getInt(node, NEXT_FROZEN);
     values.free(heap.getInt(node, FROZEN_VALUE));
     if (accesses.hasAccesses(node)) {
-      heap.putInt(node, FROZEN_VALUE, NONE);
-      heap.putInt(node, FLAGS, heap.getInt(node, FLAGS) & ~FROZEN);
+      heap.putInt(node, KEY_LENGTH_AND_FLAGS, heap.getInt(node, KEY_LENGTH_AND_FLAGS) & ~FROZEN);
       refreshFlags(node);
     } else {
-      RecordKey key = loadKey(node);
-      recentNodes[getRecentSlot(key)] = NULL;
-      index.remove(key.getEncoded());
-      values.free(heap.getInt(node, BASE_VALUE));
-      heap.free(node);
+      freeNode(node);
     }
     return true;
   }
 
-  /** Brings the flags in line with the key's writers and frozen value. */
+  /** Brings the flags and the ordered index in line with the key's writers and frozen value. */
   void refreshFlags(int node) {
-    int oldFlags = heap.getInt(node, FLAGS);
+    int old = heap.getInt(node, KEY_LENGTH_AND_FLAGS);
     boolean hasWriter = accesses.getLastWriter(node) != NULL;
     boolean hasValueDuringPass =
-        (oldFlags & FROZEN) != 0 ? heap.getInt(node, FROZEN_VALUE) != NONE : hasWriter;
+        (old & FROZEN) != 0 ? heap.getInt(node, FROZEN_VALUE) != NONE : hasWriter;
     int flags = (hasWriter ? HAS_WRITER : 0) | (hasValueDuringPass ? HAS_VALUE_DURING_PASS : 0);
-    if (flags != (oldFlags & ~FROZEN)) {
-      heap.putInt(node, FLAGS, flags | (oldFlags & FROZEN));
-      index.setFlags(loadEncodedKey(node), flags);
+    if (flags == (old & INDEX_FLAGS)) {
+      return;
+    }
+    heap.putInt(node, KEY_LENGTH_AND_FLAGS, (old & ~INDEX_FLAGS) | flags);
+    int entryId = heap.getInt(node, ENTRY_ID);
+    if (entryId == NO_ENTRY) {
+      setEntryId(node, orderedIndex.insert(loadKey(node), node, flags));
+    } else if (flags != 0) {
+      orderedIndex.setFlags(entryId, flags);
+    } else {
+      orderedIndex.remove(entryId);
+      setEntryId(node, NO_ENTRY);
     }
   }
 
-  private boolean isFrozen(int node) {
-    return (heap.getInt(node, FLAGS) & FROZEN) != 0;
+  /** Does one bounded piece of work on the ordered index, or returns false if there is none. */
+  boolean reclaimSpace() {
+    return orderedIndex.reclaimSpace();
   }
 
-  private void setFrozenValue(int node, byte @Nullable [] value) {
-    heap.putInt(node, FROZEN_VALUE, values.replace(heap.getInt(node, FROZEN_VALUE), value));
+  private void freeNode(int node) {
+    int entryId = heap.getInt(node, ENTRY_ID);
+    if (entryId != NO_ENTRY) {
+      orderedIndex.remove(entryId);
+    }
+    hashIndex.remove(getHash(node), node);
+    values.free(heap.getInt(node, BASE_VALUE));
+    heap.free(node);
   }
 
-  private byte[] loadEncodedKey(int node) {
-    byte[] encoded = new byte[heap.getInt(node, KEY_LENGTH)];
-    heap.getBytes(node, KEY, encoded, 0, encoded.length);
-    return encoded;
+  private int getKeyLength(int node) {
+    return heap.getInt(node, KEY_LENGTH_AND_FLAGS) >>> FLAG_BITS;
   }
 
-  private static int getRecentSlot(RecordKey key) {
-    return key.hashCode() & (RECENT_KEY_COUNT - 1);
+  private boolean hasFlag(int node, int flag) {
+    return (heap.getInt(node, KEY_LENGTH_AND_FLAGS) & flag) != 0;
+  }
+
+  private static int getPublishedFlag(boolean isPassRunning) {
+    return isPassRunning ? HAS_VALUE_DURING_PASS : HAS_WRITER;
   }
 }

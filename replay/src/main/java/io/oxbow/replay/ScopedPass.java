@@ -1,38 +1,55 @@
 package io.oxbow.replay;
 
 import static io.oxbow.replay.WriteTable.INSERTED;
+import static io.oxbow.replay.WriteTable.REMOVAL_STAGED;
 import static io.oxbow.replay.WriteTable.REMOVED;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Stamp;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One rebase of a {@link ScopedView}. Owned by that view's thread.
  *
- * <p>The pass first stages the rebase in the visit queue, then visits the queued writes in
- * tentative order. It maintains one invariant for every access that reads: either its input is
- * still the value that it read, or that value is recorded as its <em>observed input</em> and its
- * write is queued, or an earlier access to the same key is queued.
+ * <p>The pass first removes the committed writes ({@link CommitRemoval}), stages the rest of the
+ * rebase in the visit queue, and then visits the queued writes in tentative order. It maintains one
+ * invariant for every access that reads: either its input is still the value that it read, or that
+ * value is recorded as its <em>observed input</em> and its write is queued, or an earlier access to
+ * the same key is queued.
  *
  * <p>So whatever changes a key's value at some position invalidates only the next access to the
  * key. The visit of that access compares its observed input with the input that it has by then, and
- * carries any difference on. A write that commits as predicted moves its output into the base: its
- * successor finds the same input, and the propagation ends without a replay.
+ * carries any difference on.
  */
 final class ScopedPass {
+  /** How many changes are looked up together, so that their cache misses overlap. */
+  private static final int LOOKUP_BATCH_SIZE = 32;
+
+  private enum Phase {
+    REMOVING_COMMITS,
+    STAGING,
+    VISITING
+  }
+
   private final AbstractView view;
   private final WriteTable writes;
   private final AccessTable accesses;
   private final KeyTable keys;
   private final Rebase rebase;
+  private final CommitRemoval commitRemoval;
   private final boolean isFullReplay;
+  private Phase phase = Phase.REMOVING_COMMITS;
+
+  /** One bit for each change of the current batch whose key may be in the tail. */
+  private int candidateMask;
+
   private int changeIndex;
   private int insertionIndex;
   private int removalIndex;
-  private boolean isStaged;
   private long writeCountChange;
 
   /** The accesses of one visited write, whose inputs come from the writers before it. */
@@ -56,12 +73,12 @@ final class ScopedPass {
     }
   }
 
-  ScopedPass(
-      AbstractView view, WriteTable writes, AccessTable accesses, KeyTable keys, Rebase rebase) {
+  ScopedPass(AbstractView view, TailTables tables, Rebase rebase) {
     this.view = view;
-    this.writes = writes;
-    this.accesses = accesses;
-    this.keys = keys;
+    writes = tables.writes();
+    accesses = tables.accesses();
+    keys = tables.keys();
+    commitRemoval = new CommitRemoval(tables, rebase.committedVector());
     this.rebase = rebase;
     isFullReplay = rebase.changes() == null;
     if (isFullReplay) {
@@ -76,12 +93,21 @@ final class ScopedPass {
 
   /** Does one step, or returns false if no write is left to visit. */
   boolean runStep() {
-    if (!isStaged) {
-      if (stageNextItem()) {
+    if (phase == Phase.REMOVING_COMMITS) {
+      if (commitRemoval.removeNextWrite()) {
+        writeCountChange--;
         return true;
       }
-      writes.forEachFirstOfOrigin(this::enqueueIfCoveredOrFullReplay);
-      isStaged = true;
+      phase = Phase.STAGING;
+    }
+    if (phase == Phase.STAGING) {
+      if (stageNextChange() || commitRemoval.checkNextObservedBase() || stageNextWrite()) {
+        return true;
+      }
+      phase = Phase.VISITING;
+      if (isFullReplay) {
+        writes.forEachFirstOfOrigin(writes::enqueueVisit);
+      }
     }
     int writeNode = writes.pollVisit();
     if (writeNode != NULL) {
@@ -90,17 +116,55 @@ final class ScopedPass {
     return writeNode != NULL;
   }
 
-  private boolean stageNextItem() {
-    if (rebase.changes() != null && changeIndex < rebase.changes().size()) {
-      stageChange(rebase.changes().get(changeIndex++));
-    } else if (insertionIndex < rebase.insertions().size()) {
+  private boolean stageNextChange() {
+    List<Rebase.Change> changes = rebase.changes();
+    if (changes == null || changeIndex == changes.size()) {
+      return false;
+    }
+    int indexInBatch = changeIndex % LOOKUP_BATCH_SIZE;
+    if (indexInBatch == 0) {
+      candidateMask = findCandidates(changes);
+    }
+    Rebase.Change change = changes.get(changeIndex++);
+    // A key that was added since the batch began has no cached base and no reader to invalidate.
+    if ((candidateMask & (1 << indexInBatch)) != 0) {
+      stageChange(change);
+    }
+    return true;
+  }
+
+  private int findCandidates(List<Rebase.Change> changes) {
+    int mask = 0;
+    int count = Math.min(LOOKUP_BATCH_SIZE, changes.size() - changeIndex);
+    for (int index = 0; index < count; index++) {
+      mask |= (keys.mayHaveNode(changes.get(changeIndex + index).key()) ? 1 : 0) << index;
+    }
+    return mask;
+  }
+
+  private void stageChange(Rebase.Change change) {
+    int keyNode = keys.findNode(change.key());
+    if (keyNode == NULL || !accesses.hasAccesses(keyNode)) {
+      return;
+    }
+    // An access that read the base either has it cached in the key, or has an observed input.
+    if (!keys.hasObservedBase(keyNode)
+        && keys.hasBaseValue(keyNode)
+        && !keys.matchesBaseValue(keyNode, change.value())) {
+      accesses.invalidateNode(accesses.getFirstOfKey(keyNode), keys.loadBaseValue(keyNode));
+    }
+    keys.setBaseValue(keyNode, change.value());
+  }
+
+  private boolean stageNextWrite() {
+    if (insertionIndex < rebase.insertions().size()) {
       Rebase.Insertion insertion = rebase.insertions().get(insertionIndex++);
       writes.enqueueVisit(writes.addNode(insertion.stamp(), insertion.write(), INSERTED));
       writeCountChange++;
     } else if (removalIndex < rebase.removals().size()) {
       int writeNode = writes.findNode(rebase.removals().get(removalIndex++));
       if (writeNode != NULL) {
-        writes.setFlag(writeNode, REMOVED);
+        writes.setFlag(writeNode, REMOVAL_STAGED);
         writes.enqueueVisit(writeNode);
       }
     } else {
@@ -109,48 +173,20 @@ final class ScopedPass {
     return true;
   }
 
-  private void stageChange(Rebase.Change change) {
-    int keyNode = keys.findNode(change.key());
-    if (keyNode == NULL) {
+  private void visitWrite(int writeNode) {
+    // Each visit of a full replay queues its origin's next write, which keeps the queue short.
+    if (isFullReplay && writes.getNextOfOrigin(writeNode) != NULL) {
+      writes.enqueueVisit(writes.getNextOfOrigin(writeNode));
+    }
+    if (writes.hasFlag(writeNode, REMOVED)) {
       return;
     }
-    // An access that read the base either has it cached in the key, or has an observed input.
-    if (keys.hasBaseValue(keyNode)) {
-      byte[] oldValue = keys.loadBaseValue(keyNode);
-      if (!Arrays.equals(oldValue, change.value())) {
-        invalidateAccess(accesses.getFirstOfKey(keyNode), oldValue);
-      }
-    }
-    keys.setBaseValue(keyNode, change.value());
-  }
-
-  /** Each visit calls this for its origin's next write, which keeps the queue short. */
-  private void enqueueIfCoveredOrFullReplay(int writeNode) {
-    if (writeNode != NULL
-        && (isFullReplay || rebase.committedVector().covers(writes.getStamp(writeNode)))) {
-      writes.enqueueVisit(writeNode);
-    }
-  }
-
-  /** Notes that the input of {@code node}, if there is one, is no longer {@code oldInput}. */
-  private void invalidateAccess(int node, byte @Nullable [] oldInput) {
-    if (node != NULL && accesses.isRead(node) && !accesses.hasObservedInput(node)) {
-      accesses.setObservedInput(node, oldInput);
-      writes.enqueueVisit(accesses.getWriteNode(node));
-    }
-  }
-
-  private void visitWrite(int writeNode) {
     Visit visit = new Visit(writeNode, writes.getStamp(writeNode));
     loadOldAccesses(visit);
-    boolean isCovered = rebase.committedVector().covers(visit.stamp);
-    if (isCovered || isFullReplay) {
-      enqueueIfCoveredOrFullReplay(writes.getNextOfOrigin(writeNode));
-    }
     boolean isInserted = writes.hasFlag(writeNode, INSERTED);
-    if (isCovered || writes.hasFlag(writeNode, REMOVED)) {
-      writes.setFlag(writeNode, REMOVED);
-      writes.addModified(writeNode);
+    // The vector can still cover a write that was appended during the pass.
+    if (writes.hasFlag(writeNode, REMOVAL_STAGED) || rebase.committedVector().covers(visit.stamp)) {
+      writes.markRemoved(writeNode);
       writeCountChange--;
       recordAccesses(visit);
     } else if (isInserted || isFullReplay || hasChangedInput(visit)) {
@@ -169,7 +205,7 @@ final class ScopedPass {
     int node = writes.getFirstAccess(visit.writeNode);
     for (; node != NULL; node = accesses.getNextOfWrite(node)) {
       int keyNode = accesses.getKeyNode(node);
-      KeyAccess access = new KeyAccess(keys.loadKey(keyNode), keyNode, node);
+      KeyAccess access = new KeyAccess(keys.getHash(keyNode), keyNode, node);
       if (accesses.hasObservedInput(node)) {
         access.hasOldInput = true;
         access.oldInput = accesses.takeObservedInput(node);
@@ -190,26 +226,67 @@ final class ScopedPass {
   /** Replaces the accesses of the write's previous execution by those that it has now. */
   private void recordAccesses(Visit visit) {
     int previous = NULL;
+    boolean isListChanged = false;
     for (KeyAccess access : visit.getAccesses()) {
-      if (access.keyNode == NULL) {
-        access.keyNode = keys.addNode(access.key, access.isWritten, false);
-      } else if (!isFullReplay) {
+      int node = access.oldNode;
+      if (node != NULL && access.isWritten && accesses.isWriter(node)) {
+        updateWriter(visit, access);
+      } else if (node != NULL && access.isRead && !access.isWritten && !accesses.isWriter(node)) {
         propagateChange(visit, access);
+      } else {
+        node = replaceAccess(visit, access);
+        isListChanged = true;
       }
       cacheBaseValue(access);
-      int node = recordAccess(visit, access);
       if (node != NULL) {
-        accesses.linkInWrite(visit.writeNode, previous, node);
+        if (isListChanged) {
+          accesses.linkInWrite(visit.writeNode, previous, node);
+        }
         previous = node;
       }
     }
-    accesses.linkInWrite(visit.writeNode, previous, NULL);
+    if (isListChanged) {
+      accesses.linkInWrite(visit.writeNode, previous, NULL);
+    }
+  }
+
+  /** Records an access that writes its key, as it did in the previous execution. */
+  private void updateWriter(Visit visit, KeyAccess access) {
+    int node = access.oldNode;
+    accesses.setRead(node, access.isRead);
+    if (!accesses.matchesOutput(node, access.output)) {
+      if (!isFullReplay) {
+        accesses.invalidateNode(
+            accesses.findNextOfKey(access.keyNode, visit.stamp, node), accesses.loadOutput(node));
+      }
+      if (accesses.getLastWriter(access.keyNode) == node) {
+        keys.freezeNode(access.keyNode);
+      }
+      accesses.setOutput(node, access.output);
+    }
+  }
+
+  /** Moves {@code access} into, out of or between chains, and returns its node or NULL. */
+  private int replaceAccess(Visit visit, KeyAccess access) {
+    if (access.keyNode == NULL) {
+      access.keyNode = keys.addNode(Objects.requireNonNull(access.key));
+    } else {
+      propagateChange(visit, access);
+    }
+    keys.freezeNode(access.keyNode);
+    if (access.oldNode != NULL) {
+      accesses.freeNode(access.oldNode);
+    }
+    boolean isUsed = access.isRead || access.isWritten;
+    int node = isUsed ? accesses.insertNode(visit.writeNode, visit.stamp, access) : NULL;
+    keys.refreshFlags(access.keyNode);
+    return node;
   }
 
   /** Invalidates the key's next access if the key's value just after the write has changed. */
   private void propagateChange(Visit visit, KeyAccess access) {
     boolean wasWritten = access.oldNode != NULL && accesses.isWriter(access.oldNode);
-    if (!wasWritten && !access.isWritten && !access.hasOldInput) {
+    if (isFullReplay || (!wasWritten && !access.isWritten && !access.hasOldInput)) {
       return;
     }
     int next = accesses.findNextOfKey(access.keyNode, visit.stamp, access.oldNode);
@@ -223,7 +300,7 @@ final class ScopedPass {
       oldValue = access.hasOldInput ? access.oldInput : visit.getInput(access);
     }
     if (!Arrays.equals(oldValue, access.isWritten ? access.output : visit.getInput(access))) {
-      invalidateAccess(next, oldValue);
+      accesses.invalidateNode(next, oldValue);
     }
   }
 
@@ -231,25 +308,5 @@ final class ScopedPass {
     if (access.isInputFromBase) {
       keys.setBaseValue(access.keyNode, access.input);
     }
-  }
-
-  /** Returns the node that now holds {@code access}, or NULL if the write no longer has one. */
-  private int recordAccess(Visit visit, KeyAccess access) {
-    boolean isUsed = access.isRead || access.isWritten;
-    int oldNode = access.oldNode;
-    if (oldNode != NULL && isUsed && accesses.isWriter(oldNode) == access.isWritten) {
-      if (access.isWritten && !Arrays.equals(accesses.loadOutput(oldNode), access.output)) {
-        keys.freezeNode(access.keyNode);
-      }
-      accesses.updateNode(oldNode, access);
-      return oldNode;
-    }
-    keys.freezeNode(access.keyNode);
-    if (oldNode != NULL) {
-      accesses.freeNode(oldNode);
-    }
-    int node = isUsed ? accesses.insertNode(visit.writeNode, visit.stamp, access) : NULL;
-    keys.refreshFlags(access.keyNode);
-    return node;
   }
 }

@@ -9,15 +9,12 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
-import io.oxbow.replay.memory.BPlusTree;
-import io.oxbow.replay.memory.Blobs;
+import io.oxbow.replay.memory.OrderedIndex;
 import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PageCacheLimits;
 import io.oxbow.replay.memory.PagedHeap;
 import io.oxbow.storage.Disk;
-import java.util.Arrays;
 import java.util.Iterator;
-import java.util.NoSuchElementException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +24,13 @@ import org.jspecify.annotations.Nullable;
  * algorithm. Owned by one thread.
  *
  * <p>The tail and its index live outside the Java heap and spill to scratch files. A key may have
- * at most {@value BPlusTree#MAX_KEY_BYTES} bytes.
+ * at most {@value OrderedIndex#MAX_KEY_BYTES} bytes.
  */
 public final class ScopedView extends AbstractView {
   private final PredictionListener listener;
   private final PageCache pages;
   private final PagedHeap heap;
+  private final TailTables tables;
   private final WriteTable writes;
   private final AccessTable accesses;
   private final KeyTable keys;
@@ -52,11 +50,10 @@ public final class ScopedView extends AbstractView {
         new PageCache(
             disk, new PageCacheLimits(settings.minCacheBytes(), settings.maxCacheBytes()));
     heap = new PagedHeap(pages);
-    Blobs blobs = new Blobs(heap);
-    ValueTable values = new ValueTable(blobs);
-    writes = new WriteTable(heap, blobs);
-    accesses = new AccessTable(heap, values, writes);
-    keys = new KeyTable(heap, new BPlusTree(pages), values, accesses);
+    tables = TailTables.create(pages, heap);
+    writes = tables.writes();
+    accesses = tables.accesses();
+    keys = tables.keys();
   }
 
   public SpaceUsage getSpaceUsage() {
@@ -82,24 +79,18 @@ public final class ScopedView extends AbstractView {
 
   @Override
   public Iterator<TentativeValue> scan(RecordKey from) {
+    Iterator<Integer> keyNodes = keys.scanPublished(from, pass != null);
     return new Iterator<>() {
-      private int nextNode = keys.findPublishedCeiling(from.getEncoded(), pass != null);
-
       @Override
       public boolean hasNext() {
-        return nextNode != NULL;
+        return keyNodes.hasNext();
       }
 
       @Override
       public TentativeValue next() {
-        if (nextNode == NULL) {
-          throw new NoSuchElementException();
-        }
-        RecordKey key = keys.loadKey(nextNode);
-        byte[] value = keys.loadPublishedValue(nextNode, pass != null);
-        byte[] successor = Arrays.copyOf(key.getEncoded(), key.getEncoded().length + 1);
-        nextNode = keys.findPublishedCeiling(successor, pass != null);
-        return new TentativeValue(key, value);
+        int keyNode = keyNodes.next();
+        return new TentativeValue(
+            RecordKey.wrap(keys.loadKey(keyNode)), keys.loadPublishedValue(keyNode, pass != null));
       }
     };
   }
@@ -155,7 +146,7 @@ public final class ScopedView extends AbstractView {
 
   private int appendAccess(int writeNode, KeyAccess access) {
     if (access.keyNode == NULL) {
-      access.keyNode = keys.addNode(access.key, access.isWritten, true);
+      access.keyNode = keys.addNode(Objects.requireNonNull(access.key));
     }
     if (access.isInputFromBase) {
       keys.setBaseValue(access.keyNode, access.input);
@@ -173,7 +164,7 @@ public final class ScopedView extends AbstractView {
 
   @Override
   void startPass(Rebase rebase) {
-    pass = new ScopedPass(this, writes, accesses, keys, rebase);
+    pass = new ScopedPass(this, tables, rebase);
   }
 
   @Override
@@ -211,7 +202,9 @@ public final class ScopedView extends AbstractView {
 
   @Override
   boolean reclaimSpace() {
-    return pages.reclaimSpace();
+    // Neither may starve the other while rebases follow one another.
+    boolean hasMovedKeys = keys.reclaimSpace();
+    return pages.reclaimSpace() || hasMovedKeys;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
 import io.oxbow.replay.memory.Blobs;
+import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.PagedHeap;
 import io.oxbow.replay.memory.Treap;
 import java.util.Arrays;
@@ -28,7 +29,10 @@ final class WriteTable {
   /** The write leaves the tail when the running pass is published, or has left it. */
   static final int REMOVED = 2;
 
-  private static final int QUEUED = 4;
+  /** The running pass will remove the write when it visits it. */
+  static final int REMOVAL_STAGED = 4;
+
+  private static final int QUEUED = 8;
   private static final int FLAG_BITS = 8;
 
   // Offsets in a node.
@@ -41,41 +45,43 @@ final class WriteTable {
   private static final int FIRST_ACCESS = 32;
   private static final int NEXT_MODIFIED = 36;
   private static final int ORIGIN_LINKS = 40;
-  private static final int QUEUE_LINKS = ORIGIN_LINKS + Treap.LINK_BYTES;
-  private static final int NODE_BYTES = QUEUE_LINKS + Treap.LINK_BYTES;
-
+  private static final int NODE_BYTES = 64;
   private static final int OWNER_BYTES = 16;
 
   private final PagedHeap heap;
-  private final Blobs blobs;
+  private final BumpAllocator allocator;
+  private final BumpAllocator ownerAllocator;
+  private final Blobs bodies;
+  private final Blobs predictions;
   private final Treap originOrder;
-  private final Treap queueOrder;
   private final Map<Long, Integer> ownersByOriginId = new TreeMap<>();
-  private final int queue;
+  private final VisitQueue queue = new VisitQueue();
   private int firstModified;
   private int lastModified;
 
-  WriteTable(PagedHeap heap, Blobs blobs) {
+  WriteTable(PagedHeap heap, BumpAllocator allocator) {
     this.heap = heap;
-    this.blobs = blobs;
+    this.allocator = allocator;
+    ownerAllocator = new BumpAllocator(heap);
+    bodies = new Blobs(heap);
+    predictions = new Blobs(heap);
     originOrder = new Treap(heap, 0, ORIGIN_LINKS);
-    queueOrder = new Treap(heap, 0, QUEUE_LINKS);
-    queue = heap.allocateZeroed(OWNER_BYTES);
   }
 
   /** Adds a node with no prediction and no accesses. */
   int addNode(Stamp stamp, Write write, int flags) {
     int owner =
-        ownersByOriginId.computeIfAbsent(stamp.originId(), _ -> heap.allocateZeroed(OWNER_BYTES));
+        ownersByOriginId.computeIfAbsent(
+            stamp.originId(), _ -> ownerAllocator.allocateZeroed(OWNER_BYTES));
     int previous = originOrder.findLast(owner, node -> compareStamp(node, stamp) <= 0);
     if (previous != NULL && compareStamp(previous, stamp) == 0) {
       throw new IllegalStateException("the tail already holds " + stamp);
     }
-    int node = heap.allocateZeroed(NODE_BYTES);
+    int node = allocator.allocateZeroed(NODE_BYTES);
     heap.putLong(node, TIMESTAMP, stamp.timestamp());
     heap.putLong(node, ORIGIN_ID, stamp.originId());
     heap.putInt(node, INDEX_AND_FLAGS, (stamp.index() << FLAG_BITS) | flags);
-    heap.putInt(node, WRITE, blobs.store(write.getBuffer(), write.getOffset(), write.getLength()));
+    heap.putInt(node, WRITE, bodies.store(write.getBuffer(), write.getOffset(), write.getLength()));
     originOrder.insertAfter(owner, previous, node);
     return node;
   }
@@ -89,9 +95,9 @@ final class WriteTable {
       ownersByOriginId.remove(originId);
       heap.free(owner);
     }
-    blobs.free(heap.getInt(node, WRITE));
+    bodies.free(heap.getInt(node, WRITE));
     if (heap.getInt(node, PREDICTION) != NULL) {
-      blobs.free(heap.getInt(node, PREDICTION));
+      predictions.free(heap.getInt(node, PREDICTION));
     }
     heap.free(node);
   }
@@ -127,7 +133,7 @@ final class WriteTable {
   }
 
   Write loadWrite(int node) {
-    return Write.wrap(blobs.load(heap.getInt(node, WRITE)));
+    return Write.wrap(bodies.load(heap.getInt(node, WRITE)));
   }
 
   int getFirstAccess(int node) {
@@ -158,11 +164,11 @@ final class WriteTable {
   boolean updatePrediction(int node, Prediction prediction) {
     byte[] encoded = encodePrediction(prediction);
     int oldBlob = heap.getInt(node, PREDICTION);
-    if (oldBlob != NULL && Arrays.equals(blobs.load(oldBlob), encoded)) {
+    if (oldBlob != NULL && predictions.matches(oldBlob, encoded)) {
       return false;
     }
     heap.putInt(node, SUPERSEDED_PREDICTION, oldBlob);
-    heap.putInt(node, PREDICTION, blobs.store(encoded));
+    heap.putInt(node, PREDICTION, predictions.store(encoded));
     return true;
   }
 
@@ -182,7 +188,7 @@ final class WriteTable {
       return null;
     }
     Prediction prediction = decodePrediction(blob);
-    blobs.free(blob);
+    predictions.free(blob);
     heap.putInt(node, SUPERSEDED_PREDICTION, NULL);
     return prediction;
   }
@@ -199,7 +205,7 @@ final class WriteTable {
   }
 
   private Prediction decodePrediction(int blob) {
-    byte[] encoded = blobs.load(blob);
+    byte[] encoded = predictions.load(blob);
     Outcome outcome = Outcome.fromCode(encoded[0]);
     byte[] payload = encoded.length == 1 ? null : Arrays.copyOfRange(encoded, 1, encoded.length);
     return outcome == Outcome.CONFLICT
@@ -211,20 +217,23 @@ final class WriteTable {
   void enqueueVisit(int node) {
     if (!hasFlag(node, QUEUED)) {
       setFlag(node, QUEUED);
-      Stamp stamp = getStamp(node);
-      int previous = queueOrder.findLast(queue, other -> compareStamp(other, stamp) < 0);
-      queueOrder.insertAfter(queue, previous, node);
+      queue.add(getStamp(node), node);
     }
   }
 
   /** Removes and returns the earliest node of the visit queue, or NULL. */
   int pollVisit() {
-    int node = queueOrder.getFirst(queue);
+    int node = queue.poll();
     if (node != NULL) {
-      queueOrder.remove(queue, node);
       clearFlag(node, QUEUED);
     }
     return node;
+  }
+
+  /** Marks a write whose accesses are gone, so that the cleanup after publication frees it. */
+  void markRemoved(int node) {
+    setFlag(node, REMOVED);
+    addModified(node);
   }
 
   /** Lists a node that needs cleanup after publication. A pass does so once per node at most. */

@@ -48,7 +48,7 @@ final class RandomHistory implements AutoCloseable {
     random = new SplittableRandom(seed);
     program = new RandomProgram(seed, 2 << random.nextInt(10), 1 + random.nextInt(6));
     maxBatchSize = 2 << random.nextInt(seed % 32 == 0 ? 3 : 6);
-    long cacheBytes = seed % 8 == 0 ? 4096L << (seed % 32 == 0 ? 2 : 6) : 1 << 24;
+    long cacheBytes = seed % 8 == 0 ? 16_384L << (seed % 32 == 0 ? 2 : 6) : 1 << 24;
     view =
         new ScopedView(
             this::runInView,

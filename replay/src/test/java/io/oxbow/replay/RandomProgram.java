@@ -26,7 +26,7 @@ record RandomProgram(long seed, int keyCount, int valueCount) implements WriteRu
   private static final Caller CALLER = new Caller("tester", "id", Role.ADMIN, Caller.ANY_SITE);
 
   static Write createWrite(long sequence) {
-    return createWrite(sequence, Map.of("padding", "p".repeat(sequence % 53 == 0 ? 9000 : 1)));
+    return createWrite(sequence, Map.of("padding", "p".repeat(sequence % 53 == 0 ? 20_000 : 1)));
   }
 
   static Write createWrite(long sequence, Map<String, ?> args) {
@@ -42,7 +42,7 @@ record RandomProgram(long seed, int keyCount, int valueCount) implements WriteRu
   /** Returns a value, or null for a deletion. */
   byte[] chooseValue(SplittableRandom random) {
     int index = random.nextInt(valueCount + 1);
-    return index == 0 ? null : Values.fromJava("v".repeat(index == 5 ? 5000 : index));
+    return index == 0 ? null : Values.fromJava("v".repeat(index == 5 ? 17_000 : index));
   }
 
   @Override

@@ -58,7 +58,7 @@ class ScopedViewTest {
       runRebase(createRebase(Map.of("hot", count), count));
     }
     assertThat(view.getCounters().replayCount()).isZero();
-    assertThat(view.getCounters().stepCount()).isLessThan(TAIL_LENGTH + 2 * 50);
+    assertThat(view.getCounters().stepCount()).isEqualTo(TAIL_LENGTH + 2 * 50);
     assertThat(view.get(createKey("hot"))).isNull();
   }
 
@@ -77,7 +77,7 @@ class ScopedViewTest {
     appendIncrements("hot", "other", TAIL_LENGTH);
     runRebase(createRebase(Map.of("hot", 1L), 1));
     assertThat(view.getCounters().replayCount()).isZero();
-    assertThat(view.getCounters().stepCount()).isEqualTo(2);
+    assertThat(view.getCounters().stepCount()).isEqualTo(3);
   }
 
   @Test

@@ -1,26 +1,26 @@
 package io.oxbow.replay.memory;
 
 import io.oxbow.replay.memory.IndexPage.Entry;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
- * An ordered map from byte strings to nonzero integers in a {@link PageCache}. Owned by one thread.
- *
- * <p>Each entry has up to three flags, and an inner entry has the union of the flags below it, so
- * {@link #findCeiling} skips unflagged entries without visiting them. The key of an inner page's
- * first entry is ignored. Pages are freed when empty and never merged.
+ * An ordered map from byte strings to non-negative integers in a {@link PageCache}. It only grows,
+ * and is freed as a whole. The key of an inner page's first entry is ignored. Owned by one thread.
  */
-public final class BPlusTree {
+final class BPlusTree {
   /** The result of a search that finds nothing. */
-  public static final int NOT_FOUND = 0;
+  static final int NOT_FOUND = -1;
 
   /** The longest key. Three such entries fit in a page, which guarantees that splits succeed. */
-  public static final int MAX_KEY_BYTES = 1024;
+  static final int MAX_KEY_BYTES = 1024;
 
-  private static final int MAX_HEIGHT = 64;
+  private static final int MAX_HEIGHT = 16;
   private static final int SPLIT_THRESHOLD_BYTES = PageCache.PAGE_BYTES * 3 / 4;
 
   private final PageCache pages;
+  private final List<Integer> pageNumbers = new ArrayList<>();
 
   // The path of the last descent by level, where leaves are level 0.
   private final int[] pathPages = new int[MAX_HEIGHT];
@@ -29,25 +29,20 @@ public final class BPlusTree {
   private int rootPage;
   private int rootLevel;
 
-  public BPlusTree(PageCache pages) {
+  BPlusTree(PageCache pages) {
     this.pages = pages;
     rootPage = createPage(List.of());
   }
 
-  /** Returns the value of {@code key}, or {@link #NOT_FOUND}. */
-  public int find(byte[] key) {
-    return descend(IndexKey.of(key)) ? readPage(pathPages[0]).getValue(pathIndexes[0]) : NOT_FOUND;
-  }
-
-  /** Returns the value of the least key from {@code key} on with any of {@code flags}, if any. */
-  public int findCeiling(byte[] key, int flags) {
-    descend(IndexKey.of(key));
+  /** Returns the first value from {@code key} on that satisfies {@code isMatch}, if any. */
+  int findCeiling(IndexKey key, IntPredicate isMatch) {
+    descend(key);
     int level = 0;
     while (level <= rootLevel) {
       IndexPage page = readPage(pathPages[level]);
       int index = pathIndexes[level];
       int count = page.getEntryCount();
-      while (index < count && (page.getFlags(index) & flags) == 0) {
+      while (level == 0 && index < count && !isMatch.test(page.getValue(index))) {
         index++;
       }
       if (index == count) {
@@ -55,50 +50,30 @@ public final class BPlusTree {
       } else if (level == 0) {
         return page.getValue(index);
       } else {
-        pathIndexes[level--] = index;
-        pathPages[level] = page.getValue(index);
+        pathPages[--level] = page.getValue(index);
         pathIndexes[level] = 0;
       }
     }
     return NOT_FOUND;
   }
 
-  /** Adds {@code key}, which must be absent. */
-  public void insert(byte[] key, int value, int flags) {
-    IndexKey indexKey = IndexKey.of(key);
-    if (key.length > MAX_KEY_BYTES || descend(indexKey)) {
+  /** Adds {@code key}, or replaces its value. */
+  void put(IndexKey key, int value) {
+    if (key.length() > MAX_KEY_BYTES) {
       throw new IllegalArgumentException(
-          "key of " + key.length + " bytes is present or exceeds " + MAX_KEY_BYTES + " bytes");
+          "key of " + key.length() + " bytes exceeds " + MAX_KEY_BYTES + " bytes");
     }
-    updateAncestorFlags(0, flags, 0);
-    insertAtLevel(0, pathIndexes[0], new Entry(indexKey, value, flags));
+    if (descend(key)) {
+      writePage(pathPages[0]).setValue(pathIndexes[0], value);
+    } else {
+      insertAtLevel(0, pathIndexes[0], new Entry(key, value));
+    }
   }
 
-  /** Replaces the flags of {@code key}, which must be present. */
-  public void setFlags(byte[] key, int flags) {
-    descendToPresentKey(key);
-    IndexPage leaf = writePage(pathPages[0]);
-    int oldFlags = leaf.getFlags(pathIndexes[0]);
-    leaf.setFlags(pathIndexes[0], flags);
-    updateAncestorFlags(0, flags & ~oldFlags, oldFlags & ~flags);
-  }
-
-  /** Removes {@code key}, which must be present. */
-  public void remove(byte[] key) {
-    descendToPresentKey(key);
-    int oldFlags = readPage(pathPages[0]).getFlags(pathIndexes[0]);
-    int level = 0;
-    while (level < rootLevel && readPage(pathPages[level]).getEntryCount() == 1) {
-      pages.freePage(pathPages[level++]);
-    }
-    writePage(pathPages[level]).remove(pathIndexes[level]);
-    updateAncestorFlags(level, 0, oldFlags);
-    while (rootLevel > 0 && readPage(rootPage).getEntryCount() == 1) {
-      int child = readPage(rootPage).getValue(0);
-      pages.freePage(rootPage);
-      rootPage = child;
-      rootLevel--;
-    }
+  /** Frees the tree without reading it. */
+  void freePages() {
+    pageNumbers.forEach(pages::freePage);
+    pageNumbers.clear();
   }
 
   /** Sets the path to where the key is or belongs, and returns whether it is present. */
@@ -117,25 +92,6 @@ public final class BPlusTree {
     return result >= 0;
   }
 
-  private void descendToPresentKey(byte[] key) {
-    if (!descend(IndexKey.of(key))) {
-      throw new IllegalArgumentException("key of " + key.length + " bytes is absent");
-    }
-  }
-
-  /** Propagates upward that an entry of the path's page at {@code level} gained and lost flags. */
-  private void updateAncestorFlags(int level, int addedFlags, int removedFlags) {
-    for (; level < rootLevel; level++) {
-      removedFlags &= ~readPage(pathPages[level]).findFlags(removedFlags);
-      int oldFlags = readPage(pathPages[level + 1]).getFlags(pathIndexes[level + 1]);
-      int newFlags = (oldFlags | addedFlags) & ~removedFlags;
-      if (newFlags == oldFlags) {
-        return;
-      }
-      writePage(pathPages[level + 1]).setFlags(pathIndexes[level + 1], newFlags);
-    }
-  }
-
   private void insertAtLevel(int level, int index, Entry entry) {
     IndexPage page = writePage(pathPages[level]);
     if (page.tryInsert(index, entry)) {
@@ -148,20 +104,18 @@ public final class BPlusTree {
     if (leftCount == entries.size()) {
       return;
     }
-    Entry left = createInnerEntry(entries.getFirst(), pathPages[level]);
     Entry right =
-        createInnerEntry(
-            entries.get(leftCount), createPage(entries.subList(leftCount, entries.size())));
+        new Entry(
+            entries.get(leftCount).key(), createPage(entries.subList(leftCount, entries.size())));
     if (level == rootLevel) {
-      rootPage = createPage(List.of(left, right));
+      rootPage = createPage(List.of(new Entry(entries.getFirst().key(), rootPage), right));
       rootLevel++;
     } else {
-      writePage(pathPages[level + 1]).setFlags(pathIndexes[level + 1], left.flags());
       insertAtLevel(level + 1, pathIndexes[level + 1] + 1, right);
     }
   }
 
-  /** Returns how many of {@code entries} stay in their page: all if compaction frees enough. */
+  /** Returns how many of {@code entries} stay in their page: all if only its prefix changes. */
   private static int chooseLeftCount(List<Entry> entries, int insertedIndex) {
     int totalBytes = 0;
     for (Entry entry : entries) {
@@ -181,13 +135,9 @@ public final class BPlusTree {
     return Math.min(leftCount, entries.size() - 1);
   }
 
-  private Entry createInnerEntry(Entry firstEntry, int childPage) {
-    int flags = readPage(childPage).findFlags(IndexPage.FLAG_MASK);
-    return new Entry(firstEntry.key(), childPage, flags);
-  }
-
   private int createPage(List<Entry> entries) {
     int pageNumber = pages.allocatePage();
+    pageNumbers.add(pageNumber);
     writePage(pageNumber).replaceEntries(entries);
     return pageNumber;
   }

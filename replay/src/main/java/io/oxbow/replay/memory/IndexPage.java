@@ -14,12 +14,10 @@ import java.util.List;
  *
  * <p>The header holds a prefix that all keys share. Sorted slots grow up from the header, and
  * entries, each a value and a whole key, grow down from the end. A slot holds the key's
- * <em>head</em>, which is its first six bytes after the prefix, then the entry's offset and flags.
- * Cache misses dominate a search, and heads let it read one entry instead of six.
+ * <em>head</em>, which is its first six bytes after the prefix, then the entry's offset. Cache
+ * misses dominate a search, and heads let it read one entry instead of nine.
  */
 record IndexPage(long pointer) {
-  static final int FLAG_MASK = 7;
-
   // Offsets in the header.
   private static final int ENTRY_COUNT = 0;
   private static final int LOWEST_ENTRY = 4;
@@ -34,11 +32,10 @@ record IndexPage(long pointer) {
   private static final int KEY_WORDS = 8;
 
   private static final int HEAD_SHIFT = 16;
-  private static final int ENTRY_OFFSET_MASK = ((1 << HEAD_SHIFT) - 1) & ~FLAG_MASK;
-  private static final int SLOTS_PER_CACHE_LINE = 8;
+  private static final int ENTRY_OFFSET_MASK = (1 << HEAD_SHIFT) - 1;
 
   /** An entry outside any page. */
-  record Entry(IndexKey key, int value, int flags) {
+  record Entry(IndexKey key, int value) {
     /** Returns the size with the slot. */
     int getSizeBytes() {
       return Long.BYTES + KEY_WORDS + key.words().length * Long.BYTES;
@@ -53,22 +50,8 @@ record IndexPage(long pointer) {
     return getInt(getEntryPointer(index) + VALUE);
   }
 
-  int getFlags(int index) {
-    return (int) getLong(getSlotPointer(index)) & FLAG_MASK;
-  }
-
-  void setFlags(int index, int flags) {
-    long slot = getSlotPointer(index);
-    putLong(slot, (getLong(slot) & ~FLAG_MASK) | flags);
-  }
-
-  /** Returns those of {@code mask} that any entry has. */
-  int findFlags(int mask) {
-    int found = 0;
-    for (int index = getEntryCount() - 1; index >= 0 && found != mask; index--) {
-      found |= getFlags(index) & mask;
-    }
-    return found;
+  void setValue(int index, int value) {
+    putInt(getEntryPointer(index) + VALUE, value);
   }
 
   /** Searches the entries from {@code low} on, with the result of {@code Arrays.binarySearch}. */
@@ -79,21 +62,14 @@ record IndexPage(long pointer) {
       return -(prefixOrder > 0 ? low : count) - 1;
     }
     long head = computeHead(key);
-    // The loads of this scan are independent, so their cache misses overlap.
-    int start = low;
-    for (int index = start + SLOTS_PER_CACHE_LINE; index < count; index += SLOTS_PER_CACHE_LINE) {
-      low += (int) ((getHead(index) - head) >> 63) & SLOTS_PER_CACHE_LINE;
-    }
-    while (low < count && getHead(low) < head) {
-      low++;
-    }
-    int high = low - 1;
-    while (high + 1 < count && getHead(high + 1) == head) {
-      high++;
-    }
+    int high = count - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      int order = compareEntry(getEntryPointer(middle), key);
+      long middleHead = getHead(middle);
+      int order =
+          middleHead != head
+              ? Long.compare(middleHead, head)
+              : compareEntry(getEntryPointer(middle), key);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -139,8 +115,7 @@ record IndexPage(long pointer) {
       return false;
     }
     moveSlots(index, index + 1, count - index);
-    putLong(
-        getSlotPointer(index), (computeHead(entry.key()) << HEAD_SHIFT) | offset | entry.flags());
+    putLong(getSlotPointer(index), (computeHead(entry.key()) << HEAD_SHIFT) | offset);
     putInt(pointer + ENTRY_COUNT, count + 1);
     putInt(pointer + LOWEST_ENTRY, offset);
     putInt(pointer + offset + VALUE, entry.value());
@@ -150,13 +125,6 @@ record IndexPage(long pointer) {
       putLong(pointer + offset + KEY_WORDS + (long) word * Long.BYTES, words[word]);
     }
     return true;
-  }
-
-  /** Removes an entry. Its bytes stay in use until {@link #replaceEntries}. */
-  void remove(int index) {
-    int count = getEntryCount() - 1;
-    moveSlots(index + 1, index, count - index);
-    putInt(pointer + ENTRY_COUNT, count);
   }
 
   List<Entry> copyEntries() {
@@ -169,7 +137,7 @@ record IndexPage(long pointer) {
       for (int word = 0; word < words.length; word++) {
         words[word] = getLong(entry + KEY_WORDS + (long) word * Long.BYTES);
       }
-      entries.add(new Entry(new IndexKey(words, keyLength), getValue(index), getFlags(index)));
+      entries.add(new Entry(new IndexKey(words, keyLength), getValue(index)));
     }
     return entries;
   }

@@ -3,8 +3,12 @@ package io.oxbow.replay.memory;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * Access to cache frames by pointer. A constant segment lets the compiler drop the bounds and
@@ -14,7 +18,18 @@ import java.lang.foreign.MemorySegment;
 final class NativeMemory {
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
+  private static final VarHandle ARRAY_LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
   private NativeMemory() {}
+
+  static short getShort(long pointer) {
+    return ALL.get(JAVA_SHORT_UNALIGNED, pointer);
+  }
+
+  static void putShort(long pointer, short value) {
+    ALL.set(JAVA_SHORT_UNALIGNED, pointer, value);
+  }
 
   static int getInt(long pointer) {
     return ALL.get(JAVA_INT_UNALIGNED, pointer);
@@ -40,6 +55,26 @@ final class NativeMemory {
   static void putBytes(long pointer, byte[] source, int sourceOffset, int length) {
     checkWithinPage(pointer, length);
     MemorySegment.copy(source, sourceOffset, ALL, JAVA_BYTE, pointer, length);
+  }
+
+  /** Returns whether the memory at {@code pointer} starts with {@code bytes}. */
+  static boolean matchesBytes(long pointer, byte[] bytes) {
+    checkWithinPage(pointer, bytes.length);
+    int lastOffset = bytes.length - Long.BYTES;
+    if (lastOffset < 0) {
+      for (int offset = 0; offset < bytes.length; offset++) {
+        if (ALL.get(JAVA_BYTE, pointer + offset) != bytes[offset]) {
+          return false;
+        }
+      }
+      return true;
+    }
+    for (int offset = 0; offset < lastOffset; offset += Long.BYTES) {
+      if (getLong(pointer + offset) != (long) ARRAY_LONGS.get(bytes, offset)) {
+        return false;
+      }
+    }
+    return getLong(pointer + lastOffset) == (long) ARRAY_LONGS.get(bytes, lastOffset);
   }
 
   /** Copies between ranges that may overlap. */

@@ -12,18 +12,18 @@ import java.util.BitSet;
  * 0 is never allocated.
  */
 public final class PageCache implements AutoCloseable {
-  public static final int PAGE_BYTES = 4096;
+  public static final int PAGE_BYTES = 16 << 10;
 
   /** All that the addresses of a {@link PagedHeap} can reach. */
-  private static final int MAX_PAGE_COUNT = 1 << 24;
+  private static final int MAX_PAGE_COUNT = 1 << 22;
 
   // A page's mapping is the pointer to its frame plus these bits, or 0 if it is not resident.
   private static final long REFERENCED = 1;
   private static final long DIRTY = 2;
 
   private static final int MAX_SECOND_CHANCES = 256;
-  private static final int SPARE_FRAME_COUNT = 8 * Slab.FRAME_COUNT;
-  private static final int MAX_LOADS_PER_RECLAIM = 32;
+  private static final int SPARE_FRAME_COUNT = 2 * Slab.FRAME_COUNT;
+  private static final int MAX_LOADS_PER_RECLAIM = 16;
 
   private final PageCacheLimits limits;
   private final ScratchFiles files;
@@ -31,8 +31,8 @@ public final class PageCache implements AutoCloseable {
   private final BitSet slabsWithRoom = new BitSet();
   private Extent[] extents = new Extent[0];
 
-  /** The page table by extent. An access that sets no bit reads nothing else. */
-  private long[][] mappings = new long[0][];
+  /** The page table. An access that sets no bit reads nothing else. */
+  private long[] mappings = new long[0];
 
   private Slab[] slabs = new Slab[1];
   private int slabCount;
@@ -43,7 +43,7 @@ public final class PageCache implements AutoCloseable {
 
   /** The state of the consecutive pages that share one scratch file. */
   private static final class Extent {
-    static final int PAGE_BITS = 11;
+    static final int PAGE_BITS = 9;
     static final int PAGE_COUNT = 1 << PAGE_BITS;
 
     final int[] frameByPage = new int[PAGE_COUNT];
@@ -99,8 +99,9 @@ public final class PageCache implements AutoCloseable {
     }
     extents = Arrays.copyOf(extents, extents.length + 1);
     extents[extents.length - 1] = new Extent();
-    mappings = Arrays.copyOf(mappings, extents.length);
-    mappings[extents.length - 1] = new long[Extent.PAGE_COUNT];
+    if (mappings.length < extents.length * Extent.PAGE_COUNT) {
+      mappings = Arrays.copyOf(mappings, Math.max(Extent.PAGE_COUNT, 2 * mappings.length));
+    }
   }
 
   void freePage(int page) {
@@ -284,11 +285,11 @@ public final class PageCache implements AutoCloseable {
   }
 
   private long getMapping(int page) {
-    return mappings[page >>> Extent.PAGE_BITS][getIndexInExtent(page)];
+    return mappings[page];
   }
 
   private void setMapping(int page, long mapping) {
-    mappings[page >>> Extent.PAGE_BITS][getIndexInExtent(page)] = mapping;
+    mappings[page] = mapping;
   }
 
   private int getPageInFrame(int frame) {
@@ -319,7 +320,7 @@ public final class PageCache implements AutoCloseable {
   @Override
   public void close() {
     // A later access then throws, where a stale mapping would touch freed memory.
-    mappings = new long[0][];
+    mappings = new long[0];
     while (slabCount > 0) {
       slabs[--slabCount].free();
     }

@@ -25,7 +25,13 @@ class PagedHeapTest {
     }
 
     void checkAndFree(Blobs blobs) {
-      assertThat(Arrays.mismatch(blobs.load(address), createContent(seed, length))).isEqualTo(-1);
+      byte[] content = createContent(seed, length);
+      assertThat(Arrays.mismatch(blobs.load(address), content)).isEqualTo(-1);
+      assertThat(blobs.matches(address, content)).isTrue();
+      if (length > 0) {
+        content[Math.floorMod(seed * 31 / 7, length)]++;
+        assertThat(blobs.matches(address, content)).isFalse();
+      }
       blobs.free(address);
     }
 
@@ -43,7 +49,7 @@ class PagedHeapTest {
       PagedHeap heap = new PagedHeap(pages);
       Blobs blobs = new Blobs(heap);
       List<StoredBlob> stored = new ArrayList<>();
-      for (int length = 0; length < 8300; length += length % 4050 < 70 ? 1 : 37) {
+      for (int length = 0; length < 33_000; length += length % 16_340 < 70 ? 1 : 137) {
         stored.add(StoredBlob.store(blobs, length, length));
       }
       stored.forEach(blob -> blob.checkAndFree(blobs));
@@ -77,7 +83,7 @@ class PagedHeapTest {
         assertThat(pages.getMemoryBytes()).isLessThanOrEqualTo(5 * MEBIBYTE);
       }
       assertThat(pages.getScratchBytes()).isZero();
-      assertThat(pages.getMemoryBytes()).isLessThan(3 * MEBIBYTE);
+      assertThat(pages.getMemoryBytes()).isLessThanOrEqualTo(4 * MEBIBYTE);
       queue.forEach(blob -> blob.checkAndFree(blobs));
       longLived.forEach(blob -> blob.checkAndFree(blobs));
     }

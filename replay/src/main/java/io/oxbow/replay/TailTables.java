@@ -1,0 +1,21 @@
+package io.oxbow.replay;
+
+import io.oxbow.replay.memory.BumpAllocator;
+import io.oxbow.replay.memory.PageCache;
+import io.oxbow.replay.memory.PagedHeap;
+
+/**
+ * The tail of a {@link ScopedView} in paged memory.
+ *
+ * @param passValues holds the values that do not outlive a pass
+ */
+record TailTables(WriteTable writes, AccessTable accesses, KeyTable keys, ValueTable passValues) {
+  static TailTables create(PageCache pages, PagedHeap heap) {
+    // A write and its accesses are always visited together, so they share pages.
+    BumpAllocator nodeAllocator = new BumpAllocator(heap);
+    ValueTable passValues = new ValueTable(heap);
+    WriteTable writes = new WriteTable(heap, nodeAllocator);
+    AccessTable accesses = new AccessTable(heap, nodeAllocator, passValues, writes);
+    return new TailTables(writes, accesses, new KeyTable(pages, heap, accesses), passValues);
+  }
+}

@@ -1,0 +1,111 @@
+package io.oxbow.replay.memory;
+
+import static io.oxbow.replay.memory.PagedHeap.NULL;
+
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+
+/**
+ * A multimap from 32-bit hashes to addresses, with linear probing. It is on the Java heap and never
+ * spills, because its accesses are random. Owned by one thread.
+ *
+ * <p>The high bits of a hash select one of many tables, which bounds the pause of a resize.
+ */
+public final class HashIndex {
+  private static final int TABLE_BITS = 8;
+  private static final int MIN_TABLE_SLOTS = 8;
+
+  /** A slot holds a hash above an address, or 0. */
+  private final long[][] tables = new long[1 << TABLE_BITS][];
+
+  private final int[] entryCounts = new int[1 << TABLE_BITS];
+
+  public HashIndex() {
+    Arrays.setAll(tables, _ -> new long[MIN_TABLE_SLOTS]);
+  }
+
+  /** Returns an address of {@code hash} that satisfies {@code isMatch}, or NULL. */
+  public int find(int hash, IntPredicate isMatch) {
+    long[] table = tables[getTableIndex(hash)];
+    int mask = table.length - 1;
+    for (int index = hash & mask; table[index] != 0; index = (index + 1) & mask) {
+      if (getHash(table[index]) == hash && isMatch.test((int) table[index])) {
+        return (int) table[index];
+      }
+    }
+    return NULL;
+  }
+
+  /**
+   * Returns whether {@link #find} would probe any entry. The result needs no branch, so the cache
+   * misses of consecutive calls overlap.
+   */
+  public boolean isFirstSlotUsed(int hash) {
+    long[] table = tables[getTableIndex(hash)];
+    return table[hash & (table.length - 1)] != 0;
+  }
+
+  public void insert(int hash, int address) {
+    int tableIndex = getTableIndex(hash);
+    int slotCount = tables[tableIndex].length;
+    if (++entryCounts[tableIndex] > slotCount / 8 * 5) {
+      resizeTable(tableIndex, 2 * slotCount);
+    }
+    insertEntry(tables[tableIndex], createEntry(hash, address));
+  }
+
+  /** Removes an entry, which must be present. */
+  public void remove(int hash, int address) {
+    int tableIndex = getTableIndex(hash);
+    long[] table = tables[tableIndex];
+    int mask = table.length - 1;
+    int gap = hash & mask;
+    for (long entry = createEntry(hash, address); table[gap] != entry; gap = (gap + 1) & mask) {
+      if (table[gap] == 0) {
+        throw new IllegalArgumentException("hash " + hash + " has no address " + address);
+      }
+    }
+    for (int index = (gap + 1) & mask; table[index] != 0; index = (index + 1) & mask) {
+      // An entry moves back unless its first slot lies after the gap.
+      if (((index - getHash(table[index])) & mask) >= ((index - gap) & mask)) {
+        table[gap] = table[index];
+        gap = index;
+      }
+    }
+    table[gap] = 0;
+    if (--entryCounts[tableIndex] < table.length / 32) {
+      resizeTable(tableIndex, table.length / 4);
+    }
+  }
+
+  private void resizeTable(int tableIndex, int slotCount) {
+    long[] resized = new long[slotCount];
+    for (long entry : tables[tableIndex]) {
+      if (entry != 0) {
+        insertEntry(resized, entry);
+      }
+    }
+    tables[tableIndex] = resized;
+  }
+
+  private static void insertEntry(long[] table, long entry) {
+    int mask = table.length - 1;
+    int index = getHash(entry) & mask;
+    while (table[index] != 0) {
+      index = (index + 1) & mask;
+    }
+    table[index] = entry;
+  }
+
+  private static long createEntry(int hash, int address) {
+    return ((long) hash << Integer.SIZE) | Integer.toUnsignedLong(address);
+  }
+
+  private static int getHash(long entry) {
+    return (int) (entry >>> Integer.SIZE);
+  }
+
+  private static int getTableIndex(int hash) {
+    return hash >>> (Integer.SIZE - TABLE_BITS);
+  }
+}

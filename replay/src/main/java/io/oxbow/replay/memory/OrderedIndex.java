@@ -1,0 +1,238 @@
+package io.oxbow.replay.memory;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists objects in the order of their keys, for keys that mostly leave in the order in which they
+ * came. Owned by one thread.
+ *
+ * <p>The index is partitioned by time into <em>generations</em>, each a {@link BPlusTree}. Only the
+ * newest takes insertions, and it is small enough to stay cached. An entry's flags are in memory
+ * under its <em>entry id</em>, so changing or removing an entry touches no page. A generation is
+ * freed with its last entry, and a sparse one is moved to the newest. A scan merges them all.
+ */
+public final class OrderedIndex {
+  /** The longest key. */
+  public static final int MAX_KEY_BYTES = BPlusTree.MAX_KEY_BYTES;
+
+  /** The id of no entry. */
+  public static final int NO_ENTRY = 0;
+
+  private static final int FLAG_BITS = 2;
+  private static final int SLOT_BITS = 17;
+  private static final int MIN_SLOT_COUNT = 64;
+  private static final int MAX_SLOT_COUNT = 1 << SLOT_BITS;
+
+  /** A generation is sparse above this ratio, which bounds the removed entries that scans skip. */
+  private static final int MAX_SLOTS_PER_ENTRY = 32;
+
+  private static final int MAX_MOVES_PER_RECLAIM = 32;
+
+  /** The objects of an index. */
+  public interface Owner {
+    byte[] loadKey(int address);
+
+    /** Learns that the entry of the object at {@code address} has a new id. */
+    void setEntryId(int address, int entryId);
+  }
+
+  private final PageCache pages;
+  private final Owner owner;
+
+  /** By generation number, which is never 0. */
+  private final List<@Nullable Generation> generations = new ArrayList<>();
+
+  private @Nullable Generation newest;
+  private int entryCount;
+
+  /** A tree from keys to slots, and the address and flags of each slot. */
+  private static final class Generation {
+    final int number;
+    final BPlusTree tree;
+    int[] addresses = new int[MIN_SLOT_COUNT];
+
+    /** 0 once the slot's entry is removed. */
+    byte[] flags = new byte[MIN_SLOT_COUNT];
+
+    /** How many slots have each combination of flags. The count for 0 is not used. */
+    final int[] countsByFlags = new int[1 << FLAG_BITS];
+
+    int slotCount;
+    int entryCount;
+
+    /** All earlier slots are known to be removed. */
+    int firstSlot;
+
+    Generation(int number, BPlusTree tree) {
+      this.number = number;
+      this.tree = tree;
+    }
+
+    void setFlags(int slot, int newFlags) {
+      countsByFlags[flags[slot]]--;
+      countsByFlags[newFlags]++;
+      flags[slot] = (byte) newFlags;
+    }
+
+    boolean hasAnyFlag(int flagMask) {
+      for (int candidate = 1; candidate < countsByFlags.length; candidate++) {
+        if ((candidate & flagMask) != 0 && countsByFlags[candidate] > 0) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  /** The next object of one generation in a scan. */
+  private record Candidate(byte[] key, int address, Generation generation) {}
+
+  public OrderedIndex(PageCache pages, Owner owner) {
+    this.pages = pages;
+    this.owner = owner;
+    generations.add(null);
+  }
+
+  /** Adds the object of a key that has no entry, with flags from 1 to 3, and returns the id. */
+  public int insert(byte[] key, int address, int flags) {
+    // Generations grow with the index, so that there are few at any size.
+    if (newest == null
+        || newest.slotCount >= Math.clamp(entryCount / 2, MIN_SLOT_COUNT, MAX_SLOT_COUNT)) {
+      newest = addGeneration();
+    }
+    Generation generation = newest;
+    int slot = generation.slotCount;
+    generation.tree.put(IndexKey.of(key), slot);
+    if (slot == generation.flags.length) {
+      generation.addresses = Arrays.copyOf(generation.addresses, 2 * slot);
+      generation.flags = Arrays.copyOf(generation.flags, 2 * slot);
+    }
+    generation.addresses[slot] = address;
+    generation.setFlags(slot, flags);
+    generation.slotCount++;
+    generation.entryCount++;
+    entryCount++;
+    return (generation.number << SLOT_BITS) | slot;
+  }
+
+  /** Replaces the flags of an entry by others that are not 0. */
+  public void setFlags(int entryId, int flags) {
+    getGeneration(entryId).setFlags(entryId & (MAX_SLOT_COUNT - 1), flags);
+  }
+
+  public void remove(int entryId) {
+    removeSlot(getGeneration(entryId), entryId & (MAX_SLOT_COUNT - 1));
+  }
+
+  /**
+   * Returns the addresses of the entries from {@code key} on that have any of {@code flagMask}. The
+   * iterator is valid until the index is modified.
+   */
+  public Iterator<Integer> scan(byte[] key, int flagMask) {
+    Queue<Candidate> candidates =
+        new PriorityQueue<>((first, second) -> Arrays.compareUnsigned(first.key, second.key));
+    IndexKey start = IndexKey.of(key);
+    for (Generation generation : generations) {
+      if (generation != null && generation.hasAnyFlag(flagMask)) {
+        addCandidate(candidates, generation, start, flagMask);
+      }
+    }
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return !candidates.isEmpty();
+      }
+
+      @Override
+      public Integer next() {
+        Candidate first = candidates.poll();
+        if (first == null) {
+          throw new NoSuchElementException();
+        }
+        IndexKey successor = IndexKey.of(Arrays.copyOf(first.key, first.key.length + 1));
+        addCandidate(candidates, first.generation, successor, flagMask);
+        return first.address;
+      }
+    };
+  }
+
+  /**
+   * Moves a bounded number of entries out of a sparse generation.
+   *
+   * @return false if there is none
+   */
+  public boolean reclaimSpace() {
+    for (Generation generation : generations) {
+      if (generation != null
+          && generation.slotCount > MAX_SLOTS_PER_ENTRY * generation.entryCount) {
+        moveEntries(generation);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void moveEntries(Generation source) {
+    if (source.equals(newest)) {
+      newest = null;
+    }
+    for (int count = 0; count < MAX_MOVES_PER_RECLAIM && source.entryCount > 0; count++) {
+      while (source.flags[source.firstSlot] == 0) {
+        source.firstSlot++;
+      }
+      int address = source.addresses[source.firstSlot];
+      int flags = source.flags[source.firstSlot];
+      removeSlot(source, source.firstSlot);
+      owner.setEntryId(address, insert(owner.loadKey(address), address, flags));
+    }
+  }
+
+  private void addCandidate(
+      Queue<Candidate> candidates, Generation generation, IndexKey start, int flagMask) {
+    int slot = generation.tree.findCeiling(start, next -> (generation.flags[next] & flagMask) != 0);
+    if (slot != BPlusTree.NOT_FOUND) {
+      int address = generation.addresses[slot];
+      candidates.add(new Candidate(owner.loadKey(address), address, generation));
+    }
+  }
+
+  private void removeSlot(Generation generation, int slot) {
+    generation.setFlags(slot, 0);
+    entryCount--;
+    if (--generation.entryCount == 0) {
+      generation.tree.freePages();
+      generations.set(generation.number, null);
+      if (generation.equals(newest)) {
+        newest = null;
+      }
+    }
+  }
+
+  private Generation addGeneration() {
+    int number = 1;
+    while (number < generations.size() && generations.get(number) != null) {
+      number++;
+    }
+    if (number == generations.size()) {
+      generations.add(null);
+    }
+    Generation generation = new Generation(number, new BPlusTree(pages));
+    generations.set(number, generation);
+    return generation;
+  }
+
+  private Generation getGeneration(int entryId) {
+    Generation generation = generations.get(entryId >>> SLOT_BITS);
+    if (generation == null) {
+      throw new IllegalArgumentException("entryId " + entryId + " has been removed");
+    }
+    return generation;
+  }
+}

@@ -17,7 +17,15 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
    *
    * @param sortedBatch one or more puts and deletes in strictly ascending key order
    */
-  PreparedRun prepareRun(StoreBatch sortedBatch);
+  default PreparedRun prepareRun(StoreBatch sortedBatch) {
+    try (RunWriter writer = openRun()) {
+      writer.append(sortedBatch);
+      return writer.finish();
+    }
+  }
+
+  /** Starts a table file for a run that is too large for one batch. */
+  RunWriter openRun();
 
   /**
    * Applies and closes {@code runs}, which must have no key in common, atomically and durably.
@@ -48,6 +56,18 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
   /** Closes the store and its snapshots, once its iterators are closed. It need not flush. */
   @Override
   void close();
+
+  /** Writes one sorted run. Closing it before {@link #finish} discards the run. */
+  interface RunWriter extends AutoCloseable {
+    /** Adds puts and deletes in strictly ascending key order, after all earlier keys. */
+    void append(StoreBatch sortedBatch);
+
+    /** Returns the run, which must not be empty, and closes the writer. */
+    PreparedRun finish();
+
+    @Override
+    void close();
+  }
 
   /** A sorted run on disk. Closing it before ingestion discards it. */
   interface PreparedRun extends AutoCloseable {

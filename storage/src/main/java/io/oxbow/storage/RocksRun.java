@@ -16,28 +16,72 @@ record RocksRun(Path path) implements KeyValueStore.PreparedRun {
   /** Keys and values up to this size cross JNI in direct buffers, which saves two native copies. */
   private static final int BUFFER_BYTES = 64 << 10;
 
-  static RocksRun write(Path path, Options options, StoreBatch sortedBatch)
-      throws RocksDBException {
-    try (EnvOptions fileOptions = new EnvOptions();
-        SstFileWriter writer = new SstFileWriter(fileOptions, options);
-        Arena arena = Arena.ofConfined()) {
-      writer.open(path.toString());
-      sortedBatch.visitOperations(
-          new TableVisitor(
-              writer,
-              arena.allocate(BUFFER_BYTES).asByteBuffer(),
-              arena.allocate(BUFFER_BYTES).asByteBuffer()));
-      writer.finish();
-    }
-    return new RocksRun(path);
-  }
-
   @Override
   public void close() {
     try {
       Files.deleteIfExists(path);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot delete " + path, e);
+    }
+  }
+
+  /** Writes the file. The native writer has its own copy of the options. */
+  static final class Writer implements KeyValueStore.RunWriter {
+    private final RocksRun run;
+    private final SstFileWriter writer;
+    private boolean closed;
+
+    Writer(Path path, Options options) {
+      run = new RocksRun(path);
+      try (EnvOptions fileOptions = new EnvOptions()) {
+        writer = new SstFileWriter(fileOptions, options);
+      }
+      try {
+        writer.open(path.toString());
+      } catch (RocksDBException e) {
+        writer.close();
+        throw RocksErrors.translateError(e);
+      }
+    }
+
+    @Override
+    public void append(StoreBatch sortedBatch) {
+      checkOpen();
+      try (Arena arena = Arena.ofConfined()) {
+        sortedBatch.visitOperations(
+            new TableVisitor(
+                writer,
+                arena.allocate(BUFFER_BYTES).asByteBuffer(),
+                arena.allocate(BUFFER_BYTES).asByteBuffer()));
+      }
+    }
+
+    @Override
+    public RocksRun finish() {
+      checkOpen();
+      try {
+        writer.finish();
+      } catch (RocksDBException e) {
+        throw RocksErrors.translateError(e);
+      }
+      closed = true;
+      writer.close();
+      return run;
+    }
+
+    @Override
+    public void close() {
+      if (!closed) {
+        closed = true;
+        writer.close();
+        run.close();
+      }
+    }
+
+    private void checkOpen() {
+      if (closed) {
+        throw new IllegalStateException("the writer of " + run.path() + " is closed");
+      }
     }
   }
 

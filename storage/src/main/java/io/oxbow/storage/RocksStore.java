@@ -79,11 +79,9 @@ final class RocksStore implements KeyValueStore {
   }
 
   @Override
-  public PreparedRun prepareRun(StoreBatch sortedBatch) {
+  public RunWriter openRun() {
     return callNative(
-        () ->
-            RocksRun.write(
-                disk.createScratchPath(".sst"), configuration.getRunOptions(), sortedBatch));
+        () -> new RocksRun.Writer(disk.createScratchPath(".sst"), configuration.getRunOptions()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.oxbow.testkit;
 
 import io.oxbow.runtime.Invariants;
 import io.oxbow.storage.KeyValueStore.PreparedRun;
+import io.oxbow.storage.KeyValueStore.RunWriter;
 import io.oxbow.storage.StoreBatch;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +14,26 @@ import java.util.TreeMap;
 final class MemoryRun implements PreparedRun, StoreBatch.Visitor {
   private final NavigableMap<byte[], Optional<byte[]>> changes = createChangeMap();
 
-  MemoryRun(StoreBatch sortedBatch) {
-    Invariants.check(!sortedBatch.isEmpty(), "a sorted run is empty");
-    sortedBatch.visitOperations(this);
+  static final class Writer implements RunWriter {
+    private MemoryRun run = new MemoryRun();
+
+    @Override
+    public void append(StoreBatch sortedBatch) {
+      sortedBatch.visitOperations(run);
+    }
+
+    @Override
+    public PreparedRun finish() {
+      MemoryRun finished = run;
+      Invariants.check(!finished.changes.isEmpty(), "a sorted run is empty");
+      close();
+      return finished;
+    }
+
+    @Override
+    public void close() {
+      run = new MemoryRun();
+    }
   }
 
   static StoreBatch mergeRuns(List<PreparedRun> runs) {

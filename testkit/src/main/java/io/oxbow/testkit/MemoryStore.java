@@ -79,8 +79,8 @@ final class MemoryStore implements KeyValueStore {
   }
 
   @Override
-  public PreparedRun prepareRun(StoreBatch sortedBatch) {
-    return new MemoryRun(sortedBatch);
+  public RunWriter openRun() {
+    return new MemoryRun.Writer();
   }
 
   @Override

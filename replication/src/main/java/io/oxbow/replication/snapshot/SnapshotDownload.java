@@ -86,9 +86,9 @@ final class SnapshotDownload {
     if (staged == null || !staged.matches(base, historyId)) {
       if (staged != null) {
         staged.getLog().sync();
-        staged.getLog().close();
+        staged.close();
       }
-      staged = StagedSnapshot.open(disk, base, historyId);
+      staged = StagedSnapshot.open(disk, store, historyId);
     }
     round = null;
     if (!finishIfStaged(attempt, staged)) {
@@ -135,16 +135,16 @@ final class SnapshotDownload {
 
   void installSnapshot(Position position) {
     cancelCleanup();
-    StagingLog log = Objects.requireNonNull(staged).getLog();
+    StagedSnapshot complete = Objects.requireNonNull(staged);
     staged = null;
-    SnapshotInstaller.installSnapshot(disk, store, log, position);
+    complete.install(disk, store, position);
     progress = SnapshotProgress.NONE;
   }
 
   private void adoptLeftovers() {
     Position base = store.getPosition();
     if (base.getHistoryId() != 0) {
-      staged = StagedSnapshot.open(disk, base, base.getHistoryId());
+      staged = StagedSnapshot.open(disk, store, base.getHistoryId());
       stopAttempt();
     }
   }
@@ -231,7 +231,7 @@ final class SnapshotDownload {
 
   private void discardChunks() {
     if (staged != null) {
-      staged.getLog().close();
+      staged.close();
       staged = null;
     }
     StagingLog.deleteLog(disk);

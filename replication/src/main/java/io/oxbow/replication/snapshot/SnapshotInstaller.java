@@ -9,6 +9,7 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies staged chunks to the store, with the staging log as the redo log. The order is: sync the
@@ -20,15 +21,25 @@ final class SnapshotInstaller {
 
   private final CommittedStore.Installation installation;
   private final Position target;
-  private long replacedCsn;
+  private final CommittedStore store;
 
-  private SnapshotInstaller(CommittedStore.Installation installation, Position target) {
-    this.installation = installation;
+  private SnapshotInstaller(CommittedStore store, byte[] recoveryData, Position target) {
+    this.store = store;
+    installation = store.startInstallation(recoveryData);
     this.target = target;
   }
 
-  /** Installs {@code log} as {@code target}, and closes and deletes it. It blocks throughout. */
-  static void installSnapshot(Disk disk, CommittedStore store, StagingLog log, Position target) {
+  /**
+   * Installs {@code log} as {@code target}, and closes and deletes it. It blocks throughout.
+   *
+   * @param prepared all chunks of the log, or null to prepare them from it
+   */
+  static void installSnapshot(
+      Disk disk,
+      CommittedStore store,
+      StagingLog log,
+      @Nullable PreparedChunks prepared,
+      Position target) {
     log.sync();
     ByteWriter recoveryData = new ByteWriter(256);
     recoveryData.writeByte(FORMAT_VERSION);
@@ -36,8 +47,8 @@ final class SnapshotInstaller {
     recoveryData.writeBytes(target.toByteArray());
     Position old = store.getPosition();
     try {
-      new SnapshotInstaller(store.startInstallation(recoveryData.toByteArray()), target)
-          .replaceState(old, log);
+      new SnapshotInstaller(store, recoveryData.toByteArray(), target)
+          .replaceState(old, log, prepared);
     } finally {
       log.close();
     }
@@ -65,10 +76,10 @@ final class SnapshotInstaller {
           "the unfinished installation needs %d staged bytes, but there are %d"
               .formatted(expectedBytes, log.getSizeBytes()));
     }
-    installSnapshot(disk, store, log, target);
+    installSnapshot(disk, store, log, null, target);
   }
 
-  private void replaceState(Position old, StagingLog log) {
+  private void replaceState(Position old, StagingLog log, @Nullable PreparedChunks prepared) {
     if (old.getHistoryId() != target.getHistoryId()) {
       installation.deleteAll();
     }
@@ -77,21 +88,22 @@ final class SnapshotInstaller {
         installation.deleteRange(KeyRange.ofPartition(partition));
       }
     }
-    log.visitChunks((chunk, _) -> applyChunk(chunk));
-    installation.finish(target, replacedCsn);
+    try (PreparedChunks chunks = prepared != null ? prepared : new PreparedChunks(store)) {
+      if (prepared == null) {
+        log.visitChunks((chunk, _) -> prepareChunk(chunks, chunk));
+      }
+      chunks.applyLayers(installation);
+      installation.finish(target, chunks.getReplacedCsn());
+    }
   }
 
-  private void applyChunk(SnapshotChunk chunk) {
+  private void prepareChunk(PreparedChunks chunks, SnapshotChunk chunk) {
     // An earlier target may have had other partitions.
-    if (!target.getPartitionsList().contains(chunk.getRange().getPartition())) {
-      return;
-    }
-    if (chunk.getRange().getSinceCsn() == 0) {
-      installation.deleteRange(WireRanges.parseKeys(chunk.getRange()));
-      replacedCsn = Math.max(replacedCsn, chunk.getCsn());
-    }
-    if (!chunk.getEffects().isEmpty()) {
-      installation.putEffects(StagedSnapshot.decodeEffects(chunk));
+    if (target.getPartitionsList().contains(chunk.getRange().getPartition())) {
+      chunks.addChunk(chunk, StagedSnapshot.decodeEffects(chunk));
+      if (chunks.isFull()) {
+        chunks.applyLayers(installation);
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.oxbow.replication.snapshot;
 
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.state.KeyRange;
@@ -11,6 +13,7 @@ import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +29,10 @@ final class StagedSnapshot {
   private final long historyId;
   private final StagingLog log;
   private final RangeVersions versions = new RangeVersions();
+
+  /** All chunks of the log as table files; null if they will be prepared from the log instead. */
+  private @Nullable PreparedChunks prepared;
+
   private long highestChunkCsn;
   private long recordCount;
 
@@ -41,7 +48,15 @@ final class StagedSnapshot {
   }
 
   /** Resumes from the chunks on disk if they can be applied to {@code base}, or else drops them. */
-  static StagedSnapshot open(Disk disk, Position base, long historyId) {
+  static StagedSnapshot open(Disk disk, CommittedStore store, long historyId) {
+    StagedSnapshot staged = openLog(disk, store.getPosition(), historyId);
+    if (staged.isEmpty()) {
+      staged.prepared = new PreparedChunks(store);
+    }
+    return staged;
+  }
+
+  private static StagedSnapshot openLog(Disk disk, Position base, long historyId) {
     StagedSnapshot staged = null;
     try {
       staged = new StagedSnapshot(disk, base, historyId);
@@ -61,6 +76,20 @@ final class StagedSnapshot {
 
   StagingLog getLog() {
     return log;
+  }
+
+  /** Releases the log, which stays on disk, and discards the table files. */
+  void close() {
+    discardPrepared();
+    log.close();
+  }
+
+  /** Installs the chunks as {@code target}, and deletes them. */
+  void install(Disk disk, CommittedStore store, Position target) {
+    if (prepared != null && !prepared.isWithin(target.getPartitionsList())) {
+      discardPrepared();
+    }
+    SnapshotInstaller.installSnapshot(disk, store, log, prepared, target);
   }
 
   boolean isEmpty() {
@@ -119,17 +148,35 @@ final class StagedSnapshot {
   void stageChunk(SnapshotChunk chunk) {
     KeyRange keys = WireRanges.parseKeys(chunk.getRange());
     List<Effect> effects = decodeEffects(chunk);
+    RecordKey previousKey = null;
     for (Effect effect : effects) {
       if (!keys.contains(effect.key()) || effect.version() > chunk.getCsn()) {
         throw new MalformedDataException("a record lies outside its chunk's range or CSN");
       }
+      if (previousKey != null && effect.key().compareTo(previousKey) <= 0) {
+        throw new MalformedDataException("the keys of a chunk do not ascend");
+      }
+      previousKey = effect.key();
     }
     recordChunk(chunk, effects.size());
     log.appendChunk(chunk, effects.size());
+    if (prepared != null && prepared.isFull()) {
+      discardPrepared();
+    }
+    if (prepared != null) {
+      prepared.addChunk(chunk, effects);
+    }
   }
 
   static List<Effect> decodeEffects(SnapshotChunk chunk) {
     return chunk.getEffects().isEmpty() ? List.of() : EffectChunks.decode(chunk.getEffects());
+  }
+
+  private void discardPrepared() {
+    if (prepared != null) {
+      prepared.close();
+      prepared = null;
+    }
   }
 
   private void recordChunk(SnapshotChunk chunk, int chunkRecordCount) {

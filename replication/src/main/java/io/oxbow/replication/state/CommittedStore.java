@@ -202,7 +202,7 @@ public final class CommittedStore implements AutoCloseable {
     }
   }
 
-  private static EffectBatch createBatch(List<Effect> effects) {
+  static EffectBatch createBatch(List<Effect> effects) {
     int estimatedBytes = 256;
     for (Effect effect : effects) {
       estimatedBytes += effect.getSizeBytes() + 12;
@@ -308,9 +308,14 @@ public final class CommittedStore implements AutoCloseable {
       store.write(batch);
     }
 
-    public void putEffects(List<Effect> effects) {
+    /** Applies {@code effects}, which cannot be used again. */
+    public void ingestEffects(EffectRuns effects) {
+      effects.finishRun();
       synchronized (changeLock) {
-        writeBatch(createBatch(effects), header);
+        StoreBatch batch = new StoreBatch();
+        addIndexRows(effects.getIndexRows(), batch);
+        writeBatch(batch, header);
+        store.ingest(effects.getRuns());
       }
     }
 

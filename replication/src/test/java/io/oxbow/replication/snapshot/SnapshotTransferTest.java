@@ -203,6 +203,18 @@ final class SnapshotTransferTest {
   }
 
   @Test
+  void refusesAChunkWhoseKeysDoNotAscend() {
+    sender.alterChunk =
+        chunk -> {
+          byte[] reversed = EffectChunks.encode(EffectChunks.decode(chunk.getEffects()).reversed());
+          return chunk.toBuilder().setEffects(ByteString.copyFrom(reversed)).build();
+        };
+    receiver.runTransfer(sender, createTarget("a"));
+    assertThat(receiver.refusals).singleElement().asString().contains("do not ascend");
+    assertThat(receiver.store.getPosition().getCsn()).isZero();
+  }
+
+  @Test
   void refusesInsteadOfFailingWhenTheSenderClosesItsStore() {
     receiver.connect(sender, createTarget("a"));
     simulation.runUntil(() -> getReceivedBytes() > 0, 10_000);

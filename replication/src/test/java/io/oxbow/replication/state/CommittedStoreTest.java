@@ -150,7 +150,10 @@ final class CommittedStoreTest {
     store.apply(List.of(createPut("a", 1)), createPosition(1));
     CommittedStore.Installation installation = store.startInstallation(new byte[] {9});
     installation.deleteRange(KeyRange.ofPartition("p"));
-    installation.putEffects(List.of(createPut("b", 5)));
+    try (EffectRuns effects = new EffectRuns(store)) {
+      effects.addEffects(List.of(createPut("b", 5)));
+      installation.ingestEffects(effects);
+    }
     try (StateView view = store.openView()) {
       assertThat(view.scan(PARTITION, null, 10)).containsExactly(createPut("a", 1));
     }

@@ -35,6 +35,9 @@ final class AntiEntropySession {
   /** Blocks that build on commits which this node has not published yet. */
   private final ArrayDeque<Block> heldBlocks = new ArrayDeque<>();
 
+  /** An offer can cross a change of the peer's state, so it is repeated at each tick. */
+  private boolean relayOffered;
+
   private long heldBytes;
   private long heldMillis;
   private long consumedBlockBytes;
@@ -107,6 +110,7 @@ final class AntiEntropySession {
     if (sender != null) {
       sender.handleTick();
     }
+    relayOffered = false;
     // The status doubles as the heartbeat.
     reportedFlags = null;
   }
@@ -117,6 +121,7 @@ final class AntiEntropySession {
     sendStatus(flags);
     if (sender != null) {
       sender.sendMissing(hasFeed);
+      relayOffered = relayOffered || handoff.offerRelay(link, peer);
     }
   }
 

@@ -1,13 +1,18 @@
 package io.oxbow.site;
 
+import io.oxbow.engine.Catalog;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
+import io.oxbow.replication.snapshot.SnapshotRelay;
 import io.oxbow.replication.snapshot.SnapshotSender;
 import io.oxbow.replication.snapshot.SnapshotSource;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.SnapshotChunk;
+import io.oxbow.replication.wire.SnapshotRequest;
+import io.oxbow.replication.wire.SnapshotRequired;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
@@ -61,6 +66,10 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   private State state = State.IDLE;
   private @Nullable MessageLink sourceLink;
+
+  /** Present while the commit group is the source. A peer that is one serves the others itself. */
+  private @Nullable SnapshotRelay<MessageLink> relay;
+
   private Position target = Position.getDefaultInstance();
   private @Nullable MessageLink refusedLink;
   private long refusedHistoryId;
@@ -114,13 +123,8 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
   void handleMessage(MessageLink link, Envelope message) {
     switch (message.getBodyCase()) {
       case SNAPSHOT_REQUIRED -> handleOffer(link, message.getSnapshotRequired().getTarget());
-      case SNAPSHOT_CHUNK -> {
-        if (state == State.TRANSFERRING && link.equals(sourceLink)) {
-          receiver.onChunk(message.getSnapshotChunk());
-        }
-      }
-      case SNAPSHOT_REQUEST ->
-          senders.computeIfAbsent(link, this::openSender).onRequest(message.getSnapshotRequest());
+      case SNAPSHOT_CHUNK -> handleChunk(link, message.getSnapshotChunk());
+      case SNAPSHOT_REQUEST -> handleRequest(link, message.getSnapshotRequest());
       default -> throw new MalformedDataException("unexpected " + message.getBodyCase());
     }
   }
@@ -130,12 +134,33 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
     if (sender != null) {
       sender.close();
     }
-    if (link.equals(sourceLink)) {
-      sourceLink = null;
-      if (state == State.DRAINING || receiver.stopTransfer()) {
-        state = State.IDLE;
-      }
+    if (relay != null) {
+      relay.removePeer(link);
     }
+    if (link.equals(sourceLink)) {
+      stopReceiving();
+    }
+  }
+
+  /**
+   * Offers the snapshot that is arriving to a node of this site that is at the same position, and
+   * so needs the same chunks.
+   *
+   * @return whether an offer was sent
+   */
+  boolean offerRelay(MessageLink link, PeerState peer) {
+    Position own = commitLog.getPosition();
+    if (relay == null
+        || !peer.isSameSite()
+        || peer.isReceivingSnapshot()
+        || !Replica.isSameLineage(own, peer.getPosition())
+        || own.getCsn() != peer.getPosition().getCsn()) {
+      return false;
+    }
+    relay.addPeer(link, chunk -> sendChunk(link, chunk));
+    link.send(
+        Envelope.newBuilder().setSnapshotRequired(SnapshotRequired.newBuilder().setTarget(target)));
+    return true;
   }
 
   /** Continues whatever waited for frames to be applied. */
@@ -148,6 +173,9 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
       state = State.TRANSFERRING;
       if (target.getHistoryId() != commitLog.getPosition().getHistoryId()) {
         storage.discardEntries(applier.getLatestPrefix().getVector());
+      }
+      if (link.getPeerSite().equals(Catalog.HEADQUARTERS)) {
+        relay = new SnapshotRelay<>(target.getHistoryId(), settings.snapshot());
       }
       receiver.startTransfer(
           target, request -> link.send(Envelope.newBuilder().setSnapshotRequest(request)));
@@ -179,7 +207,7 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
       sourceLink.close();
     }
     sourceLink = null;
-    state = State.IDLE;
+    endWithoutSnapshot();
     listener.onHandoffEvent();
   }
 
@@ -192,7 +220,51 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
     state = State.IDLE;
     sourceLink = null;
     refusedHistoryId = 0;
+    if (relay != null) {
+      relay.finishRounds();
+      relay = null;
+    }
     listener.onSnapshotInstalled(previous, prefix.getPosition());
+  }
+
+  private void handleChunk(MessageLink link, SnapshotChunk chunk) {
+    if (!link.equals(sourceLink)) {
+      return;
+    }
+    if (chunk.getRefusal() == SnapshotChunk.Refusal.WITHDRAWN) {
+      stopReceiving();
+    } else if (state == State.TRANSFERRING) {
+      receiver.onChunk(chunk);
+      if (relay != null) {
+        relay.addChunk(chunk);
+      }
+    }
+  }
+
+  private void handleRequest(MessageLink link, SnapshotRequest request) {
+    if (relay == null || !relay.handleRequest(link, request)) {
+      senders.computeIfAbsent(link, this::openSender).onRequest(request);
+    }
+  }
+
+  /** Leaves the source. An installation that has begun goes on. */
+  private void stopReceiving() {
+    sourceLink = null;
+    if (state == State.DRAINING || receiver.stopTransfer()) {
+      endWithoutSnapshot();
+    }
+  }
+
+  private void endWithoutSnapshot() {
+    state = State.IDLE;
+    if (relay != null) {
+      relay.withdrawOffer();
+      relay = null;
+    }
+  }
+
+  private static void sendChunk(MessageLink link, SnapshotChunk chunk) {
+    link.send(Envelope.newBuilder().setSnapshotChunk(chunk));
   }
 
   private void handleOffer(MessageLink link, Position offered) {
@@ -231,7 +303,7 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
   private SnapshotSender openSender(MessageLink link) {
     return source.openSender(
         partition -> commitLog.getPosition().getPartitionsList().contains(partition),
-        chunk -> link.send(Envelope.newBuilder().setSnapshotChunk(chunk)));
+        chunk -> sendChunk(link, chunk));
   }
 
   private CompletableFuture<StateView> openView(long minimumCsn) {

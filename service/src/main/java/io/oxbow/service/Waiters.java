@@ -27,6 +27,10 @@ public final class Waiters<K> {
     return waiterCount;
   }
 
+  public boolean hasWaiters(K key) {
+    return waitersByKey.containsKey(key);
+  }
+
   /**
    * Runs {@code attempt} now, and again at each {@link #retry} of {@code key}, until it returns
    * true, which means that it answered the request. After {@code timeoutMillis} without that,

@@ -39,6 +39,7 @@ final class RandomSettings {
         drawLimit(200, defaults.siteRebaseBytes()),
         drawLimit(1, defaults.siteRebaseWrites()),
         random.nextBoolean() ? 1 : drawLimit(1, defaults.siteReplaySteps()),
+        defaults.siteMaxRebaseDelayMillis(),
         drawLimit(1, defaults.siteIdleSessions()),
         "",
         drawSnapshotSettings(),

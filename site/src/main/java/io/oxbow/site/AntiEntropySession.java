@@ -84,6 +84,10 @@ final class AntiEntropySession {
     return heldMillis >= settings.siteFailureTimeoutMillis();
   }
 
+  boolean hasHeldBlocks() {
+    return !heldBlocks.isEmpty();
+  }
+
   void handleMessage(Envelope message) {
     peer.renewLease(settings.siteFailureTimeoutMillis());
     if (message.hasPeerStatus()) {

@@ -163,7 +163,7 @@ final class FrameApplier {
         : new Batch(prefix, changes, verdictSequences, 0);
   }
 
-  private boolean isQueueFull() {
+  boolean isQueueFull() {
     return queuedBytes >= maxQueuedBytes || batches.size() >= MAX_QUEUED_BATCHES;
   }
 

@@ -66,6 +66,15 @@ final class PeerLinks implements MessageLink.Handler {
     return false;
   }
 
+  boolean hasHeldBlocks() {
+    for (AntiEntropySession session : sessions.values()) {
+      if (session.hasHeldBlocks()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void consumeBlocks() {
     sessions.values().forEach(AntiEntropySession::consumeBlocks);
   }

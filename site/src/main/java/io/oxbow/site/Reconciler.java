@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * exchanges with peers and the commit group, advances the view and releases replies. Owned by the
  * main loop.
  */
-final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
+final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
 
   private static final int TICKS_PER_FAILURE_TIMEOUT = 5;
@@ -30,22 +30,8 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   /** How long after a client's request the node keeps its view current without delay. */
   private static final long URGENT_MILLIS = 10_000;
 
-  /** A slice of replay ends after this long or this many steps, so that requests get the loop. */
-  private static final long SLICE_NANOS = 200_000;
-
-  private static final int CALLS_PER_SLICE = 16;
-
-  /**
-   * Once a pass has spent this long on running writes again, it pauses as long as it works, so that
-   * a hot key takes about half of the loop's time. Removing committed writes is never paced.
-   */
-  private static final long UNPACED_REPLAY_NANOS = 500_000_000;
-
-  private static final long PAUSE_MILLIS = 1;
-
   private final EventLoop mainLoop;
   private final EventLoop storeLoop;
-  private final Clock clock;
   private final RequestWaiters waiters;
   private final SiteSettings settings;
   private final SiteStorage storage;
@@ -53,6 +39,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   private final Replica replica;
   private final List<PeerState> peers;
   private final Durability durability;
+  private final ViewScheduler scheduler;
   private final SnapshotHandoff handoff;
   private final PeerLinks peerLinks;
   private final Uplink uplink;
@@ -61,8 +48,6 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
   private final boolean startedEmpty;
 
   private boolean roundQueued;
-  private boolean sliceQueued;
-  private long pauseDebtNanos = -UNPACED_REPLAY_NANOS;
   private boolean ready;
   private boolean tickElapsed;
   private long urgentMillis;
@@ -79,7 +64,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
     this.settings = settings;
     this.waiters = waiters;
     mainLoop = environment.getMainLoop();
-    clock = environment.getClock();
+    Clock clock = environment.getClock();
     storeLoop = environment.createLoop("store");
     storage = SiteRepair.openStorage(disk, settings, environment.getMetrics());
     CommitLog commitLog =
@@ -127,6 +112,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
             .toList();
     durability = new Durability(replica, peers, clock, settings.siteAcknowledgeTimeoutMillis());
     watchers.setDurability(durability);
+    scheduler = new ViewScheduler(environment, replica, applier, durability, settings, this);
     handoff = new SnapshotHandoff(environment, disk, storage, parts, storeLoop, settings, this);
     peerLinks = new PeerLinks(peers, replica, handoff, settings, this::requestRound);
     uplink =
@@ -158,8 +144,20 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
     return storage.getFreeBytes();
   }
 
-  boolean isReady() {
+  @Override
+  public boolean isReady() {
     return ready;
+  }
+
+  @Override
+  public boolean isViewAwaited() {
+    return waiters.isViewAwaited() || peerLinks.hasHeldBlocks() || handoff.isReceiving();
+  }
+
+  /** Held blocks, queued frames and replies may have been waiting for the new prefix. */
+  @Override
+  public void onCommitsPublished() {
+    requestRound();
   }
 
   boolean isSiteConnected() {
@@ -260,36 +258,7 @@ final class Reconciler implements SnapshotHandoff.Listener, AutoCloseable {
             isUrgent()),
         uplink.isReceivingFrames());
     uplink.exchange();
-    if (!sliceQueued) {
-      runSlice();
-    }
-  }
-
-  private void runSlice() {
-    sliceQueued = false;
-    long csn = replica.getCsn();
-    long replayCount = replica.getView().getCounters().replayCount();
-    long startNanos = clock.getMonotonicNanos();
-    boolean busy = replica.step(settings.siteReplaySteps(), durability::isCsnStable);
-    for (int call = 1;
-        busy && call < CALLS_PER_SLICE && clock.getMonotonicNanos() - startNanos < SLICE_NANOS;
-        call++) {
-      busy = replica.step(settings.siteReplaySteps(), durability::isCsnStable);
-    }
-    if (replica.getView().getCounters().replayCount() - replayCount >= settings.siteReplaySteps()) {
-      pauseDebtNanos += clock.getMonotonicNanos() - startNanos;
-    }
-    if (busy) {
-      sliceQueued = true;
-      long pauseMillis = ready && pauseDebtNanos > 0 ? PAUSE_MILLIS : 0;
-      pauseDebtNanos -= TimeUnit.MILLISECONDS.toNanos(pauseMillis);
-      mainLoop.schedule(pauseMillis, this::runSlice);
-    }
-    if (replica.getCsn() != csn) {
-      // Held blocks, queued frames and replies may have been waiting for the new prefix.
-      pauseDebtNanos = -UNPACED_REPLAY_NANOS;
-      requestRound();
-    }
+    scheduler.advanceView();
   }
 
   private void handleTick() {

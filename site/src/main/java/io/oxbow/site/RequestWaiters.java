@@ -26,6 +26,10 @@ final class RequestWaiters implements Replica.Listener {
     return stateWaiters.size() + verdictWaiters.size();
   }
 
+  boolean isViewAwaited() {
+    return stateWaiters.hasWaiters(VIEW);
+  }
+
   /** Retries {@code attempt} whenever the view gains an entry or a commit. */
   void awaitView(long timeoutMillis, BooleanSupplier attempt, Runnable onTimeout) {
     stateWaiters.await(VIEW, timeoutMillis, attempt, onTimeout);

@@ -23,6 +23,7 @@ import io.oxbow.replication.snapshot.SnapshotSettings;
  * @param siteRebaseBytes the committed changes that one rebase may hold in memory
  * @param siteRebaseWrites the out-of-order writes that one rebase may insert
  * @param siteReplaySteps the steps of replay between two looks at the clock
+ * @param siteMaxRebaseDelayMillis how long commits may wait after a rebase with many replays
  * @param siteIdleSessions how many sessions without tentative writes stay cached
  * @param siteFollowHistoryId the history id, in hexadecimal, for which the node may discard its
  *     committed state after the commit group was restored from a backup; empty for none
@@ -41,6 +42,7 @@ public record SiteSettings(
     int siteRebaseBytes,
     int siteRebaseWrites,
     int siteReplaySteps,
+    long siteMaxRebaseDelayMillis,
     int siteIdleSessions,
     String siteFollowHistoryId,
     SnapshotSettings snapshot,
@@ -62,6 +64,7 @@ public record SiteSettings(
           /* siteRebaseBytes= */ 16 << 20,
           /* siteRebaseWrites= */ 8192,
           /* siteReplaySteps= */ 16,
+          /* siteMaxRebaseDelayMillis= */ 1000,
           /* siteIdleSessions= */ 8192,
           /* siteFollowHistoryId= */ "",
           SnapshotSettings.DEFAULTS,
@@ -82,6 +85,7 @@ public record SiteSettings(
     checkPositive("site.rebase_bytes", siteRebaseBytes);
     checkPositive("site.rebase_writes", siteRebaseWrites);
     checkPositive("site.replay_steps", siteReplaySteps);
+    checkRange("site.max_rebase_delay_millis", siteMaxRebaseDelayMillis, 0, 60_000);
     checkPositive("site.idle_sessions", siteIdleSessions);
     if (!siteFollowHistoryId.matches("[0-9a-fA-F]{0,16}")) {
       throw new IllegalArgumentException(

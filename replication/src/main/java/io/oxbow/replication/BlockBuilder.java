@@ -1,6 +1,6 @@
 package io.oxbow.replication;
 
-import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.engine.VersionVector;
@@ -16,6 +16,10 @@ public final class BlockBuilder {
   private static final int MIN_COMPRESSED_BYTES = 256;
 
   private static final int COMPRESSION_LEVEL = 3;
+
+  /** Creating a context costs several times more than compressing a live block. */
+  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
 
   private final VersionVector base;
   private final ByteWriter payload = new ByteWriter(512);
@@ -57,8 +61,7 @@ public final class BlockBuilder {
     boolean compressed = allowCompression && payload.getLength() >= MIN_COMPRESSED_BYTES;
     ByteString bytes =
         compressed
-            ? UnsafeByteOperations.unsafeWrap(
-                Zstd.compress(payload.toByteArray(), COMPRESSION_LEVEL))
+            ? UnsafeByteOperations.unsafeWrap(COMPRESSOR.get().compress(payload.toByteArray()))
             : UnsafeByteOperations.unsafeWrap(payload.getBuffer(), 0, payload.getLength());
     return Block.newBuilder()
         .setBase(Vectors.toWire(base))

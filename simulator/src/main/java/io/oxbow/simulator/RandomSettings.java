@@ -33,6 +33,7 @@ final class RandomSettings {
         defaults.siteFailureTimeoutMillis(),
         defaults.siteSessionWaitMillis(),
         defaults.siteAcknowledgeTimeoutMillis(),
+        defaults.siteHedgeDelayMillis(),
         defaults.siteMaxPendingReplies(),
         drawLimit(100, defaults.siteBlockBytes()),
         drawLimit(500, defaults.sitePeerWindowBytes()),

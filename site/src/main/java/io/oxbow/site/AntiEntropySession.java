@@ -120,11 +120,11 @@ final class AntiEntropySession {
   }
 
   /** Sends what the peer lacks. */
-  void exchange(Flags flags, boolean hasFeed) {
+  void exchange(Flags flags, boolean hasFeed, PeerPacer pacer) {
     // The status goes first, since the peer interprets frames by the position in it.
     sendStatus(flags);
     if (sender != null) {
-      sender.sendMissing(hasFeed);
+      sender.sendMissing(pacer.getMode(peer), hasFeed);
       relayOffered = relayOffered || handoff.offerRelay(link, peer);
     }
   }
@@ -133,11 +133,16 @@ final class AntiEntropySession {
     if (sender == null) {
       peer.clearVectors();
     }
+    boolean wasUrgent = peer.isUrgent();
     peer.applyStatus(status, replica.getCommittedVector());
     if (sender == null) {
       sender = new PeerSender(link, peer, replica, settings);
       initialPeerVector = peer.getReceivedVector();
       initialPeerCsn = peer.getPosition().getCsn();
+    }
+    if (peer.isUrgent() && !wasUrgent) {
+      // Its new clients may come from a failed node, whose last batch it never got.
+      sender.markAllOverdue();
     }
     sender.setConsumedBlockBytes(status.getConsumedBlockBytes());
   }

@@ -32,6 +32,7 @@ final class CommitLog {
   private final GroupCommit groupCommit;
   private final Runnable onDurable;
   private final LongTable frames = new LongTable(3);
+  private final RecentRecords<Frame> recentFrames = new RecentRecords<>();
   private Position position;
   private long startCsn;
   private long durableCsn;
@@ -94,8 +95,12 @@ final class CommitLog {
       output.writeLong(position.getHistoryId());
       output.writeVarint(position.getSubscriptionVersion());
       output.writeVarint(nowMillis);
-      output.writeBytes(frame.toBuilder().setFromCsn(getCsn()).build().toByteArray());
-      indexFrame(frame.getToCsn(), log.append(output.toByteArray()), nowMillis);
+      Frame stored =
+          frame.getFromCsn() == getCsn() ? frame : frame.toBuilder().setFromCsn(getCsn()).build();
+      output.writeBytes(stored.toByteArray());
+      long logPosition = log.append(output.toByteArray());
+      indexFrame(frame.getToCsn(), logPosition, nowMillis);
+      recentFrames.addRecord(logPosition, stored);
       position = position.toBuilder().setCsn(frame.getToCsn()).build();
       groupCommit.requestSync();
     }
@@ -104,9 +109,12 @@ final class CommitLog {
 
   /** Returns the frame that continues from {@code csn}, or null if none is retained. */
   @Nullable Frame readFrameAfter(long csn) {
-    return csn < startCsn || csn >= getCsn()
-        ? null
-        : decodeRecord(log.read(findPositionAfter(csn))).frame();
+    if (csn < startCsn || csn >= getCsn()) {
+      return null;
+    }
+    long logPosition = findPositionAfter(csn);
+    Frame recent = recentFrames.findRecord(logPosition);
+    return recent != null ? recent : decodeRecord(log.read(logPosition)).frame();
   }
 
   /** Continues from an installed snapshot, which is durable in the store. */

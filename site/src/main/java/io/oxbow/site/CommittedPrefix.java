@@ -8,11 +8,14 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.service.CommittedReads;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,19 +30,24 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
   private final VersionVector vector;
   private final RejectionIndex rejections;
 
+  /** Some of the runs that the last frames brought. */
+  private final Map<SessionKey, VerdictRun> recentRuns;
+
   private CommittedPrefix(
       StateView state,
       PartitionSet partitions,
       SetRecords setRecords,
       Catalog catalog,
       VersionVector vector,
-      RejectionIndex rejections) {
+      RejectionIndex rejections,
+      Map<SessionKey, VerdictRun> recentRuns) {
     this.state = state;
     this.partitions = partitions;
     this.setRecords = setRecords;
     this.catalog = catalog;
     this.vector = vector;
     this.rejections = rejections;
+    this.recentRuns = recentRuns;
   }
 
   /** Reads the catalog and the vector from {@code state}, of which it takes ownership. */
@@ -59,11 +67,13 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
         setRecords,
         CommittedReads.loadCatalog(state),
         new SetReader(state, setRecords).readCommittedVector(),
-        new RejectionIndex());
+        new RejectionIndex(),
+        Map.of());
   }
 
   /** Returns the prefix of {@code nextState}, which is this one's state after {@code effects}. */
-  CommittedPrefix advance(StateView nextState, List<Effect> effects) {
+  CommittedPrefix advance(
+      StateView nextState, List<Effect> effects, Map<SessionKey, VerdictRun> newRuns) {
     VersionVector nextVector = vector;
     Catalog.Builder catalogBuilder = null;
     for (Effect effect : effects) {
@@ -83,7 +93,8 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
         setRecords,
         catalogBuilder == null ? catalog : catalogBuilder.build(),
         nextVector,
-        rejections);
+        rejections,
+        newRuns);
   }
 
   StateView getState() {
@@ -120,6 +131,20 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
 
   long readVerdictSequence(SessionKey session) {
     return getSetReader().readLastSequence(session);
+  }
+
+  /**
+   * Returns the session's verdicts after {@code afterSequence}; its last is {@code lastSequence}.
+   */
+  List<Verdict> listVerdicts(SessionKey session, long afterSequence, long lastSequence, int limit) {
+    VerdictRun run = recentRuns.get(session);
+    if (run != null
+        && run.firstSequence() == afterSequence + 1
+        && run.lastSequence() == lastSequence
+        && run.verdicts().size() <= limit) {
+      return run.verdicts();
+    }
+    return getSetReader().listConsecutiveVerdicts(session, afterSequence, limit);
   }
 
   boolean holdsPartition(String partition) {

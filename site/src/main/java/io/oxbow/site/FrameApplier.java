@@ -1,5 +1,6 @@
 package io.oxbow.site;
 
+import com.google.protobuf.ByteString;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
@@ -15,6 +16,7 @@ import io.oxbow.replication.wire.Frame;
 import io.oxbow.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class FrameApplier {
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
-  /** The heap that an effect takes beyond its key and value. */
-  private static final int EFFECT_OVERHEAD_BYTES = 112;
+  /** The verdicts that a prefix keeps decoded, for the streams that wait for them. */
+  private static final int MAX_RECENT_VERDICTS = 256;
 
   /** Bounds the store's open snapshots while a rebase runs for long. */
   private static final int MAX_QUEUED_BATCHES = 256;
@@ -45,9 +47,12 @@ final class FrameApplier {
    */
   record Batch(
       CommittedPrefix prefix,
-      @Nullable List<Rebase.Change> changes,
-      @Nullable Map<SessionKey, Long> verdictSequences,
-      long heapBytes) {}
+      @Nullable ChangeList changes,
+      @Nullable Map<SessionKey, Long> verdictSequences) {
+    long getHeapBytes() {
+      return changes == null ? 0 : changes.getHeapBytes();
+    }
+  }
 
   private final CommittedStore store;
   private final CommitLog commitLog;
@@ -95,11 +100,21 @@ final class FrameApplier {
     return commitLog.countBytesAfter(latest.getCsn()) >= MAX_BATCH_BYTES;
   }
 
-  /** Starts to apply the next durable frames, if there are any and there is room. */
+  boolean isApplying() {
+    return applying;
+  }
+
+  boolean hasQueuedBatch() {
+    return !batches.isEmpty();
+  }
+
+  /** Returns whether there are durable frames to apply, and room for the result. */
+  boolean canApplyFrames() {
+    return !applying && !isQueueFull() && latest.getCsn() < commitLog.getDurableCsn();
+  }
+
+  /** Starts to apply the next durable frames. {@link #canApplyFrames} must be true. */
   void applyNextFrames() {
-    if (applying || isQueueFull() || latest.getCsn() >= commitLog.getDurableCsn()) {
-      return;
-    }
     applying = true;
     CommittedPrefix previous = latest;
     List<Frame> frames = readFrames();
@@ -130,18 +145,21 @@ final class FrameApplier {
 
   /** Queues the prefix of a snapshot that was installed while this was idle. */
   void addSnapshot(CommittedPrefix prefix) {
-    addBatch(new Batch(prefix, null, null, 0));
+    addBatch(new Batch(prefix, null, null));
   }
 
-  /** Removes the batches whose CSN is stable, and returns them as one; null if there are none. */
-  @Nullable Batch takeBatches(LongPredicate isCsnStable) {
+  /** Removes the batches that may be published, and returns them as one; null if there are none. */
+  @Nullable Batch takeBatches(LongPredicate mayPublishCsn) {
+    if (batches.isEmpty()) {
+      return null;
+    }
     CommittedPrefix prefix = null;
-    List<Rebase.Change> changes = new ArrayList<>();
+    ChangeList changes = new ChangeList();
     Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
     boolean snapshot = false;
-    while (!batches.isEmpty() && isCsnStable.test(batches.getFirst().prefix().getCsn())) {
+    while (!batches.isEmpty() && mayPublishCsn.test(batches.getFirst().prefix().getCsn())) {
       Batch batch = batches.removeFirst();
-      queuedBytes -= batch.heapBytes();
+      queuedBytes -= batch.getHeapBytes();
       if (prefix != null) {
         prefix.close();
       }
@@ -149,7 +167,7 @@ final class FrameApplier {
       if (batch.changes() == null || batch.verdictSequences() == null) {
         snapshot = true;
       } else {
-        changes.addAll(batch.changes());
+        changes.addChanges(batch.changes());
         batch
             .verdictSequences()
             .forEach((key, last) -> verdictSequences.merge(key, last, Math::max));
@@ -158,9 +176,7 @@ final class FrameApplier {
     if (prefix == null) {
       return null;
     }
-    return snapshot
-        ? new Batch(prefix, null, null, 0)
-        : new Batch(prefix, changes, verdictSequences, 0);
+    return snapshot ? new Batch(prefix, null, null) : new Batch(prefix, changes, verdictSequences);
   }
 
   boolean isQueueFull() {
@@ -170,7 +186,7 @@ final class FrameApplier {
   private void addBatch(Batch batch) {
     latest = batch.prefix();
     batches.add(batch);
-    queuedBytes += batch.heapBytes();
+    queuedBytes += batch.getHeapBytes();
     onApplied.run();
   }
 
@@ -188,37 +204,64 @@ final class FrameApplier {
 
   /** Runs on the store loop. It uses only the immutable fields of {@code previous}. */
   private Batch applyFrames(CommittedPrefix previous, List<Frame> frames) {
-    List<Effect> effects = new ArrayList<>();
-    for (Frame frame : frames) {
-      frame.getChunksList().forEach(chunk -> effects.addAll(EffectChunks.decode(chunk)));
-    }
+    List<Effect> effects = decodeLastEffects(frames);
     store.apply(
         effects, previous.getPosition().toBuilder().setCsn(frames.getLast().getToCsn()).build());
-    CommittedPrefix prefix = previous.advance(store.openView(), effects);
-
-    List<Rebase.Change> changes = new ArrayList<>(effects.size());
+    ChangeList changes = new ChangeList();
     Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
-    long heapBytes = 0;
+    Map<SessionKey, VerdictRun> recentRuns = new HashMap<>();
+    int verdictCount = 0;
+    boolean hasSetDeletion = false;
     for (Effect effect : effects) {
       RecordKey key = effect.key();
       byte[] value = effect.value();
       if (!key.isInternal() || Catalog.isSystemKey(key)) {
-        changes.add(new Rebase.Change(key, value));
-        heapBytes +=
-            EFFECT_OVERHEAD_BYTES + key.getEncoded().length + (value == null ? 0 : value.length);
-      } else if (value != null && key.startsWith(prefix.getSetRecords().getVerdictPrefix())) {
+        changes.addChange(new Rebase.Change(key, value));
+      } else if (value != null && key.startsWith(previous.getSetRecords().getVerdictPrefix())) {
         SessionKey session = SetRecords.getKeySession(key);
         VerdictRun run = VerdictRun.decode(SetRecords.getKeyNumber(key), value);
-        prefix.getRejections().addRun(session, run, previous.getCsn());
+        previous.getRejections().addRun(session, run, previous.getCsn());
         verdictSequences.merge(session, run.lastSequence(), Math::max);
         for (Verdict verdict : run.verdicts()) {
           if (verdict.outcome() == Outcome.CONFLICT) {
-            changes.add(TentativeRunner.createRejectionChange(session, verdict.sequence()));
-            heapBytes += EFFECT_OVERHEAD_BYTES;
+            changes.addChange(TentativeRunner.createRejectionChange(session, verdict.sequence()));
+          }
+        }
+        verdictCount += run.verdicts().size();
+        recentRuns.put(session, run);
+      } else {
+        hasSetDeletion |= value == null;
+      }
+    }
+    if (verdictCount > MAX_RECENT_VERDICTS || hasSetDeletion) {
+      recentRuns = Map.of();
+    }
+    return new Batch(
+        previous.advance(store.openView(), effects, recentRuns), changes, verdictSequences);
+  }
+
+  /**
+   * Returns the last effect of each record, in order of the records' first effects. Every effect on
+   * an internal partition stays, since the catalog and the verdicts follow their whole sequence.
+   */
+  private static List<Effect> decodeLastEffects(List<Frame> frames) {
+    List<Effect> effects = new ArrayList<>();
+    Map<RecordKey, Integer> indexesByKey = new HashMap<>();
+    for (Frame frame : frames) {
+      for (ByteString chunk : frame.getChunksList()) {
+        for (Effect effect : EffectChunks.decode(chunk)) {
+          Integer index =
+              effect.key().isInternal()
+                  ? null
+                  : indexesByKey.putIfAbsent(effect.key(), effects.size());
+          if (index == null) {
+            effects.add(effect);
+          } else {
+            effects.set(index, effect);
           }
         }
       }
     }
-    return new Batch(prefix, changes, verdictSequences, heapBytes);
+    return effects;
   }
 }

@@ -79,9 +79,10 @@ final class PeerLinks implements MessageLink.Handler {
     sessions.values().forEach(AntiEntropySession::consumeBlocks);
   }
 
-  void exchange(AntiEntropySession.Flags flags, boolean hasFeed) {
+  void exchange(AntiEntropySession.Flags flags, boolean hasFeed, PeerPacer pacer) {
+    pacer.beginRound();
     for (AntiEntropySession session : sessions.values()) {
-      session.exchange(flags, hasFeed);
+      session.exchange(flags, hasFeed, pacer);
     }
   }
 

@@ -13,8 +13,9 @@ import io.oxbow.replication.wire.SnapshotRequired;
  * The sending half of anti-entropy on one peer link: missing commits first, then missing tentative
  * entries in tentative order, each within a window. Owned by the main loop.
  *
- * <p>What this node accepted, or got from the commit group, goes out at once. What it got from
- * another peer has most likely reached this peer too, so it is relayed only once it is overdue.
+ * <p>What this node accepted, or got from the commit group, goes out when {@link PeerPacer} says.
+ * What it got from another peer has most likely reached this peer too, so it is relayed only once
+ * it is overdue.
  */
 final class PeerSender {
   private final MessageLink link;
@@ -29,9 +30,12 @@ final class PeerSender {
   private long sentCsn;
   private boolean snapshotOffered;
 
+  /** Whether a window stopped the last sending, which then continues as soon as it can. */
+  private boolean windowFull;
+
   private long tickCount;
-  private VersionVector vectorAtTick;
-  private VersionVector overdueVector;
+  private VersionVector vectorAtTick = VersionVector.EMPTY;
+  private VersionVector overdueVector = VersionVector.EMPTY;
   private long csnAtTick;
   private long overdueCsn;
 
@@ -40,6 +44,11 @@ final class PeerSender {
     this.peer = peer;
     this.replica = replica;
     this.settings = settings;
+    markAllOverdue();
+  }
+
+  /** Relays all that this node holds now, without the wait for another node to send it. */
+  void markAllOverdue() {
     vectorAtTick = replica.getTail().getReceivedVector();
     overdueVector = vectorAtTick;
     csnAtTick = replica.getCommitLog().getCsn();
@@ -62,7 +71,14 @@ final class PeerSender {
   }
 
   /** Sends what the windows allow. {@code hasFeed} says that the commit group feeds this node. */
-  void sendMissing(boolean hasFeed) {
+  void sendMissing(PeerPacer.Mode mode, boolean hasFeed) {
+    if (mode == PeerPacer.Mode.NOTHING && !windowFull) {
+      return;
+    }
+    if (mode == PeerPacer.Mode.EVERYTHING) {
+      markAllOverdue();
+    }
+    windowFull = false;
     sendCommits(hasFeed);
     sendEntries();
   }
@@ -102,6 +118,7 @@ final class PeerSender {
       link.send(Envelope.newBuilder().setFrame(frame));
       sentCsn = frame.getToCsn();
     }
+    windowFull = sentCsn < targetCsn;
   }
 
   private void offerSnapshot() {
@@ -138,5 +155,6 @@ final class PeerSender {
       sentBlockBytes += block.getRawBytes();
       link.send(Envelope.newBuilder().setBlock(block));
     }
+    windowFull = true;
   }
 }

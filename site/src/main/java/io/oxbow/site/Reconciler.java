@@ -11,7 +11,6 @@ import io.oxbow.storage.Disk;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +41,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
   private final ViewScheduler scheduler;
   private final SnapshotHandoff handoff;
   private final PeerLinks peerLinks;
+  private final PeerPacer peerPacer;
   private final Uplink uplink;
   private final CommitQueries queries;
   private final TailSalvage salvage;
@@ -49,7 +49,6 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
 
   private boolean roundQueued;
   private boolean ready;
-  private boolean tickElapsed;
   private long urgentMillis;
   private long uptimeMillis;
   private long millisSinceMaintenance;
@@ -115,6 +114,9 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     scheduler = new ViewScheduler(environment, replica, applier, durability, settings, this);
     handoff = new SnapshotHandoff(environment, disk, storage, parts, storeLoop, settings, this);
     peerLinks = new PeerLinks(peers, replica, handoff, settings, this::requestRound);
+    peerPacer =
+        new PeerPacer(
+            environment, peers, durability, settings.siteHedgeDelayMillis(), this::requestRound);
     uplink =
         new Uplink(environment, identity, peers, replica, handoff, settings, this::requestRound);
     queries = new CommitQueries(environment, identity, uplink::isSiteConnected);
@@ -154,30 +156,28 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     return waiters.isViewAwaited() || peerLinks.hasHeldBlocks() || handoff.isReceiving();
   }
 
-  /** Held blocks, queued frames and replies may have been waiting for the new prefix. */
-  @Override
-  public void onCommitsPublished() {
-    requestRound();
-  }
-
   boolean isSiteConnected() {
     return uplink.isSiteConnected();
   }
 
   /** Notes a client's request, after which latency matters more than the count of messages. */
   void markUrgent() {
-    if (urgentMillis == 0) {
+    boolean wasUrgent = isUrgent();
+    urgentMillis = URGENT_MILLIS;
+    if (!wasUrgent) {
+      scheduler.appendReceivedEntries();
       requestRound();
     }
-    urgentMillis = URGENT_MILLIS;
   }
 
-  private boolean isUrgent() {
+  @Override
+  public boolean isUrgent() {
     return urgentMillis > 0 || !ready;
   }
 
   /** Queues a round, which the events of the loop's current turn then share. */
-  void requestRound() {
+  @Override
+  public void requestRound() {
     if (!roundQueued) {
       roundQueued = true;
       mainLoop.execute(this::runRound);
@@ -243,11 +243,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     durability.releaseWaiters();
     peerLinks.consumeBlocks();
     replica.getTail().requestSync();
-    // A node without clients applies the frames of a whole tick together.
-    if (isUrgent() || tickElapsed || applier.hasFullBatch()) {
-      applier.applyNextFrames();
-    }
-    tickElapsed = false;
+    scheduler.applyFrames();
     handoff.advance();
     ready = ready || checkReady();
     peerLinks.exchange(
@@ -256,7 +252,8 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             uplink.isConnected(),
             handoff.isReceiving(),
             isUrgent()),
-        uplink.isReceivingFrames());
+        uplink.isReceivingFrames(),
+        peerPacer);
     uplink.exchange();
     scheduler.advanceView();
   }
@@ -264,7 +261,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
   private void handleTick() {
     long tickMillis = Math.ceilDiv(settings.siteFailureTimeoutMillis(), TICKS_PER_FAILURE_TIMEOUT);
     uptimeMillis += tickMillis;
-    tickElapsed = true;
+    scheduler.handleTick();
     urgentMillis = waiters.size() > 0 ? URGENT_MILLIS : Math.max(0, urgentMillis - tickMillis);
     peerLinks.handleTick(tickMillis);
     uplink.handleTick(tickMillis);

@@ -199,11 +199,16 @@ final class Replica implements AutoCloseable {
    *
    * @return whether there may be more to do
    */
-  boolean step(int stepBudget, LongPredicate isCsnStable) {
+  boolean step(int stepBudget, LongPredicate mayPublishCsn) {
     sessions.evictIdleSessions();
+    // Commits go first, so that entries which they cover are not executed at all.
+    FrameApplier.Batch batch = pass == null ? applier.takeBatches(mayPublishCsn) : null;
+    if (batch != null) {
+      beginRebase(batch);
+    }
     boolean appended = appendReceivedEntries(stepBudget);
     if (pass == null) {
-      beginRebase(applier.takeBatches(isCsnStable));
+      beginRebase(null);
     }
     if (pass != null) {
       if (view.stepRebase(stepBudget)) {
@@ -215,7 +220,8 @@ final class Replica implements AutoCloseable {
     return appended || cleaning;
   }
 
-  private boolean appendReceivedEntries(int writeBudget) {
+  /** Appends about {@code writeBudget} received writes to the view. Returns whether it had any. */
+  boolean appendReceivedEntries(int writeBudget) {
     // Entries that a rebase inserts may be in the causal past of the next one.
     if (pass != null && !pass.insertedVector().isEmpty()) {
       return false;

@@ -141,10 +141,7 @@ final class SessionReads {
                 return false;
               }
               List<Verdict> verdicts =
-                  replica
-                      .getPrefix()
-                      .getSetReader()
-                      .listConsecutiveVerdicts(key, afterSequence, limit);
+                  replica.getPrefix().listVerdicts(key, afterSequence, verdictSequence, limit);
               if (verdicts.isEmpty()) {
                 long csn = replica.getCsn();
                 listRemotely.accept(

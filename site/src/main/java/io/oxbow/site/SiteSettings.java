@@ -17,6 +17,8 @@ import io.oxbow.replication.snapshot.SnapshotSettings;
  * @param siteFailureTimeoutMillis the silence after which a peer counts as failed
  * @param siteSessionWaitMillis how long a request waits for the view to cover its token
  * @param siteAcknowledgeTimeoutMillis how long a reply waits for a second disk
+ * @param siteHedgeDelayMillis how long a reply waits for one peer before the others get its write;
+ *     0 sends every write to all peers at once, which costs CPU time (journal/site-live-cost.md)
  * @param siteMaxPendingReplies how many replies may wait for a second disk before load is shed
  * @param siteBlockBytes the uncompressed size at which a block is sent
  * @param sitePeerWindowBytes the bytes that may be in flight to one peer
@@ -36,6 +38,7 @@ public record SiteSettings(
     long siteFailureTimeoutMillis,
     long siteSessionWaitMillis,
     long siteAcknowledgeTimeoutMillis,
+    long siteHedgeDelayMillis,
     int siteMaxPendingReplies,
     int siteBlockBytes,
     int sitePeerWindowBytes,
@@ -58,6 +61,7 @@ public record SiteSettings(
           /* siteFailureTimeoutMillis= */ 750,
           /* siteSessionWaitMillis= */ 250,
           /* siteAcknowledgeTimeoutMillis= */ 10_000,
+          /* siteHedgeDelayMillis= */ 3,
           /* siteMaxPendingReplies= */ 16_384,
           /* siteBlockBytes= */ 128 << 10,
           /* sitePeerWindowBytes= */ 1 << 20,
@@ -79,6 +83,7 @@ public record SiteSettings(
     checkPositive("site.failure_timeout_millis", siteFailureTimeoutMillis);
     checkPositive("site.session_wait_millis", siteSessionWaitMillis);
     checkPositive("site.acknowledge_timeout_millis", siteAcknowledgeTimeoutMillis);
+    checkRange("site.hedge_delay_millis", siteHedgeDelayMillis, 0, 1000);
     checkPositive("site.max_pending_replies", siteMaxPendingReplies);
     checkRange("site.block_bytes", siteBlockBytes, 1, 1 << 20);
     checkPositive("site.peer_window_bytes", sitePeerWindowBytes);

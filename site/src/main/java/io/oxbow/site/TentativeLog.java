@@ -37,6 +37,7 @@ final class TentativeLog {
   private final Runnable onDurable;
   private final Map<Long, Origin> origins = new TreeMap<>();
   private final ArrayDeque<SyncMark> syncMarks = new ArrayDeque<>();
+  private final RecentRecords<Entry> recentEntries = new RecentRecords<>();
   private VersionVector receivedVector = VersionVector.EMPTY;
   private VersionVector durableVector = VersionVector.EMPTY;
   private long markedPosition;
@@ -112,7 +113,11 @@ final class TentativeLog {
     output.writeLong(entry.originId());
     output.writeVarint(entry.timestamp());
     entry.writeBody(output);
-    indexEntry(entry, log.append(output.toByteArray()));
+    byte[] record = output.toByteArray();
+    long position = log.append(record);
+    indexEntry(entry, position);
+    // The entry may be a slice of a whole block, which the cache must not retain.
+    recentEntries.addRecord(position, decodeEntry(record));
   }
 
   void requestSync() {
@@ -135,7 +140,7 @@ final class TentativeLog {
         firstPosition = entries.get(row, POSITION);
       }
     }
-    return firstPosition < 0 ? null : decodeEntry(log.read(firstPosition));
+    return firstPosition < 0 ? null : readEntryAt(firstPosition);
   }
 
   /** Adds the entries after {@code cursor} to {@code block}, up to about {@code targetBytes}. */
@@ -157,7 +162,7 @@ final class TentativeLog {
       LongTable entries = Objects.requireNonNull(origins.get(stamp.originId())).entries;
       int row = entries.findRow(stamp.timestamp());
       Invariants.check(row >= 0, "the tentative log lacks %s", stamp);
-      lastReadEntry = decodeEntry(log.read(entries.get(row, POSITION)));
+      lastReadEntry = readEntryAt(entries.get(row, POSITION));
       lastReadWrites = lastReadEntry.decodeWrites();
     }
     return lastReadWrites.get(stamp.index());
@@ -214,6 +219,11 @@ final class TentativeLog {
   void truncate(Executor executor) {
     long position = getFirstPosition();
     executor.execute(() -> log.truncatePrefix(position));
+  }
+
+  private Entry readEntryAt(long position) {
+    Entry recent = recentEntries.findRecord(position);
+    return recent != null ? recent : decodeEntry(log.read(position));
   }
 
   private long getFirstPosition() {

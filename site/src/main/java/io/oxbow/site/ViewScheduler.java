@@ -14,6 +14,9 @@ import java.util.function.LongPredicate;
  * sites keep changing, however few commits it brings. Starting rebases as fast as they finish would
  * take a whole core for the whole drain. So a rebase waits in proportion to the replays of the
  * previous one, and the frames of that interval share it.
+ *
+ * <p>A node without clients advances once a tick. It takes commits first, so it never executes the
+ * writes that have committed by then.
  */
 final class ViewScheduler {
   /** A slice ends after this long or this many calls, so that requests get the loop. */
@@ -32,14 +35,26 @@ final class ViewScheduler {
   /** A replay takes a few microseconds, so this holds replays to about a tenth of a core. */
   private static final long REPLAYS_PER_DELAY_MILLI = 20;
 
+  /**
+   * No tail drains faster than this, so frames that wait for the tail's length at this rate do not
+   * delay its last verdict. Frames that are applied together write a hot key once.
+   */
+  private static final long MAX_DRAINED_WRITES_PER_MILLI = 200;
+
+  /** Bounds the work that a node without clients has left to do when its first client arrives. */
+  private static final int MAX_IDLE_LAG_WRITES = 512;
+
   /** What the scheduler needs from the node. */
   interface Owner {
     boolean isReady();
 
+    /** Returns whether the node has clients or is starting. */
+    boolean isUrgent();
+
     /** Returns whether a request or a peer cannot continue until the view advances. */
     boolean isViewAwaited();
 
-    void onCommitsPublished();
+    void requestRound();
   }
 
   private final EventLoop mainLoop;
@@ -51,7 +66,9 @@ final class ViewScheduler {
   private final LongPredicate mayPublishCsn;
 
   private boolean sliceQueued;
-  private boolean delayTimerSet;
+  private boolean tickElapsed;
+  private long timerDeadlineMillis = Long.MAX_VALUE;
+  private long lastApplyMillis;
   private long pauseDebtNanos = -UNPACED_REPLAY_NANOS;
   private long lastPublicationMillis;
   private long replayCountAtPublication;
@@ -70,14 +87,49 @@ final class ViewScheduler {
     this.applier = applier;
     this.settings = settings;
     this.owner = owner;
+    lastApplyMillis = clock.getMonotonicMillis();
     mayPublishCsn = csn -> durability.isCsnStable(csn) && checkRebaseDue();
   }
 
-  /** Runs a slice now, unless one is queued, and further ones until nothing is left to do. */
+  void handleTick() {
+    tickElapsed = true;
+  }
+
+  /** Starts to apply the durable frames, if that is due. */
+  void applyFrames() {
+    if (!applier.canApplyFrames()) {
+      return;
+    }
+    long delayMillis =
+        Math.min(
+            replica.getTail().getWriteCount() / MAX_DRAINED_WRITES_PER_MILLI,
+            settings.siteMaxRebaseDelayMillis() / 2);
+    if (applier.hasFullBatch()
+        || isDelayForbidden()
+        || ((owner.isUrgent() || tickElapsed) && checkDeadline(lastApplyMillis + delayMillis))) {
+      lastApplyMillis = clock.getMonotonicMillis();
+      applier.applyNextFrames();
+    }
+  }
+
+  /** Runs a slice now if one is due, and further ones until nothing is left to do. */
   void advanceView() {
-    if (!sliceQueued) {
+    boolean due =
+        owner.isUrgent()
+            || applier.hasQueuedBatch()
+            || (tickElapsed && !applier.isApplying())
+            || owner.isViewAwaited()
+            || replica.getTail().countWritesAfter(replica.getPublishedVector())
+                >= MAX_IDLE_LAG_WRITES;
+    tickElapsed = false;
+    if (due && !sliceQueued) {
       runSlice();
     }
+  }
+
+  /** Makes up for the lag of a node without clients, before it serves its first request. */
+  void appendReceivedEntries() {
+    var _ = replica.appendReceivedEntries(MAX_IDLE_LAG_WRITES);
   }
 
   private void runSlice() {
@@ -111,15 +163,15 @@ final class ViewScheduler {
     replayCountAtPublication += lastRebaseReplayCount;
     lastPublicationMillis = clock.getMonotonicMillis();
     pauseDebtNanos = -UNPACED_REPLAY_NANOS;
-    owner.onCommitsPublished();
+    // Held blocks, queued frames and replies may have been waiting for the new prefix.
+    owner.requestRound();
   }
 
-  /** Returns whether the queued commits may enter a rebase now, and otherwise sets a timer. */
+  /** Returns whether the queued commits may enter a rebase now. */
   private boolean checkRebaseDue() {
     if (lastRebaseReplayCount < REPLAYS_PER_DELAY_MILLI
         || applier.isQueueFull()
-        || !owner.isReady()
-        || owner.isViewAwaited()) {
+        || isDelayForbidden()) {
       return true;
     }
     // Only writes that stay in the tail can be replayed, so the end of a drain does not wait.
@@ -129,14 +181,25 @@ final class ViewScheduler {
         Math.min(
             Math.min(lastRebaseReplayCount, remainingWriteCount) / REPLAYS_PER_DELAY_MILLI,
             settings.siteMaxRebaseDelayMillis());
-    long remainingMillis = lastPublicationMillis + delayMillis - clock.getMonotonicMillis();
-    if (remainingMillis > 0 && !delayTimerSet) {
-      delayTimerSet = true;
+    return checkDeadline(lastPublicationMillis + delayMillis);
+  }
+
+  private boolean isDelayForbidden() {
+    return !owner.isReady() || owner.isViewAwaited();
+  }
+
+  /** Returns whether {@code deadlineMillis} has passed, and otherwise arranges a round for it. */
+  private boolean checkDeadline(long deadlineMillis) {
+    long remainingMillis = deadlineMillis - clock.getMonotonicMillis();
+    if (remainingMillis > 0 && deadlineMillis < timerDeadlineMillis) {
+      timerDeadlineMillis = deadlineMillis;
       mainLoop.schedule(
           remainingMillis,
           () -> {
-            delayTimerSet = false;
-            advanceView();
+            if (timerDeadlineMillis == deadlineMillis) {
+              timerDeadlineMillis = Long.MAX_VALUE;
+              owner.requestRound();
+            }
           });
     }
     return remainingMillis <= 0;

@@ -30,9 +30,6 @@ had ended. Ending the fault now releases them; the timeout is unchanged.
 | `torture`, 30 minutes, seed 221852718759876 | `ExactlyOneVerdict`: a site listed no verdict for the last writes of a scanner that had roamed | They had committed through another site, and the request had no token that said so. | An empty page is confirmed with the commit group. The simulator now asks the same question, and failed on it before the fix. |
 | `simulate`, 12 of about 8,000 seeds from 100001 | The same empty page, at a site whose uplink had not reopened yet | The site could not ask, and answered with what it had. | It refuses with `commit_unreachable` if the client is past all that it holds. A run now also has to converge to every site being connected. |
 | `simulate`, seed 109752, 1 of 10,000 | A commit node stopped while it served the feed | A flipped bit in the last synced chunks of the feed log, followed by a power loss, passed for a torn tail, and the index still named them. | Recovery empties the feed log if its index reaches past its chunks. |
-
-## Open
-
-`simulate --seed 109676` at commit bc2a5d4 flips a bit in a checkpoint that is being served. The receiver installs it, detects the damage and stops, so one bad disk
-takes a second member out until an operator empties it. No wrong data is served. The receiver should verify a checkpoint's content before it replaces
-its store, and the sender should then check its own. The simulator still counts this as a failure.
+| `simulate`, seed 109676 at commit bc2a5d4; `RebuildTest` | One bad disk stopped two commit members | A bit flipped in a checkpoint that was being served. Chunk checksums are computed from the damaged file, so the receiver installed it. | The receiver verifies the store's own checksums first, and the sender then verifies its copy ([repair.md](repair.md)). |
+| Code review; `RebuildTest` | With 100 kB/s links and 500 kB commands, the group never committed | Heartbeats waited behind a batch for longer than the leader timeout, and each new term sent the batch again. | Arriving bytes of the leader's message count as a heartbeat, and are answered. |
+| Code review; `RebuildTest` | The only member of a group set a damaged log aside and went on without its entries | A sole voter is admitted without reports. | It refuses to start, and asks for a backup. |

@@ -10,9 +10,6 @@ import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.digest.DigestSource;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Environment;
-import io.oxbow.storage.DamageMarker;
-import io.oxbow.storage.Disk;
-import io.oxbow.storage.UnusableDirectoryException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,22 +27,6 @@ final class CommitIntegrity implements DigestSource {
     this.state = state;
     this.readiness = readiness;
     this.readers = readers;
-  }
-
-  /**
-   * Refuses a directory that is marked as damaged. A member does not empty its own disk, because
-   * the group tolerates one empty disk at a time and the member cannot know that it is the only
-   * one.
-   */
-  static void checkNotDamaged(Disk disk) {
-    String reason = DamageMarker.readReason(disk);
-    if (reason != null) {
-      throw new UnusableDirectoryException(
-          "the data directory is damaged ("
-              + reason
-              + "); once the other commit nodes are ready, replace it by an empty directory, and"
-              + " the node will fetch the state from them");
-    }
   }
 
   /** Starts to answer other nodes' comparisons, and to compare with the other members. */

@@ -15,6 +15,7 @@ import io.oxbow.commit.requests.WriteForwarder;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.Readiness;
+import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.CheckpointStore;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.consensus.LogListener;
@@ -23,6 +24,7 @@ import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -82,7 +84,7 @@ public final class CommitNode implements NodeService {
       String nodeName,
       Supplier<List<String>> commitNodeNames,
       CommitSettings settings) {
-    CommitIntegrity.checkNotDamaged(disk);
+    CommitRepair.setDamagedFilesAside(disk, environment.getMetrics());
     this.environment = environment;
     EventLoop executorLoop = environment.createLoop("commit-executor");
     Executor readers =
@@ -90,7 +92,7 @@ public final class CommitNode implements NodeService {
     state = new CommitState(disk, settings.pipeline());
     AppliedState recovered = state.getApplied();
     feedLog = new FeedLog(disk, settings.log(), recovered.csn());
-    StateMachine stateMachine = new StateMachine();
+    StateMachine stateMachine = new StateMachine(disk);
     DeferredLoop listenerLoop = new DeferredLoop(executorLoop);
     log =
         RaftGroup.open(
@@ -155,6 +157,7 @@ public final class CommitNode implements NodeService {
     feed.start(settings.link());
     new CommitIntegrity(state, readiness, readers)
         .startDigests(environment, settings.digest(), nodeName, commitNodeNames);
+    CommitRepair.deleteDamagedFilesWhenReady(environment, disk, readiness, readers);
     registerGauges(environment.getMetrics());
     listenerLoop.start();
   }
@@ -317,6 +320,12 @@ public final class CommitNode implements NodeService {
 
   /** Receives the log's calls on the executor loop, and passes on what concerns the main loop. */
   private final class StateMachine implements LogListener, CheckpointStore {
+    private final Disk disk;
+
+    StateMachine(Disk disk) {
+      this.disk = disk;
+    }
+
     @Override
     public void onCommitted(List<CommittedEntry> entries) {
       pipeline.addEntries(entries);
@@ -349,7 +358,17 @@ public final class CommitNode implements NodeService {
 
     @Override
     public CompletableFuture<Void> installCheckpoint(String directory, long appliedIndex) {
-      return pipeline.installCheckpoint(directory);
+      return pipeline
+          .installCheckpoint(directory)
+          .thenRun(
+              () -> CommitRepair.checkInstalledIndex(state.getApplied().index(), appliedIndex));
+    }
+
+    @Override
+    public long readAppliedIndex(String directory) {
+      try (CommittedStore checkpoint = new CommittedStore(disk.openCheckpoint(directory))) {
+        return StoreMetadata.decode(checkpoint.getMetadata()).appliedIndex();
+      }
     }
 
     void reportResult(CommandResult result) {

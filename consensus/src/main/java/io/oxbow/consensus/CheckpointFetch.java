@@ -2,59 +2,75 @@ package io.oxbow.consensus;
 
 import io.oxbow.consensus.wire.Chunk;
 import io.oxbow.consensus.wire.ChunkRange;
+import io.oxbow.consensus.wire.DamageReport;
 import io.oxbow.consensus.wire.LogBase;
 import io.oxbow.consensus.wire.Manifest;
-import io.oxbow.consensus.wire.ManifestFile;
 import io.oxbow.consensus.wire.ManifestRequest;
 import io.oxbow.consensus.wire.TransferMessage;
 import io.oxbow.runtime.MalformedDataException;
-import io.oxbow.storage.DiskFile;
-import java.util.Objects;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Downloads a checkpoint from one peer, a chunk at a time and at a limited rate. It repeats an
- * unanswered request, so the transfer resumes where a link broke. Owned by the checkpoint loop.
+ * Downloads a checkpoint from one peer, with a window of requests and at a limited rate. It takes
+ * chunks in order, and repeats the unanswered requests once the link is silent, so the transfer
+ * resumes where a link broke. Owned by the checkpoint loop.
  */
 final class CheckpointFetch {
-  private static final String DIRECTORY = DiskLayout.INCOMING_CHECKPOINT_DIRECTORY;
+  private static final int MAX_WINDOW_CHUNKS = 32;
+  private static final int MAX_WINDOW_BYTES = 32 << 20;
   private static final int RETRY_TICKS = MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
 
-  // Without a response for this long, the member turns to whoever leads by then. It waits longer
-  // once it has downloaded something that it would lose.
+  // Without a response for this long, the member selects a sender again. It waits longer once it
+  // has downloaded something that it would lose.
   private static final int MAX_TICKS_BEFORE_MANIFEST = 3 * RETRY_TICKS;
   private static final int MAX_TICKS_DURING_TRANSFER = 15 * RETRY_TICKS;
 
+  /** How far requests may catch up with the rate limit, since timers fire late. */
+  private static final long MAX_BURST_NANOS = 50_000_000;
+
+  /** Called on the checkpoint loop. */
+  interface Listener {
+    void onManifest(long appliedIndex);
+
+    /** Gets the base of the synced and verified checkpoint, or null if the download failed. */
+    void onEnd(@Nullable LogBase base);
+  }
+
   private final MemberContext context;
   private final String peer;
+  private final long minimumIndex;
   private final BiConsumer<String, TransferMessage.Builder> sender;
-  private final Consumer<@Nullable LogBase> onEnd;
-  private @Nullable Manifest manifest;
+  private final Listener listener;
+  private final Deque<ChunkRange> window = new ArrayDeque<>();
+  private Manifest manifest = Manifest.getDefaultInstance();
 
-  /** The chunk that has been requested; null before the manifest and while throttled. */
-  private @Nullable ChunkRange requestedRange;
+  /** Null before the manifest. */
+  private @Nullable IncomingCheckpoint files;
 
-  private long requestNanos;
+  private boolean transferring;
+  private int nextFileIndex;
+  private long nextOffset;
+  private long nextRequestNanos;
+  private boolean requestScheduled;
   private int silentTicks;
   private int ticksUntilRetry;
   private boolean closed;
 
-  /**
-   * Prepares a download, which starts at the first tick with a link.
-   *
-   * @param onEnd gets the base of the synced checkpoint, or null if the download was given up
-   */
+  /** Prepares a download, which starts at the first tick with a link. */
   CheckpointFetch(
       MemberContext context,
       String peer,
+      long minimumIndex,
       BiConsumer<String, TransferMessage.Builder> sender,
-      Consumer<@Nullable LogBase> onEnd) {
+      Listener listener) {
     this.context = context;
     this.peer = peer;
+    this.minimumIndex = minimumIndex;
     this.sender = sender;
-    this.onEnd = onEnd;
+    this.listener = listener;
   }
 
   String getPeer() {
@@ -63,94 +79,147 @@ final class CheckpointFetch {
 
   void close() {
     closed = true;
+    if (files != null) {
+      files.close();
+    }
   }
 
-  void runTick(boolean connected) {
-    if (manifest != null && requestedRange == null) {
-      return;
-    }
-    if (++silentTicks
-        > (manifest == null ? MAX_TICKS_BEFORE_MANIFEST : MAX_TICKS_DURING_TRANSFER)) {
-      onEnd.accept(null);
+  /**
+   * Runs once per heartbeat interval.
+   *
+   * @param receiving whether part of a message has arrived, as on a link that is slow but alive
+   */
+  void runTick(boolean connected, boolean receiving) {
+    if (transferring && (window.isEmpty() || receiving)) {
+      resetTimeouts();
+    } else if (++silentTicks
+        > (files == null ? MAX_TICKS_BEFORE_MANIFEST : MAX_TICKS_DURING_TRANSFER)) {
+      listener.onEnd(null);
     } else if (--ticksUntilRetry <= 0 && connected) {
-      sendRequest();
+      ticksUntilRetry = RETRY_TICKS;
+      if (files == null) {
+        ManifestRequest.Builder request =
+            ManifestRequest.newBuilder().setMinimumIndex(minimumIndex);
+        sender.accept(peer, TransferMessage.newBuilder().setManifestRequest(request));
+      }
+      window.forEach(this::requestChunk);
     }
   }
 
   void handleResponse(TransferMessage response) {
-    if (manifest == null) {
+    if (files == null) {
       if (response.hasManifest()) {
-        manifest = response.getManifest();
-        context.disk().delete(DIRECTORY);
-        requestChunk(manifest, 0, 0);
+        handleManifest(response.getManifest());
       }
-    } else if (response.hasChunk()
-        && Objects.equals(response.getChunk().getRange(), requestedRange)) {
-      storeChunk(manifest, response.getChunk());
+    } else if (response.hasChunk()) {
+      handleChunk(files, response.getChunk());
     } else if (response.hasExpiredCheckpointId()
-        && response.getExpiredCheckpointId() == manifest.getCheckpointId()) {
-      onEnd.accept(null);
+        && response.getExpiredCheckpointId() == manifest.getCheckpointId()
+        && !window.isEmpty()) {
+      listener.onEnd(null);
     }
   }
 
-  private void storeChunk(Manifest current, Chunk chunk) {
+  private void handleManifest(Manifest received) {
+    if (received.getBase().getIndex() < minimumIndex || received.getFilesCount() == 0) {
+      return;
+    }
+    manifest = received;
+    files = new IncomingCheckpoint(context, manifest, this::finishTransfer);
+    files.prepareDirectory(
+        () -> {
+          transferring = true;
+          listener.onManifest(manifest.getBase().getIndex());
+          nextRequestNanos = getNowNanos();
+          resetTimeouts();
+          fillWindow();
+        });
+  }
+
+  private void handleChunk(IncomingCheckpoint target, Chunk chunk) {
+    // A chunk out of order shows that the link still carries earlier responses.
+    resetTimeouts();
     ChunkRange range = chunk.getRange();
-    ManifestFile description = current.getFiles(range.getFileIndex());
+    if (!range.equals(window.peekFirst())) {
+      return;
+    }
     if (chunk.getData().size() != range.getLength()
         || CheckpointTransfers.computeChecksum(chunk.getData()) != chunk.getCrc32C()) {
       throw new MalformedDataException(
           "chunk at offset %d of %s does not match its length or checksum"
-              .formatted(range.getOffset(), description.getName()));
+              .formatted(range.getOffset(), manifest.getFiles(range.getFileIndex()).getName()));
     }
-    long endOffset = range.getOffset() + range.getLength();
-    boolean fileComplete = endOffset == description.getSizeBytes();
-    try (DiskFile file = context.disk().openFile(DIRECTORY + "/" + description.getName())) {
-      file.write(range.getOffset(), chunk.getData().toByteArray());
-      if (fileComplete) {
-        file.sync();
+    window.removeFirst();
+    fillWindow();
+    target.writeChunk(chunk);
+  }
+
+  private void finishTransfer(@Nullable DamageReport damage) {
+    if (damage != null) {
+      sender.accept(peer, TransferMessage.newBuilder().setDamageReport(damage));
+    }
+    listener.onEnd(damage == null ? manifest.getBase() : null);
+  }
+
+  private void fillWindow() {
+    int chunkBytes = context.settings().checkpointChunkBytes();
+    int maxChunkCount = Math.clamp(MAX_WINDOW_BYTES / chunkBytes, 1, MAX_WINDOW_CHUNKS);
+    while (!closed && window.size() < maxChunkCount && nextFileIndex < manifest.getFilesCount()) {
+      long nowNanos = getNowNanos();
+      if (nextRequestNanos > nowNanos) {
+        scheduleRequest(Math.ceilDiv(nextRequestNanos - nowNanos, 1_000_000));
+        return;
       }
+      ChunkRange range = takeNextRange(chunkBytes);
+      nextRequestNanos =
+          Math.max(nextRequestNanos, nowNanos - MAX_BURST_NANOS)
+              + range.getLength() * 1_000_000_000L / context.settings().checkpointBytesPerSecond();
+      window.addLast(range);
+      requestChunk(range);
     }
-    requestedRange = null;
-    long pacedNanos =
-        range.getLength() * 1_000_000_000L / context.settings().checkpointBytesPerSecond();
-    long elapsedNanos = context.environment().getClock().getMonotonicNanos() - requestNanos;
-    long delayMillis = Math.max(0, Math.ceilDiv(pacedNanos - elapsedNanos, 1_000_000));
-    int nextFileIndex = range.getFileIndex() + (fileComplete ? 1 : 0);
-    long nextOffset = fileComplete ? 0 : endOffset;
-    context
-        .checkpointLoop()
-        .schedule(delayMillis, () -> requestChunk(current, nextFileIndex, nextOffset));
   }
 
-  private void requestChunk(Manifest current, int fileIndex, long offset) {
-    if (closed) {
-      return;
-    }
-    if (fileIndex == current.getFilesCount()) {
-      context.disk().syncDirectory(DIRECTORY);
-      onEnd.accept(current.getBase());
-      return;
-    }
-    long remainingBytes = current.getFiles(fileIndex).getSizeBytes() - offset;
-    requestedRange =
+  private ChunkRange takeNextRange(int chunkBytes) {
+    long remainingBytes = manifest.getFiles(nextFileIndex).getSizeBytes() - nextOffset;
+    ChunkRange range =
         ChunkRange.newBuilder()
-            .setCheckpointId(current.getCheckpointId())
-            .setFileIndex(fileIndex)
-            .setOffset(offset)
-            .setLength((int) Math.min(remainingBytes, context.settings().checkpointChunkBytes()))
+            .setCheckpointId(manifest.getCheckpointId())
+            .setFileIndex(nextFileIndex)
+            .setOffset(nextOffset)
+            .setLength((int) Math.min(remainingBytes, chunkBytes))
             .build();
-    requestNanos = context.environment().getClock().getMonotonicNanos();
-    silentTicks = 0;
-    sendRequest();
+    nextOffset += range.getLength();
+    if (range.getLength() == remainingBytes) {
+      nextFileIndex++;
+      nextOffset = 0;
+    }
+    return range;
   }
 
-  private void sendRequest() {
+  private void scheduleRequest(long delayMillis) {
+    if (!requestScheduled) {
+      requestScheduled = true;
+      context
+          .checkpointLoop()
+          .schedule(
+              delayMillis,
+              () -> {
+                requestScheduled = false;
+                fillWindow();
+              });
+    }
+  }
+
+  private void requestChunk(ChunkRange range) {
+    sender.accept(peer, TransferMessage.newBuilder().setChunkRequest(range));
+  }
+
+  private void resetTimeouts() {
+    silentTicks = 0;
     ticksUntilRetry = RETRY_TICKS;
-    TransferMessage.Builder request = TransferMessage.newBuilder();
-    sender.accept(
-        peer,
-        requestedRange == null
-            ? request.setManifestRequest(ManifestRequest.getDefaultInstance())
-            : request.setChunkRequest(requestedRange));
+  }
+
+  private long getNowNanos() {
+    return context.environment().getClock().getMonotonicNanos();
   }
 }

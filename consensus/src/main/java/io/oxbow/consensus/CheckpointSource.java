@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.consensus.wire.Chunk;
 import io.oxbow.consensus.wire.ChunkRange;
+import io.oxbow.consensus.wire.DamageReport;
 import io.oxbow.consensus.wire.LogBase;
 import io.oxbow.consensus.wire.Manifest;
 import io.oxbow.consensus.wire.ManifestFile;
@@ -59,11 +60,17 @@ final class CheckpointSource {
     }
   }
 
-  /** Answers if a checkpoint exists, and otherwise starts one. The peer repeats its request. */
-  void handleManifestRequest(String peer) {
-    idleTicks = 0;
+  /**
+   * Answers if a checkpoint exists, and otherwise starts one. The peer repeats its request. A
+   * checkpoint below {@code minimumIndex} stays for its own receivers, and the peer asks another
+   * member.
+   */
+  void handleManifestRequest(String peer, long minimumIndex) {
     if (manifest != null) {
-      sender.accept(peer, TransferMessage.newBuilder().setManifest(manifest));
+      if (manifest.getBase().getIndex() >= minimumIndex) {
+        idleTicks = 0;
+        sender.accept(peer, TransferMessage.newBuilder().setManifest(manifest));
+      }
     } else if (!creating) {
       creating = true;
       truncationLimit = 0;
@@ -72,7 +79,7 @@ final class CheckpointSource {
           context.raftLoop(),
           appliedIndex -> {
             LogBase base = host.describeAppliedPrefix(appliedIndex);
-            context.checkpointLoop().execute(() -> finishCreation(peer, base));
+            context.checkpointLoop().execute(() -> finishCreation(peer, base, minimumIndex));
           });
     }
   }
@@ -101,9 +108,26 @@ final class CheckpointSource {
     sender.accept(peer, TransferMessage.newBuilder().setChunk(chunk));
   }
 
-  private void finishCreation(String peer, @Nullable LogBase base) {
+  /**
+   * Verifies what a peer received damaged. The checkpoint shares its files with the store, so
+   * damage here is not caught: it stops the node, which repairs itself at its next start.
+   */
+  void handleDamageReport(DamageReport report) {
+    if (manifest == null || manifest.getCheckpointId() != report.getCheckpointId()) {
+      return;
+    }
+    if (report.hasFileIndex()) {
+      WireFormat.checkRange("file_index", report.getFileIndex(), manifest.getFilesCount() - 1);
+      String name = manifest.getFiles(report.getFileIndex()).getName();
+      context.disk().verifyCheckpointFile(DIRECTORY + "/" + name);
+    } else {
+      context.verifyCheckpointIndex(DIRECTORY, manifest.getBase().getIndex());
+    }
+  }
+
+  private void finishCreation(String peer, @Nullable LogBase base, long minimumIndex) {
     creating = false;
-    if (base == null) {
+    if (base == null || base.getIndex() < minimumIndex) {
       discardCheckpoint();
       return;
     }
@@ -118,6 +142,6 @@ final class CheckpointSource {
     }
     manifest = builder.build();
     truncationLimit = base.getIndex();
-    handleManifestRequest(peer);
+    handleManifestRequest(peer, minimumIndex);
   }
 }

@@ -22,4 +22,10 @@ public interface CheckpointStore {
    * completes. If a crash leaves the old state, this is the first call after the next start.
    */
   CompletableFuture<Void> installCheckpoint(String directory, long appliedIndex);
+
+  /**
+   * Opens the checkpoint in {@code directory} with {@link io.oxbow.storage.Disk#openCheckpoint},
+   * and returns its applied index. Unlike the other calls, it arrives on any thread and may block.
+   */
+  long readAppliedIndex(String directory);
 }

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.oxbow.consensus.wire.LogBase;
 import io.oxbow.consensus.wire.TransferMessage;
 import io.oxbow.runtime.Channel;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,9 @@ final class CheckpointTransfers {
     void onCheckpointFetched(LogBase base);
   }
 
+  /** The leader's checkpoint is the most recent one, and one failure may be the link's. */
+  private static final int LEADER_ATTEMPT_COUNT = 2;
+
   private final MemberContext context;
   private final long historyId;
   private final PeerLinks links;
@@ -36,6 +41,11 @@ final class CheckpointTransfers {
   private final Host host;
   private long fetchId;
   private boolean fetching;
+  private @Nullable String lastLeader;
+  private int failedFetchCount;
+
+  /** The applied index of the checkpoint that is being fetched; null before its manifest. */
+  private @Nullable Long incomingIndex;
 
   CheckpointTransfers(MemberContext context, long historyId, Host host) {
     this.context = context;
@@ -67,29 +77,34 @@ final class CheckpointTransfers {
     return fetching;
   }
 
+  /** Returns the applied index of the checkpoint that is being fetched, if it is known. */
+  @Nullable Long getIncomingIndex() {
+    return fetching ? incomingIndex : null;
+  }
+
   /** Returns the highest index that may be truncated without stranding a fetching member. */
   long getTruncationLimit() {
     return source.getTruncationLimit();
   }
 
-  /** Starts to fetch from {@code peer}, unless a fetch is under way. A stalled one ends itself. */
-  void startFetch(String peer) {
-    if (fetching) {
+  /**
+   * Starts to fetch a checkpoint at or after {@code minimumIndex}, unless a fetch is under way. A
+   * stalled one ends itself.
+   */
+  void startFetch(@Nullable String leader, List<String> voters, long minimumIndex) {
+    String peer = fetching ? null : selectSender(leader, voters);
+    if (peer == null) {
       return;
     }
     fetching = true;
-    long id = ++fetchId;
-    Consumer<@Nullable LogBase> onEnd =
-        base -> {
-          stopFetch();
-          context.raftLoop().execute(() -> finishFetch(id, base));
-        };
+    incomingIndex = null;
+    FetchListener listener = new FetchListener(++fetchId);
     context
         .checkpointLoop()
         .execute(
             () -> {
               links.setTargets(List.of(peer));
-              fetch = new CheckpointFetch(context, peer, this::sendMessage, onEnd);
+              fetch = new CheckpointFetch(context, peer, minimumIndex, this::sendMessage, listener);
             });
   }
 
@@ -101,14 +116,15 @@ final class CheckpointTransfers {
   void cancelFetch() {
     if (fetching) {
       fetching = false;
-      context
-          .checkpointLoop()
-          .execute(
-              () -> {
-                stopFetch();
-                context.disk().delete(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY);
-              });
+      context.checkpointLoop().execute(this::stopFetch);
+      deleteIncomingCheckpoint();
     }
+  }
+
+  /** Passes through both loops, so that it follows every earlier use of the files. */
+  void deleteIncomingCheckpoint() {
+    Runnable deletion = () -> context.disk().delete(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY);
+    context.checkpointLoop().execute(() -> context.verificationLoop().execute(deletion));
   }
 
   /** Calls {@code onClosed} once transfers no longer use the disk. */
@@ -121,13 +137,29 @@ final class CheckpointTransfers {
               closed = true;
               stopFetch();
               links.close();
-              onClosed.run();
+              context.verificationLoop().execute(onClosed);
             });
+  }
+
+  /** Returns the leader at first, and the other voters in turn while fetches fail. */
+  private @Nullable String selectSender(@Nullable String leader, List<String> voters) {
+    if (!Objects.equals(leader, lastLeader)) {
+      lastLeader = leader;
+      failedFetchCount = 0;
+    }
+    List<String> senders = new ArrayList<>(voters);
+    if (leader != null) {
+      senders.remove(leader);
+      senders.addAll(0, Collections.nCopies(LEADER_ATTEMPT_COUNT, leader));
+    }
+    senders.removeIf(context.name()::equals);
+    return senders.isEmpty() ? null : senders.get(failedFetchCount % senders.size());
   }
 
   private void finishFetch(long id, @Nullable LogBase base) {
     if (fetching && id == fetchId) {
       fetching = false;
+      failedFetchCount = base == null ? failedFetchCount + 1 : 0;
       if (base != null) {
         host.onCheckpointFetched(base);
       }
@@ -148,7 +180,7 @@ final class CheckpointTransfers {
     }
     source.runTick();
     if (fetch != null) {
-      fetch.runTick(links.isConnected(fetch.getPeer()));
+      fetch.runTick(links.isConnected(fetch.getPeer()), links.isReceiving(fetch.getPeer()));
     }
     context.checkpointLoop().schedule(context.getHeartbeatMillis(), this::runTick);
   }
@@ -163,11 +195,40 @@ final class CheckpointTransfers {
       return;
     }
     if (message.hasManifestRequest()) {
-      source.handleManifestRequest(peer);
+      source.handleManifestRequest(peer, message.getManifestRequest().getMinimumIndex());
     } else if (message.hasChunkRequest()) {
       source.handleChunkRequest(peer, message.getChunkRequest());
+    } else if (message.hasDamageReport()) {
+      source.handleDamageReport(message.getDamageReport());
     } else if (fetch != null && fetch.getPeer().equals(peer)) {
       fetch.handleResponse(message);
+    }
+  }
+
+  /** Passes the events of one fetch from the checkpoint loop to the Raft loop. */
+  private final class FetchListener implements CheckpointFetch.Listener {
+    private final long id;
+
+    FetchListener(long id) {
+      this.id = id;
+    }
+
+    @Override
+    public void onManifest(long appliedIndex) {
+      context
+          .raftLoop()
+          .execute(
+              () -> {
+                if (id == fetchId) {
+                  incomingIndex = appliedIndex;
+                }
+              });
+    }
+
+    @Override
+    public void onEnd(@Nullable LogBase base) {
+      stopFetch();
+      context.raftLoop().execute(() -> finishFetch(id, base));
     }
   }
 }

@@ -33,8 +33,14 @@ final class Delivery {
     return installing;
   }
 
+  /** Returns whether the state ends before the log starts, so that only a checkpoint can help. */
+  boolean lacksState() {
+    return deliveredIndex < log.getBaseIndex();
+  }
+
   void deliverThrough(long commitIndex) {
     while (!installing
+        && !lacksState()
         && deliveredIndex < commitIndex
         && windowBytes < context.settings().maxUnacknowledgedBytes()) {
       List<LogRecord> batch = log.readBatch(deliveredIndex + 1, commitIndex);
@@ -52,10 +58,9 @@ final class Delivery {
     }
   }
 
-  /** Pauses until the state machine has installed the downloaded state at the log's base. */
-  void installCheckpoint(Runnable onInstalled) {
+  /** Pauses until the state machine has installed the downloaded state at {@code index}. */
+  void installCheckpoint(long index, Runnable onInstalled) {
     installing = true;
-    long index = log.getBaseIndex();
     context.awaitStateMachine(
         store -> store.installCheckpoint(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY, index),
         context.raftLoop(),

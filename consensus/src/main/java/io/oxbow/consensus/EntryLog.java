@@ -6,7 +6,6 @@ import io.oxbow.consensus.wire.LogBase;
 import io.oxbow.consensus.wire.Membership;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.storage.DamagedDataException;
-import io.oxbow.storage.Disk;
 import io.oxbow.storage.GroupCommit;
 import io.oxbow.storage.SegmentLog;
 import io.oxbow.storage.SegmentLogOptions;
@@ -17,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The retained entries: those after the base, through the last index. The heap holds only a sparse
@@ -26,7 +23,6 @@ import org.slf4j.LoggerFactory;
  * sync loop.
  */
 final class EntryLog {
-  private static final Logger LOG = LoggerFactory.getLogger(EntryLog.class);
   private static final int MAX_SEEK_POINT_DISTANCE_BYTES = 256 << 10;
 
   /** Where an entry starts in the segment log, and when it was appended. */
@@ -88,16 +84,7 @@ final class EntryLog {
     try {
       return new EntryLog(context, metadata, onSynced);
     } catch (DamagedDataException e) {
-      LOG.error(
-          "the Raft log is damaged ({}); moving it to {} and fetching it from the leader",
-          e.getMessage(),
-          DiskLayout.DAMAGED_LOG_DIRECTORY);
-      context.incrementCounter("consensus_damaged_logs", "Damaged Raft logs that were set aside");
-      Disk disk = context.disk();
-      disk.delete(DiskLayout.DAMAGED_LOG_DIRECTORY);
-      disk.rename(DiskLayout.LOG_DIRECTORY, DiskLayout.DAMAGED_LOG_DIRECTORY);
-      disk.syncDirectory(DiskLayout.DIRECTORY);
-      metadata.update(content -> content.setStartPosition(0));
+      LogRepair.setLogAside(context, metadata, e);
       return new EntryLog(context, metadata, onSynced);
     }
   }

@@ -48,6 +48,13 @@ final class LogReceiver {
     }
   }
 
+  /** Shows the leader that this follower is alive, and tells it nothing new. */
+  void repeatAcknowledgement(int currentTerm) {
+    if (lastAcceptance.getTerm() == currentTerm) {
+      sendAcknowledgement();
+    }
+  }
+
   private long getDurableMatchIndex() {
     return Math.min(lastAcceptance.getMatchIndex(), log.getDurableIndex());
   }

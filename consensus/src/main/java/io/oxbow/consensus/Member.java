@@ -40,6 +40,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private final Delivery delivery;
   private final ReadIndexRequests readIndexRequests;
   private final CheckpointTransfers checkpoints;
+  private final RetentionHolds holds = new RetentionHolds();
 
   private RaftCore core;
   private @Nullable Leadership leadership;
@@ -49,6 +50,9 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
 
   /** A read index from after this start. The member has caught up once it is delivered. */
   private @Nullable CompletableFuture<Long> catchUpIndex;
+
+  /** The log starts at a checkpoint, and has not reached the leader's commit index since. */
+  private boolean followingCheckpoint;
 
   private boolean replaced;
   private boolean advanceScheduled;
@@ -81,7 +85,11 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   }
 
   void start() {
-    settleIncomingCheckpoint();
+    if (metadata.getContent().getInstallPending()) {
+      settleIncomingCheckpoint(log.getBaseIndex());
+    } else {
+      checkpoints.deleteIncomingCheckpoint();
+    }
     restartRule.admitIfSoleVoter(log.getLatestMembership());
     checkpoints.start();
     core.start();
@@ -139,12 +147,22 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     if (leadership != null) {
       leadership.getSender().scheduleHeartbeats();
     }
+    // On a slow link, heartbeats wait behind a batch, so its arriving bytes stand in for them.
+    String leader = core.getLeader();
+    if (leader != null && messenger.links().isReceiving(leader)) {
+      core.recordLeaderHeartbeat();
+      receiver.repeatAcknowledgement(core.getTerm());
+    }
     readIndexRequests.runTick();
     if (catchUpIndex == null || catchUpIndex.isCompletedExceptionally()) {
       catchUpIndex = new CompletableFuture<>();
       readIndexRequests.add(catchUpIndex);
     }
-    log.applyRetention(getTruncationLimit());
+    if (delivery.lacksState()) {
+      startFetch(log.getBaseIndex());
+    }
+    holds.runTick();
+    applyRetention();
   }
 
   void handleMessage(String sender, Envelope message) {
@@ -178,7 +196,8 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
 
   @Override
   public void sendVoteRequest(String peer, VoteRequest request) {
-    if (permitsVote(request)) {
+    // A leader without state could execute nothing, and would keep the others from leading.
+    if (permitsVote(request) && (!delivery.lacksState() || delivery.isInstalling())) {
       messenger.send(peer, Envelope.newBuilder().setVoteRequest(request));
     }
   }
@@ -229,12 +248,14 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       checkpoints.discardOutgoingCheckpoint();
       core = new RaftCore(context, metadata, log, this);
       core.start();
+      followingCheckpoint = true;
     }
-    settleIncomingCheckpoint();
+    settleIncomingCheckpoint(index);
   }
 
   private void handleReport(String sender, Report report) {
     restartRule.recordReport(sender, report);
+    holds.recordReport(sender, report);
     core.raiseTerm(restartRule.getLastForbiddenTerm());
 
     // MicroRaft learns no term from a refused pre-vote, so the best log could stay unelectable.
@@ -268,11 +289,22 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
         core.handleAppendRequest(sender, request, WireFormat.decodeRecords(request));
     receiver.respond(sender, request, response);
     if (response.getAccepted()) {
-      checkpoints.cancelFetch();
-    } else if (request.getIsAtBase()
-        && request.getTerm() == core.getTerm()
-        && !delivery.isInstalling()) {
-      checkpoints.startFetch(sender);
+      followingCheckpoint &= response.getMatchIndex() < request.getCommitIndex();
+      if (!delivery.lacksState()) {
+        checkpoints.cancelFetch();
+      }
+    } else if (request.getIsAtBase() && request.getTerm() == core.getTerm()) {
+      followingCheckpoint = false;
+      startFetch(request.getPreviousIndex());
+    }
+  }
+
+  private void startFetch(long minimumIndex) {
+    if (!delivery.isInstalling()) {
+      checkpoints.startFetch(
+          core.getLeader(),
+          log.getLatestMembership().getVotersList(),
+          Math.max(minimumIndex, log.getBaseIndex()));
     }
   }
 
@@ -309,16 +341,21 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     if (leadership != null) {
       leadership.announceIfReady(delivery.getDeliveredIndex());
     }
-    statusSink.accept(createStatus());
+    LogStatus status = createStatus();
+    if (status.phase() == Phase.ACTIVE && metadata.getContent().getLogLost()) {
+      metadata.update(content -> content.setLogLost(false));
+    }
+    statusSink.accept(status);
   }
 
-  /** Installs the incoming checkpoint if the log starts there, and otherwise deletes it. */
-  private void settleIncomingCheckpoint() {
-    if (delivery.getDeliveredIndex() < log.getBaseIndex()) {
+  /** Installs the incoming checkpoint at {@code index} if the state needs it, or deletes it. */
+  private void settleIncomingCheckpoint(long index) {
+    if (delivery.lacksState()) {
       delivery.installCheckpoint(
+          index,
           () -> {
             if (!closed) {
-              settleIncomingCheckpoint();
+              settleIncomingCheckpoint(index);
               scheduleAdvance();
             }
           });
@@ -327,9 +364,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     if (metadata.getContent().getInstallPending()) {
       metadata.update(content -> content.setInstallPending(false));
     }
-    context
-        .checkpointLoop()
-        .execute(() -> context.disk().delete(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY));
+    checkpoints.deleteIncomingCheckpoint();
   }
 
   private void sendReadIndexQuery(long queryId) {
@@ -353,7 +388,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
 
   private void sendReports() {
     LogPosition last = log.getLastPosition();
-    Report report =
+    Report.Builder report =
         Report.newBuilder()
             .setGroup(group)
             .setTerm(core.getTerm())
@@ -361,18 +396,32 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             .setLastIndex(last.index())
             .setLatestMembership(log.getLatestMembership())
             .setCommittedMembership(log.getMembership(core.getCommitIndex()))
-            .build();
+            .setLogLost(metadata.getContent().getLogLost());
+    Long incomingIndex = checkpoints.getIncomingIndex();
+    if (incomingIndex != null) {
+      report.setNeededAfterIndex(Math.max(incomingIndex, core.getCommitIndex()));
+    } else if (followingCheckpoint) {
+      report.setNeededAfterIndex(core.getCommitIndex());
+    }
     for (String peer : messenger.links().getConnectedPeers()) {
       messenger.send(peer, Envelope.newBuilder().setReport(report));
     }
   }
 
-  private long getTruncationLimit() {
+  private void applyRetention() {
     long limit = Math.min(stateDurableIndex, core.getCommitIndex());
-    limit = Math.min(limit, checkpoints.getTruncationLimit());
-    return leadership == null
-        ? limit
-        : Math.min(limit, leadership.getSender().getTruncationLimit());
+    if (leadership != null) {
+      limit = Math.min(limit, leadership.getSender().getTruncationLimit());
+    }
+    long heldIndex = Math.min(checkpoints.getTruncationLimit(), holds.getTruncationLimit());
+    // One member's rebuild must not fill the disks of the others.
+    if (heldIndex < limit
+        && log.getSizeBytes() > context.settings().retentionBytes()
+        && log.getSizeBytes() > context.disk().getFreeBytes()) {
+      checkpoints.discardOutgoingCheckpoint();
+      heldIndex = limit;
+    }
+    log.applyRetention(Math.min(limit, heldIndex));
   }
 
   private boolean permitsVote(VoteRequest request) {
@@ -408,7 +457,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       return Phase.REMOVED;
     } else if (!restartRule.isAdmitted()) {
       return Phase.AWAITING_REPORTS;
-    } else if (checkpoints.isFetching() || delivery.isInstalling()) {
+    } else if (checkpoints.isFetching() || delivery.lacksState()) {
       return Phase.FETCHING_CHECKPOINT;
     }
     // An old disk counts as repaired only once the entries that it lacked are synced again.

@@ -2,6 +2,7 @@ package io.oxbow.consensus;
 
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import java.util.function.Function;
  * @param raftLoop owns all state, except that of checkpoint transfers
  * @param syncLoop writes and syncs the log
  * @param checkpointLoop owns checkpoint transfers
+ * @param verificationLoop syncs, verifies and deletes the files of the incoming checkpoint
  */
 record MemberContext(
     Environment environment,
@@ -24,6 +26,7 @@ record MemberContext(
     EventLoop raftLoop,
     EventLoop syncLoop,
     EventLoop checkpointLoop,
+    EventLoop verificationLoop,
     EventLoop listenerLoop,
     LogListener listener,
     CheckpointStore checkpointStore) {
@@ -56,6 +59,19 @@ record MemberContext(
                         }
                       });
         });
+  }
+
+  /**
+   * Checks that the checkpoint in {@code directory} opens at {@code expectedIndex}. A damaged end
+   * of a store's manifest passes for a torn write, so the store can open at an earlier index.
+   */
+  void verifyCheckpointIndex(String directory, long expectedIndex) {
+    long appliedIndex = checkpointStore.readAppliedIndex(directory);
+    if (appliedIndex != expectedIndex) {
+      throw new DamagedDataException(
+          "checkpoint %s has applied index %d, expected %d"
+              .formatted(directory, appliedIndex, expectedIndex));
+    }
   }
 
   void incrementCounter(String counterName, String description) {

@@ -2,8 +2,8 @@ package io.oxbow.consensus;
 
 import io.oxbow.consensus.LogStatus.Phase;
 import io.oxbow.consensus.wire.Envelope;
-import io.oxbow.consensus.wire.Metadata;
 import io.oxbow.runtime.Channel;
+import io.oxbow.storage.Disk;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -38,12 +38,16 @@ final class MemberHost implements ReplicatedLog {
 
   static MemberHost open(MemberContext context, long appliedIndex) {
     MemberHost host = new MemberHost(context);
-    MetadataFile metadata = MetadataFile.load(context.disk());
+    MetadataFile metadata = LogRepair.loadMetadata(context, appliedIndex);
     if (metadata != null) {
-      checkStateReachesLog(metadata.getContent(), appliedIndex);
+      checkStateReachesLog(context.disk(), metadata, appliedIndex);
       host.member = host.createMember(metadata, appliedIndex);
     } else if (appliedIndex > 0 || !context.disk().listFiles(DiskLayout.LOG_DIRECTORY).isEmpty()) {
-      throw createMismatchError("the file " + DiskLayout.METADATA_FILE + " is missing");
+      throw new UnusableDirectoryException(
+          "the file "
+              + DiskLayout.METADATA_FILE
+              + " is missing; empty this commit node's data directory, and it is rebuilt from the"
+              + " others");
     }
     context.raftLoop().execute(host::start);
     return host;
@@ -109,18 +113,20 @@ final class MemberHost implements ReplicatedLog {
     return relayed;
   }
 
-  private static void checkStateReachesLog(Metadata metadata, long appliedIndex) {
-    long baseIndex = metadata.getBase().getIndex();
-    if (appliedIndex < baseIndex && !metadata.getInstallPending()) {
-      throw createMismatchError(
+  /** A state that ends before the log starts needs a checkpoint: a downloaded one, or a peer's. */
+  private static void checkStateReachesLog(Disk disk, MetadataFile metadata, long appliedIndex) {
+    if (metadata.getContent().getInstallPending()
+        && !disk.exists(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY)) {
+      metadata.update(content -> content.setInstallPending(false));
+    }
+    long baseIndex = metadata.getContent().getBase().getIndex();
+    if (appliedIndex < baseIndex
+        && !metadata.getContent().getInstallPending()
+        && metadata.hasSoleVoter()) {
+      throw LogRepair.createSoleVoterError(
           "the state ends at entry %d, but the log starts after entry %d"
               .formatted(appliedIndex, baseIndex));
     }
-  }
-
-  private static UnusableDirectoryException createMismatchError(String cause) {
-    return new UnusableDirectoryException(
-        cause + "; empty this commit node's data directory, and it is rebuilt from the others");
   }
 
   private Member createMember(MetadataFile metadata, long appliedIndex) {

@@ -49,12 +49,19 @@ final class MetadataFile {
             .setTerm(term)
             .setMembership(Membership.newBuilder().addAllVoters(group.getFoundersList()));
     MetadataFile file = new MetadataFile(disk, Metadata.getDefaultInstance());
-    file.update(metadata -> metadata.setGroup(group).setTerm(term).setBase(base));
+    boolean logLost = disk.exists(DiskLayout.DAMAGED_LOG_DIRECTORY);
+    file.update(
+        metadata -> metadata.setGroup(group).setTerm(term).setBase(base).setLogLost(logLost));
     return file;
   }
 
   Metadata getContent() {
     return content;
+  }
+
+  /** Returns whether the group has no other member that could repair this one. */
+  boolean hasSoleVoter() {
+    return content.getBase().getMembership().getVotersCount() == 1;
   }
 
   void update(Consumer<Metadata.Builder> change) {

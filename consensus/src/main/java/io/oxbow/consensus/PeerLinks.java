@@ -41,6 +41,7 @@ final class PeerLinks implements LinkListener {
     boolean sentSinceTick;
     int silentTicks;
     long partialBytes;
+    boolean receiving;
 
     Connection(Link link, String peer, boolean dialed) {
       this.link = link;
@@ -99,6 +100,12 @@ final class PeerLinks implements LinkListener {
     return findConnection(peer) != null;
   }
 
+  /** Returns whether an incomplete message from {@code peer} grew during the last tick. */
+  boolean isReceiving(String peer) {
+    return connections.values().stream()
+        .anyMatch(connection -> connection.receiving && connection.peer.equals(peer));
+  }
+
   void send(String peer, byte[] message) {
     Connection connection = findConnection(peer);
     if (connection != null) {
@@ -129,6 +136,7 @@ final class PeerLinks implements LinkListener {
       return;
     }
     connection.silentTicks = 0;
+    connection.partialBytes = 0;
     try {
       if (message.length > 0) {
         receiver.accept(connection.peer, message);
@@ -175,8 +183,8 @@ final class PeerLinks implements LinkListener {
   /** Counts ticks instead of time, so that a pause of this node is not taken for silence. */
   private void checkLiveness(Connection connection) {
     long partialBytes = connection.link.getPartialMessageBytes();
-    connection.silentTicks =
-        partialBytes > connection.partialBytes ? 0 : connection.silentTicks + 1;
+    connection.receiving = partialBytes > connection.partialBytes;
+    connection.silentTicks = connection.receiving ? 0 : connection.silentTicks + 1;
     connection.partialBytes = partialBytes;
     if (connection.silentTicks > MAX_SILENT_TICKS
         || connection.link.getQueuedBytes() > MAX_QUEUED_BYTES

@@ -222,6 +222,11 @@ final class RaftCore {
     finishCall();
   }
 
+  /** Postpones this follower's election. No read relies on it, since there are no leases. */
+  void recordLeaderHeartbeat() {
+    node.leaderHeartbeatReceived();
+  }
+
   void raiseTerm(int term) {
     if (term > getTerm() && !isRemoved()) {
       node.toFollower(term);

@@ -3,6 +3,7 @@ package io.oxbow.consensus;
 import io.oxbow.consensus.wire.Group;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.util.HashSet;
@@ -42,12 +43,21 @@ public final class RaftGroup {
   }
 
   /**
+   * Returns whether a damage marker's {@code reason} names the log, which {@link #open} repairs.
+   */
+  public static boolean isLogDamage(String reason) {
+    return DamageMarker.isLogDamage(reason, DiskLayout.LOG_DIRECTORY);
+  }
+
+  /**
    * Starts a member. The listener may be called as soon as {@code listenerLoop} is free.
    *
    * @param peerNames the commit nodes to contact besides the members that the log names
-   * @param appliedIndex the last entry that the state machine's durable state includes
+   * @param appliedIndex the last entry that the state machine's durable state includes. If the log
+   *     starts after it, the member fetches the state from another, and keeps its log and votes.
    * @throws UnusableDirectoryException if the state and the log do not belong together
-   * @throws io.oxbow.storage.DamagedDataException if the metadata file is damaged
+   * @throws io.oxbow.storage.DamagedDataException if the metadata file is damaged and {@code
+   *     appliedIndex} is not 0
    */
   public static ReplicatedLog open(
       Environment environment,
@@ -69,6 +79,7 @@ public final class RaftGroup {
             environment.createLoop("raft"),
             environment.createLoop("raft-sync"),
             environment.createLoop("checkpoint"),
+            environment.createLoop("checkpoint-verify"),
             listenerLoop,
             listener,
             checkpointStore);

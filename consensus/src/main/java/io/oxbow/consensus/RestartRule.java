@@ -100,6 +100,11 @@ final class RestartRule {
 
   /** Takes a report that {@link #isCurrent} has passed. It may admit the member. */
   void recordReport(String sender, Report report) {
+    // Two members that have both lost their logs must not vouch for each other.
+    if (report.getLogLost() && metadata.getContent().getLogLost()) {
+      reports.remove(sender);
+      return;
+    }
     reports.put(sender, report);
     lowerFloor(findFloor());
   }

@@ -166,6 +166,7 @@ final class WireFormat {
     checkTerm(report.getTerm());
     checkTerm(report.getLastTerm());
     checkIndex(report.getLastIndex());
+    checkIndex(report.getNeededAfterIndex());
     checkMembership(report.getLatestMembership());
     checkMembership(report.getCommittedMembership());
   }

@@ -115,7 +115,7 @@ final class RandomFaultRun {
     String other =
         names.get((names.indexOf(name) + 1 + random.nextInt(names.size() - 1)) % names.size());
     SimulatedNode node = group.getNode(name);
-    switch (random.nextInt(21)) {
+    switch (random.nextInt(23)) {
       case 0 -> node.crash();
       case 1 -> node.kill();
       case 2 -> node.getDisk().crashAfterOperations(1 + random.nextInt(30));
@@ -133,6 +133,7 @@ final class RandomFaultRun {
       case 13 -> node.jumpWallClock(random.nextLong(-100_000, 100_000));
       case 14, 15 ->
           List.of(name, other).forEach(each -> group.getMember(each).environment.setStalled(true));
+      case 16, 17 -> discardState(name);
       default -> healAll();
     }
     if (random.nextBoolean()) {
@@ -155,6 +156,16 @@ final class RandomFaultRun {
       node.getDisk().flipRandomBit(DiskLayout.LOG_DIRECTORY + "/");
     }
     startIfStopped(name);
+  }
+
+  private void discardState(String name) {
+    if (memberWithBadDisk == null || memberWithBadDisk.equals(name)) {
+      memberWithBadDisk = name;
+      group.getNode(name).crash();
+      group.getNode(name).getDisk().clearFaults();
+      group.discardState(name);
+      startIfStopped(name);
+    }
   }
 
   private void healAll() {

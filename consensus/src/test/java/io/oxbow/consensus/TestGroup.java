@@ -68,6 +68,17 @@ final class TestGroup {
     startMember(name);
   }
 
+  /** Stops the member and deletes its state, as the repair of a damaged store does. */
+  void discardState(String name) {
+    getNode(name).kill();
+    getNode(name).getDisk().delete(TestMember.STORE_NAME);
+    getNode(name).getDisk().syncDirectory("");
+  }
+
+  long getCount(String name, String counterName) {
+    return getNode(name).getMetrics().getCount(counterName);
+  }
+
   List<TestMember> getRunningMembers() {
     return members.values().stream()
         .filter(member -> getNode(member.getName()).isRunning())

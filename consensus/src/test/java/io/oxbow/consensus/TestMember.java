@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** One process of a member, whose state is a hash of its entries. It checks what it is told. */
 final class TestMember implements LogListener, CheckpointStore {
-  private static final String STORE_NAME = "state";
+  static final String STORE_NAME = "state";
   private static final byte[] STATE_KEY = {0};
   private static final int STATE_PADDING_BYTES = 2_000;
   private static final int FLUSH_INTERVAL_ENTRIES = 16;
@@ -163,6 +163,14 @@ final class TestMember implements LogListener, CheckpointStore {
     openStore();
     assertThat(appliedIndex).isEqualTo(checkpointIndex);
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public long readAppliedIndex(String directory) {
+    try (KeyValueStore checkpoint = node.getDisk().openCheckpoint(directory)) {
+      byte[] state = checkpoint.get(STATE_KEY);
+      return state == null ? 0 : new ByteReader(state).readLong();
+    }
   }
 
   private void openStore() {

@@ -66,6 +66,9 @@ final class FaultInjector {
   private final Set<String> nodesWithIoFault = new HashSet<>();
   private final Set<String> nodesWithDamage = new HashSet<>();
 
+  /** Commit nodes that have marked their damage. It is gone once they are ready again. */
+  private final Set<String> repairingMembers = new HashSet<>();
+
   /** For each site, the node that lost its disk; for headquarters, until it has caught up. */
   private final Map<String, String> diskLosses = new HashMap<>();
 
@@ -273,6 +276,9 @@ final class FaultInjector {
   private void loseDisk(SimulatedNode node, Kind kind) {
     String site = node.getSite();
     String previous = diskLosses.get(site);
+    if (previous != null && cluster.isReady(previous) && repairingMembers.remove(previous)) {
+      nodesWithDamage.remove(previous);
+    }
     if (previous != null
         && (!site.equals(Catalog.HEADQUARTERS)
             || nodesWithDamage.contains(previous)
@@ -301,17 +307,12 @@ final class FaultInjector {
     }
   }
 
-  /** Acts as the operator: restarts a stopped node, and replaces a commit node's damaged disk. */
+  /** Acts as the supervisor, which restarts a stopped node. */
   private void handleFailure(SimulatedNode node, Throwable failure) {
     trace.accept(node.getName() + " stopped: " + failure);
     if (hasCause(failure, DamagedDataException.class) && nodesWithDamage.contains(node.getName())) {
       recorder.incrementCount("detected_damage");
-      if (node.getSite().equals(Catalog.HEADQUARTERS)) {
-        nodesWithDamage.remove(node.getName());
-        node.getDisk().wipe();
-      } else {
-        recordDamage(node, failure);
-      }
+      recordDamage(node, failure);
     } else if (!hasCause(failure, UncheckedIOException.class)
         || !nodesWithIoFault.contains(node.getName())) {
       throw new AssertionError(node.getName() + " stopped: " + failure, failure);
@@ -323,6 +324,10 @@ final class FaultInjector {
   private void recordDamage(SimulatedNode node, Throwable failure) {
     try {
       DamageMarker.recordFailure(node.getDisk(), failure);
+      if (node.getSite().equals(Catalog.HEADQUARTERS)
+          && DamageMarker.readReason(node.getDisk()) != null) {
+        repairingMembers.add(node.getName());
+      }
     } catch (SimulatedCrash e) {
       trace.accept(node.getName() + " lost power while it wrote its damage marker");
     }

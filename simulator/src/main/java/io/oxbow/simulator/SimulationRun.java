@@ -39,6 +39,8 @@ public final class SimulationRun {
           "site_installed_snapshots",
           "snapshot_resumed_rounds",
           "site_repairs",
+          "commit_repairs",
+          "consensus_damaged_checkpoints",
           "site_salvaged_writes",
           "digest_matches",
           "consensus_checkpoints_fetched",

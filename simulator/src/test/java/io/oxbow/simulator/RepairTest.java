@@ -144,7 +144,7 @@ class RepairTest {
   }
 
   @Test
-  void stopsADivergedCommitNodeAndNoOtherNode() {
+  void rebuildsADivergedCommitNodeAndStopsNoOtherNode() {
     SimulatedNode member = simulation.getNode("hq-2");
     recordFailures(member);
     simulation.runFor(2L * CommitSettings.DEFAULTS.pipeline().durableMillis());
@@ -153,16 +153,13 @@ class RepairTest {
 
     simulation.runUntil(() -> !failures.isEmpty(), ROTATION_MILLIS);
     cluster.startNode("hq-2");
-    simulation.runFor(1000);
-
-    assertThat(failures).hasSize(2);
-    assertThat(failures.getLast())
-        .isInstanceOf(UnusableDirectoryException.class)
-        .hasMessageContainingAll("partition site-001", "empty directory");
-    member.getDisk().wipe();
-    cluster.startNode("hq-2");
     simulation.runUntil(() -> cluster.isReady("hq-2"), 30_000);
+    simulation.runFor(2000);
+
+    assertThat(failures).singleElement().asString().contains("partition site-001");
     assertThat(readStock("hq-2")).containsEntry("available", 1L);
+    assertThat(member.getMetrics().getCount("commit_repairs")).isOne();
+    assertThat(member.getDisk().listFiles("")).noneMatch(name -> name.contains("damaged"));
   }
 
   /** Does what the server does when its node stops. A failure of any other node fails the test. */

@@ -47,6 +47,11 @@ public final class DamageMarker {
     }
   }
 
+  /** Returns whether {@code reason} describes damage to the segment log in {@code directory}. */
+  public static boolean isLogDamage(String reason, String directory) {
+    return reason.startsWith(Segment.DAMAGE_MESSAGE_PREFIX + directory + "/");
+  }
+
   /** Deletes the marker, after making the earlier changes to the top-level directory durable. */
   public static void deleteMarker(Disk disk) {
     disk.syncDirectory("");

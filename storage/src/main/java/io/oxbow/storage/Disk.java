@@ -38,6 +38,20 @@ public interface Disk extends AutoCloseable {
   KeyValueStore openStore(String name, StoreOptions options);
 
   /**
+   * Verifies the checksums that {@link #openCheckpoint} would leave to later reads of one file.
+   *
+   * @throws DamagedDataException if one does not match
+   */
+  void verifyCheckpointFile(String path);
+
+  /**
+   * Opens the checkpoint in {@code directory} for reading, and changes none of its files.
+   *
+   * @throws DamagedDataException if a file is missing, or its list of files is damaged
+   */
+  KeyValueStore openCheckpoint(String directory);
+
+  /**
    * Replaces the closed store {@code name} by a checkpoint, atomically across a crash. The files of
    * {@code checkpointDirectory} must have been synced. The directory is consumed.
    */

@@ -169,6 +169,16 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public void verifyCheckpointFile(String path) {
+    RocksCheckpoints.verifyFile(resolvePath(path));
+  }
+
+  @Override
+  public KeyValueStore openCheckpoint(String directory) {
+    return RocksStore.openCheckpoint(this, directory);
+  }
+
+  @Override
   public void close() {
     if (lockChannel.isOpen()) {
       try {

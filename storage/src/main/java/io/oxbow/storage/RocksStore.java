@@ -53,6 +53,18 @@ final class RocksStore implements KeyValueStore {
     }
   }
 
+  static RocksStore openCheckpoint(LocalDisk disk, String directory) {
+    RocksConfiguration configuration = RocksCheckpoints.createConfiguration();
+    try {
+      String path = disk.resolvePath(directory).toString();
+      return new RocksStore(
+          disk, configuration, RocksDB.openReadOnly(configuration.getOptions(), path));
+    } catch (RocksDBException e) {
+      configuration.close();
+      throw RocksCheckpoints.translateError(e);
+    }
+  }
+
   @Override
   public byte @Nullable [] get(byte[] key) {
     return reader.get(key);

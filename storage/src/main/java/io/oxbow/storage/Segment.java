@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Segment implements AutoCloseable {
   static final int FORMAT_VERSION = 1;
   static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
+  static final String DAMAGE_MESSAGE_PREFIX = "log segment ";
 
   private static final int MAGIC = 0x4f58_4c47; // "OXLG"
   private static final int IDENTITY_BYTES = 3 * Integer.BYTES + Long.BYTES;
@@ -159,7 +160,7 @@ final class Segment implements AutoCloseable {
   }
 
   DamagedDataException createDamageError(String problem) {
-    return new DamagedDataException("log segment " + path + " " + problem);
+    return new DamagedDataException(DAMAGE_MESSAGE_PREFIX + path + " " + problem);
   }
 
   static void encodeRecord(long position, byte[] record, ByteWriter output) {

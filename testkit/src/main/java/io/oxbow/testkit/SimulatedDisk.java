@@ -231,6 +231,19 @@ public final class SimulatedDisk implements Disk {
     return store;
   }
 
+  /** Does nothing, because opening a simulated store verifies all its records. */
+  @Override
+  public void verifyCheckpointFile(String path) {
+    checkPowered();
+  }
+
+  /** Opens a copy, because opening a simulated store writes to its log. */
+  @Override
+  public KeyValueStore openCheckpoint(String directory) {
+    checkPowered();
+    return new MemoryStore(copy(), directory, random.split());
+  }
+
   /** Invalidates open files and stores, as the end of a process does. The disk stays usable. */
   @Override
   public void close() {

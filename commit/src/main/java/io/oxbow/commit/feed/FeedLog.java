@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The flush loop changes it, and any thread may read it. Every call may block on the disk.
  */
 public final class FeedLog implements AutoCloseable {
+  public static final String DIRECTORY = "feed";
+
   private static final int FORMAT_VERSION = 1;
   private static final long MIN_SEGMENT_BYTES = 4 << 10;
   private static final long MAX_SEGMENT_BYTES = 64 << 20;
@@ -60,11 +62,11 @@ public final class FeedLog implements AutoCloseable {
             settings.retentionBytes() / SEGMENTS_PER_RETENTION,
             MIN_SEGMENT_BYTES,
             MAX_SEGMENT_BYTES);
-    chunkLog = SegmentLog.open(disk, "feed/chunks", new SegmentLogOptions(segmentBytes, 0));
+    chunkLog = SegmentLog.open(disk, DIRECTORY + "/chunks", new SegmentLogOptions(segmentBytes, 0));
     indexLog =
         SegmentLog.open(
             disk,
-            "feed/index",
+            DIRECTORY + "/index",
             new SegmentLogOptions(Math.min(segmentBytes, MAX_INDEX_SEGMENT_BYTES), 0));
     recoverGenerations(storeCsn);
   }

@@ -1,0 +1,263 @@
+package io.oxbow.consensus;
+
+import static io.oxbow.consensus.TestGroup.SMALL_LIMITS;
+import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oxbow.consensus.LogStatus.Phase;
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.UnusableDirectoryException;
+import io.oxbow.testkit.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Checkpoint transfer, and members that have lost their state, log or metadata. */
+class RebuildTest {
+  private static final String FETCHED = "consensus_checkpoints_fetched";
+  private static final String REJECTED = "consensus_damaged_checkpoints";
+
+  /** A checkpoint is about 21 chunks, and takes 10 s. */
+  private static final ConsensusSettings SLOW_TRANSFER =
+      new ConsensusSettings(1_000, 0, 0, 1_024, 0, 1_024, 4_096, 16, 8, 100, 200);
+
+  @Test
+  void damagedCheckpointStopsItsSenderAndNotItsReceiver() {
+    TestGroup group = startTruncatedGroup(SLOW_TRANSFER);
+    String sender = group.awaitLeader().getName();
+    List<Throwable> failures = new ArrayList<>();
+    group.getNode(sender).setFailureHandler(failures::add);
+    String receiver = startTransfer(group);
+    flipBit(group, sender, DiskLayout.OUTGOING_CHECKPOINT_DIRECTORY, 1_500);
+
+    group.simulation.runUntil(() -> group.getMember(receiver).isCaughtUp(), TIMEOUT_MILLIS);
+
+    assertThat(failures).singleElement().isInstanceOf(DamagedDataException.class);
+    assertThat(group.getCount(receiver, REJECTED)).isOne();
+    assertThat(group.getCount(receiver, FETCHED)).isOne();
+  }
+
+  @Test
+  void receiverThatDamagesItsCopiesStopsNoSenderAndTriesAnother() {
+    TestGroup group = startTruncatedGroup(SLOW_TRANSFER);
+    String receiver = startTransfer(group);
+    SimulatedDisk disk = group.getNode(receiver).getDisk();
+    for (int attempt = 1; attempt <= 2; attempt++) {
+      group.simulation.runUntil(
+          () -> disk.getUsedBytes(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY) == 1_000,
+          TIMEOUT_MILLIS);
+      flipBit(group, receiver, DiskLayout.INCOMING_CHECKPOINT_DIRECTORY, 500);
+      long expectedCount = attempt;
+      group.simulation.runUntil(
+          () -> group.getCount(receiver, REJECTED) == expectedCount, TIMEOUT_MILLIS);
+    }
+
+    group.commitEverywhere(1);
+
+    assertThat(group.getRunningMembers()).hasSize(5);
+    assertThat(group.getFollowers())
+        .anyMatch(
+            name -> group.getNode(name).getDisk().exists(DiskLayout.OUTGOING_CHECKPOINT_DIRECTORY));
+  }
+
+  @Test
+  void transferTakesFewerRoundTripsThanChunks() {
+    TestGroup group =
+        startTruncatedGroup(
+            new ConsensusSettings(1_000, 0, 0, 1_024, 0, 1_024, 4_096, 16, 8, 20, 1 << 20));
+    String receiver = startTransfer(group);
+    group.simulation.getNetwork().setDelayMillis(group.awaitLeader().getName(), receiver, 100);
+
+    // One at a time, 100 chunks would take 20 s of simulated time.
+    group.simulation.runUntil(() -> group.getMember(receiver).isCaughtUp(), 3_000);
+  }
+
+  @Test
+  void newLeaderRetainsTheEntriesThatFollowATransfer() {
+    TestGroup group = startTruncatedGroup(SLOW_TRANSFER);
+    String sender = group.awaitLeader().getName();
+    String receiver = startTransfer(group);
+    group.simulation.runFor(500);
+    while (group.awaitLeader().getName().equals(sender)) {
+      group.getNode(sender).pause();
+      group.simulation.runFor(3_000);
+      group.getNode(sender).resume();
+    }
+    for (int round = 0; round < 20; round++) {
+      group.commitCommands(20);
+      group.simulation.runFor(300);
+    }
+
+    group.commitEverywhere(1);
+    group.simulation.runFor(1_000);
+
+    assertThat(group.getCount(receiver, FETCHED)).isOne();
+    TestMember leader = group.awaitLeader();
+    assertThat(leader.log.getStatus().firstIndex()).isGreaterThan(leader.getAppliedIndex() - 50);
+  }
+
+  @Test
+  void transferYieldsToTheFreeSpaceOfOtherMembers() {
+    TestGroup group = startTruncatedGroup(SLOW_TRANSFER);
+    String receiver = startTransfer(group);
+    String other = group.getFollowers().getLast();
+    SimulatedDisk disk = group.getNode(other).getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes("") + 400_000);
+    for (int round = 0; round < 60; round++) {
+      group.awaitLeader().propose(8_000);
+      group.simulation.runFor(120);
+    }
+
+    assertThat(group.getStatus(receiver).phase()).isEqualTo(Phase.FETCHING_CHECKPOINT);
+    assertThat(group.getNode(other).isRunning()).isTrue();
+    group.commitEverywhere(1);
+  }
+
+  @Test
+  void fourMembersWithoutStateKeepEveryEntryAndRebuildFromTheFifth() {
+    TestGroup group = startTruncatedGroup(SMALL_LIMITS);
+    String leader = group.awaitLeader().getName();
+    List<String> damaged = new ArrayList<>(group.getFollowers());
+    String intact = damaged.removeLast();
+    damaged.add(leader);
+    group.simulation.getNetwork().isolate(List.of(intact));
+    group.commitCommands(3);
+    damaged.forEach(group::discardState);
+    damaged.forEach(group::startMember);
+    group.simulation.runFor(10_000);
+    assertThat(group.findLeader()).isEmpty();
+
+    group.simulation.getNetwork().healAll();
+    group.commitEverywhere(1);
+  }
+
+  @Test
+  void memberWithoutStateCountsTowardsAMajority() {
+    TestGroup group = startTruncatedGroup(SLOW_TRANSFER);
+    List<String> followers = group.getFollowers();
+    group.discardState(followers.get(0));
+    group.startMember(followers.get(0));
+    group.simulation.runFor(1_000);
+    followers.subList(1, 3).forEach(name -> group.getNode(name).crash());
+
+    group.commitCommands(5);
+
+    assertThat(group.getStatus(followers.get(0)).phase()).isEqualTo(Phase.FETCHING_CHECKPOINT);
+    group.commitEverywhere(1);
+  }
+
+  @Test
+  void powerLossAtAnyStepOfRebuildingTheStateIsRecovered() {
+    TestGroup group = startTruncatedGroup(SMALL_LIMITS);
+    String name = group.getFollowers().getFirst();
+    int operationCount = 0;
+    for (boolean crashed = true; crashed; ) {
+      group.discardState(name);
+      group.startMember(name);
+      group.getNode(name).getDisk().crashAfterOperations(++operationCount);
+      group.simulation.runUntil(
+          () -> !group.getNode(name).isRunning() || group.getMember(name).isCaughtUp(),
+          TIMEOUT_MILLIS);
+      crashed = !group.getNode(name).isRunning();
+      if (crashed) {
+        group.startMember(name);
+        group.simulation.runUntil(() -> group.getMember(name).isCaughtUp(), TIMEOUT_MILLIS);
+      }
+    }
+    assertThat(operationCount).isGreaterThan(20);
+  }
+
+  @Test
+  void twoMembersWithDamagedLogsWaitForTheOnlyIntactCopy() {
+    TestGroup group = TestGroup.startFive(1, SMALL_LIMITS);
+    String leader = group.awaitLeader().getName();
+    List<String> followers = group.getFollowers();
+    List<String> damaged = followers.subList(0, 2);
+    group.simulation.getNetwork().isolate(followers.subList(2, 4));
+    group.commitCommands(10);
+    group.getNode(leader).crash();
+    for (String name : damaged) {
+      group.getNode(name).kill();
+      flipBit(group, name, DiskLayout.LOG_DIRECTORY, 3);
+      group.startMember(name);
+    }
+    group.simulation.getNetwork().healAll();
+    group.simulation.runFor(10_000);
+    assertThat(damaged).allMatch(name -> group.getStatus(name).phase() == Phase.AWAITING_REPORTS);
+
+    group.startMember(leader);
+    group.commitEverywhere(1);
+  }
+
+  @Test
+  void damagedMetadataIsReplacedOnceTheStateIsSetAside() {
+    TestGroup group = startTruncatedGroup(SMALL_LIMITS);
+    String name = group.getFollowers().getFirst();
+    group.getNode(name).kill();
+    flipBit(group, name, DiskLayout.METADATA_FILE, 10);
+    assertThatThrownBy(() -> group.startMember(name)).isInstanceOf(DamagedDataException.class);
+
+    group.discardState(name);
+    group.startMember(name);
+    group.commitEverywhere(1);
+
+    assertThat(group.getNode(name).getDisk().listFiles(DiskLayout.DAMAGED_LOG_DIRECTORY))
+        .isNotEmpty();
+  }
+
+  @Test
+  void soleMemberRefusesToStartWithADamagedLog() {
+    TestGroup group = new TestGroup(1, 1, SMALL_LIMITS);
+    group.createOnDisk("commit-0");
+    group.startMember("commit-0");
+    group.commitEverywhere(5);
+    group.getNode("commit-0").kill();
+    flipBit(group, "commit-0", DiskLayout.LOG_DIRECTORY, 3);
+
+    assertThatThrownBy(() -> group.startMember("commit-0"))
+        .isInstanceOf(UnusableDirectoryException.class)
+        .hasMessageContaining("restore a backup");
+  }
+
+  @Test
+  void slowLinksCauseNoElection() {
+    TestGroup group = TestGroup.startFive(1, ConsensusSettings.DEFAULTS);
+    TestMember leader = group.awaitLeader();
+    long term = leader.getLeaderTerm();
+    List<String> followers = group.getFollowers();
+    followers.forEach(
+        name -> group.simulation.getNetwork().setBandwidth(leader.getName(), name, 100_000));
+    long expectedCount = group.history.getCommandCount() + 3;
+
+    // Each command occupies a link for five leader timeouts.
+    for (int index = 0; index < 3; index++) {
+      leader.propose(500_000);
+    }
+    group.simulation.runUntil(() -> group.history.getCommandCount() == expectedCount, 30_000);
+
+    assertThat(group.founders).allMatch(name -> group.getStatus(name).term() == term);
+  }
+
+  private static TestGroup startTruncatedGroup(ConsensusSettings settings) {
+    TestGroup group = TestGroup.startFive(1, settings);
+    group.commitEverywhere(100);
+    group.simulation.runFor(1_000);
+    return group;
+  }
+
+  /** Empties a follower's disk, and returns its name once its first chunk has arrived. */
+  private static String startTransfer(TestGroup group) {
+    String name = group.getFollowers().getFirst();
+    group.restartWithEmptyDisk(name);
+    group.simulation.runUntil(
+        () -> group.getNode(name).getDisk().exists(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY),
+        TIMEOUT_MILLIS);
+    return name;
+  }
+
+  private static void flipBit(TestGroup group, String name, String pathPrefix, long byteOffset) {
+    SimulatedDisk disk = group.getNode(name).getDisk();
+    disk.flipBit(disk.getFileSizes(pathPrefix).firstKey(), byteOffset * Byte.SIZE);
+  }
+}

@@ -1,0 +1,45 @@
+package io.oxbow.storage;
+
+import java.nio.file.Path;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.Status;
+
+/** Verifies the files of a RocksDB checkpoint. Any thread may use it, and every call blocks. */
+final class RocksCheckpoints {
+  private static final String TABLE_FILE_SUFFIX = ".sst";
+
+  private RocksCheckpoints() {}
+
+  /** Returns options with a small cache of their own, so that every block is read from its file. */
+  static RocksConfiguration createConfiguration() {
+    NativeLibraryCache.loadRocksDb();
+    return new RocksConfiguration(StoreOptions.forSiteNode());
+  }
+
+  /** Reads every block of a table file. Opening the checkpoint reads the other files whole. */
+  static void verifyFile(Path path) {
+    if (!path.toString().endsWith(TABLE_FILE_SUFFIX)) {
+      return;
+    }
+    try (RocksConfiguration configuration = createConfiguration();
+        SstFileReader reader = new SstFileReader(configuration.getOptions())) {
+      reader.open(path.toString());
+      reader.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw translateError(e);
+    }
+  }
+
+  /** A damaged name or format field shows as a missing file or an unsupported format. */
+  static RuntimeException translateError(RocksDBException error) {
+    Status status = error.getStatus();
+    boolean ioError =
+        status != null
+            && status.getCode() == Status.Code.IOError
+            && !String.valueOf(error.getMessage()).contains("No such file");
+    return ioError
+        ? RocksErrors.translateError(error)
+        : new DamagedDataException("checkpoint is damaged: " + error.getMessage(), error);
+  }
+}

@@ -18,7 +18,8 @@ public final class CheckResult {
     REPEATED_VERDICTS,
     READS,
     EXCLUSIVE_READS,
-    REPLICA_DIGESTS
+    REPLICA_DIGESTS,
+    FAILED_AUDIT_REQUESTS
   }
 
   private final Map<Check, Long> violationCounts = new EnumMap<>(Check.class);

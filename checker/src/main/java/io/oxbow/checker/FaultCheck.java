@@ -2,6 +2,7 @@ package io.oxbow.checker;
 
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryEvent.DiskLoss;
+import io.oxbow.checker.history.HistoryEvent.FailedRequest;
 import io.oxbow.checker.history.HistoryEvent.FinalStatus;
 import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
 import io.oxbow.checker.history.HistoryEvent.MissingWrite;
@@ -51,6 +52,7 @@ final class FaultCheck {
       }
       case MissingVerdict missing ->
           result.addViolation(Check.EXACTLY_ONE_VERDICT, missing.toString());
+      case FailedRequest _ -> result.incrementCount(CheckResult.Counter.FAILED_AUDIT_REQUESTS);
       case Stall stall -> stalls.add(stall);
       case SiteOutage outage -> outages.add(outage);
       case MissingWrite missing -> missingWrites.add(missing);

@@ -119,7 +119,7 @@ final class HistoryCheckerTest {
 
   @Test
   void detectsVerdictThatCannotBeFetched() {
-    assertOnlyFailure(Check.EXACTLY_ONE_VERDICT, new MissingVerdict("node", "ann", 1));
+    assertOnlyFailure(Check.EXACTLY_ONE_VERDICT, new MissingVerdict("node", "ann", 1, "HTTP 200"));
   }
 
   @Test
@@ -266,7 +266,7 @@ final class HistoryCheckerTest {
     bytes[4]++;
     Files.write(files.get(1), bytes);
     assertThatThrownBy(() -> HistoryChecker.checkFiles(files, directory))
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
   }
 
   private static void writeFile(Path file, List<HistoryEvent> content) throws IOException {

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpEndpoint {
   private static final AsciiString SESSION_TOKEN = AsciiString.cached("oxbow-session-token");
+  private static final HttpReply TIMED_OUT = HttpReply.createFailure("the request timed out");
   private static final int LATE_RESPONSE_SECONDS = 10;
   private static final int MAX_HEADER_BYTES = 64 << 10;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
@@ -89,7 +90,7 @@ public final class HttpEndpoint {
         .execute(() -> sendRequest(path, null, List.of(), timeoutMillis, reply::complete));
     // The second timeout covers a loop that shuts down with the request in progress.
     return reply
-        .completeOnTimeout(HttpReply.NO_RESPONSE, 2 * timeoutMillis + 1_000, TimeUnit.MILLISECONDS)
+        .completeOnTimeout(TIMED_OUT, 2 * timeoutMillis + 1_000, TimeUnit.MILLISECONDS)
         .join();
   }
 
@@ -110,7 +111,7 @@ public final class HttpEndpoint {
     connection.writeRequest(request);
     return () -> {
       connection.onReply = null;
-      connection.abort();
+      connection.abort("the stream was closed");
     };
   }
 
@@ -156,7 +157,7 @@ public final class HttpEndpoint {
               var _ = channel.writeAndFlush(request, channel.voidPromise());
             } else {
               // A refused connection can fail within the caller's own call.
-              bootstrap.config().group().execute(this::abort);
+              bootstrap.config().group().execute(() -> abort(String.valueOf(result.cause())));
             }
           });
     }
@@ -166,24 +167,27 @@ public final class HttpEndpoint {
      * node slower, with a TLS handshake for every retry.
      */
     void abandonRequest() {
-      deliverReply(HttpReply.NO_RESPONSE);
+      deliverReply(TIMED_OUT);
       onReply = _ -> {};
       timeout =
-          bootstrap.config().group().schedule(this::abort, LATE_RESPONSE_SECONDS, TimeUnit.SECONDS);
+          bootstrap
+              .config()
+              .group()
+              .schedule(() -> abort(TIMED_OUT.failure()), LATE_RESPONSE_SECONDS, TimeUnit.SECONDS);
     }
 
-    void abort() {
+    void abort(String failure) {
       idleConnections.remove(this);
       if (connect != null && connect.channel().isRegistered()) {
         var _ = connect.channel().close();
       }
-      deliverReply(HttpReply.NO_RESPONSE);
+      deliverReply(HttpReply.createFailure(failure));
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
       if (onReply == null || message.decoderResult().isFailure()) {
-        abort();
+        abort("the response is unexpected or malformed: " + message.decoderResult());
         return;
       }
       try {
@@ -195,12 +199,12 @@ public final class HttpEndpoint {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      abort();
+      abort("the connection was closed");
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      abort();
+      abort(cause.toString());
     }
 
     private void readMessage(HttpObject message) {
@@ -220,7 +224,8 @@ public final class HttpEndpoint {
       }
       if (content instanceof LastHttpContent) {
         HttpReply reply =
-            new HttpReply(status, response.headers().get(SESSION_TOKEN, ""), body.toByteArray());
+            new HttpReply(
+                status, response.headers().get(SESSION_TOKEN, ""), body.toByteArray(), "");
         body.reset();
         boolean isReusable = streamParser == null && HttpUtil.isKeepAlive(response);
         if (isReusable) {
@@ -228,7 +233,7 @@ public final class HttpEndpoint {
         }
         deliverReply(reply);
         if (!isReusable) {
-          abort();
+          abort("the connection is not reusable");
         }
       }
     }

@@ -5,6 +5,7 @@ import io.oxbow.bench.http.JsonObject;
 import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.checker.history.HistoryEvent.Extent;
+import io.oxbow.checker.history.HistoryEvent.FailedRequest;
 import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
@@ -130,11 +131,12 @@ public final class FinalAudit {
       nodeIndex = (nodeIndex + 1) % client.getNodes().size();
       long sequence = Math.max(0, session.getValue() - refetchedCount);
       while (sequence < session.getValue()) {
-        String path = ApiMessages.getVerdictsPath(session.getKey(), sequence);
-        List<JsonObject> page = fetchVerdictPage(client, nodeIndex, path);
+        HttpReply reply = fetchVerdictPage(client, nodeIndex, session.getKey(), sequence);
+        List<JsonObject> page = reply.parseBody().getObjects("verdicts");
         if (page.isEmpty() || page.getLast().getInteger("sequence") != sequence + page.size()) {
           String node = client.getNodes().get(nodeIndex).name();
-          driver.recordEvent(new MissingVerdict(node, session.getKey(), sequence + 1));
+          driver.recordEvent(
+              new MissingVerdict(node, session.getKey(), sequence + 1, reply.describeOutcome()));
           break;
         }
         page.forEach(verdict -> driver.recordEvent(ApiMessages.toVerdict(verdict, false)));
@@ -144,20 +146,25 @@ public final class FinalAudit {
   }
 
   /**
-   * Repeats a request that gets no response. Idle connections to a machine that was replaced fail
-   * one by one on their next use, which says nothing about the node's verdicts.
+   * Records and repeats a request that gets no response. Idle connections to a machine that was
+   * replaced fail one by one on their next use, which says nothing about the node's verdicts.
    */
-  private static List<JsonObject> fetchVerdictPage(SiteClient client, int nodeIndex, String path) {
+  private HttpReply fetchVerdictPage(
+      SiteClient client, int nodeIndex, String session, long afterSequence) {
+    String node = client.getNodes().get(nodeIndex).name();
+    String path = ApiMessages.getVerdictsPath(session, afterSequence);
     long deadlineMicros = WallClock.getMicros() + REQUEST_TIMEOUT_MILLIS * 1_000;
-    HttpReply reply = client.fetchPath(nodeIndex, path, REQUEST_TIMEOUT_MILLIS);
-    for (int attempt = 1;
-        attempt < MAX_PAGE_ATTEMPTS
-            && WallClock.getMicros() < deadlineMicros
-            && reply.status() == HttpReply.NO_RESPONSE.status();
-        attempt++) {
-      reply = client.fetchPath(nodeIndex, path, REQUEST_TIMEOUT_MILLIS);
+    for (int attempt = 1; ; attempt++) {
+      HttpReply reply = client.fetchPath(nodeIndex, path, REQUEST_TIMEOUT_MILLIS);
+      if (reply.hasResponse()) {
+        return reply;
+      }
+      ProgressLog.printMessage("GET " + path + " at " + node + " failed: " + reply.failure());
+      driver.recordEvent(new FailedRequest(node, path, reply.failure()));
+      if (attempt == MAX_PAGE_ATTEMPTS || WallClock.getMicros() >= deadlineMicros) {
+        return reply;
+      }
     }
-    return reply.parseBody().getObjects("verdicts");
   }
 
   private void recordDigest(Fleet.Node node, String partition) {

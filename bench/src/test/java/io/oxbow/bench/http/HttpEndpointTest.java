@@ -6,6 +6,8 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +38,8 @@ final class HttpEndpointTest {
     try (HttpTransport transport = new HttpTransport(1, null, failures::add)) {
       URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
       HttpEndpoint endpoint = transport.createEndpoint(transport.nextLoop(), url, "token");
-      assertThat(endpoint.fetchPath("/slow", 50).status()).isZero();
+      assertThat(endpoint.fetchPath("/slow", 50).describeOutcome())
+          .isEqualTo("the request timed out");
       assertThat(endpoint.fetchPath("/other", 30_000).sessionToken()).isEqualTo("/other");
       slowReplyPermit.complete(null);
       for (int index = 0; index < 10; index++) {
@@ -46,5 +49,23 @@ final class HttpEndpointTest {
       server.stop(0);
     }
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void reportsResetConnectionAsCause() throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        HttpTransport transport = new HttpTransport(1, null, _ -> {})) {
+      URI url = URI.create("http://127.0.0.1:" + server.getLocalPort());
+      HttpEndpoint endpoint = transport.createEndpoint(transport.nextLoop(), url, "token");
+      CompletableFuture<HttpReply> reply =
+          CompletableFuture.supplyAsync(
+              () -> endpoint.fetchPath("/", 30_000), Thread::startVirtualThread);
+      try (Socket connection = server.accept()) {
+        assertThat(connection.getInputStream().read()).isEqualTo('G');
+        connection.setSoLinger(true, 0);
+      }
+      assertThat(reply.join().hasResponse()).isFalse();
+      assertThat(reply.join().describeOutcome()).contains("Connection reset");
+    }
   }
 }

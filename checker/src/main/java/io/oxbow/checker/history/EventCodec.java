@@ -3,6 +3,7 @@ package io.oxbow.checker.history;
 import io.oxbow.checker.history.HistoryEvent.Acknowledgement;
 import io.oxbow.checker.history.HistoryEvent.DiskLoss;
 import io.oxbow.checker.history.HistoryEvent.Extent;
+import io.oxbow.checker.history.HistoryEvent.FailedRequest;
 import io.oxbow.checker.history.HistoryEvent.FinalStatus;
 import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
 import io.oxbow.checker.history.HistoryEvent.MissingWrite;
@@ -38,7 +39,9 @@ public final class EventCodec {
   private static final int DISK_LOSS = 9;
   private static final int REPLICA_DIGEST = 10;
   private static final int FINAL_STATUS = 11;
-  private static final int MISSING_VERDICT = 12;
+  private static final int VERSION_1_MISSING_VERDICT = 12;
+  private static final int MISSING_VERDICT = 13;
+  private static final int FAILED_REQUEST = 14;
   private static final List<Outcome> OUTCOMES =
       List.of(Outcome.APPLIED, Outcome.MERGED, Outcome.CONFLICT, Outcome.DEFERRED);
   private static final List<Extent> EXTENTS = List.of(Extent.KEY, Extent.PREFIX, Extent.PAGE);
@@ -79,8 +82,16 @@ public final class EventCodec {
         writeHeader(output, MISSING_WRITE, missing.site(), missing.session(), missing.sequence());
         writeFlag(output, missing.wasReplicated());
       }
-      case MissingVerdict(String node, String session, long sequence) ->
-          writeHeader(output, MISSING_VERDICT, node, session, sequence);
+      case MissingVerdict(String node, String session, long sequence, String cause) -> {
+        writeHeader(output, MISSING_VERDICT, node, session, sequence);
+        output.writeString(cause);
+      }
+      case FailedRequest(String node, String path, String cause) -> {
+        output.writeByte(FAILED_REQUEST);
+        output.writeString(node);
+        output.writeString(path);
+        output.writeString(cause);
+      }
       case SiteOutage(String site, long startMicros, long endMicros) -> {
         writeHeader(output, SITE_OUTAGE, site, startMicros);
         output.writeVarint(endMicros);
@@ -133,7 +144,11 @@ public final class EventCodec {
               name, input.readString(), input.readVarint(), input.readVarint(), input.readVarint());
       case MISSING_WRITE ->
           new MissingWrite(name, input.readString(), input.readVarint(), readFlag(input));
-      case MISSING_VERDICT -> new MissingVerdict(name, input.readString(), input.readVarint());
+      case VERSION_1_MISSING_VERDICT ->
+          new MissingVerdict(name, input.readString(), input.readVarint(), "not recorded");
+      case MISSING_VERDICT ->
+          new MissingVerdict(name, input.readString(), input.readVarint(), input.readString());
+      case FAILED_REQUEST -> new FailedRequest(name, input.readString(), input.readString());
       case SITE_OUTAGE -> new SiteOutage(name, input.readVarint(), input.readVarint());
       case DISK_LOSS -> new DiskLoss(name);
       case REPLICA_DIGEST ->

@@ -69,8 +69,14 @@ public sealed interface HistoryEvent {
 
   /**
    * After convergence, a node of the write's site did not return a verdict within its retention.
+   *
+   * @param cause the node's response, or why there was none
    */
-  record MissingVerdict(String node, String session, long sequence) implements HistoryEvent {}
+  record MissingVerdict(String node, String session, long sequence, String cause)
+      implements HistoryEvent {}
+
+  /** A request of the final audit got no response. By itself that is no violation. */
+  record FailedRequest(String node, String path, String cause) implements HistoryEvent {}
 
   /** Injected faults may have left {@code site} without a ready node during this interval. */
   record SiteOutage(String site, long startMicros, long endMicros) implements HistoryEvent {}

@@ -47,8 +47,13 @@ public final class HistoryReader {
       if (header.readInt() != HistoryWriter.MAGIC) {
         throw new IOException(file + " is not a history file");
       }
-      new ByteReader(new byte[] {header.readByte()})
-          .expectVersion(HistoryWriter.FORMAT_VERSION, "history");
+      // Later versions only add event types, so one decoder reads all of them.
+      int version = header.readUnsignedByte();
+      if (version < 1 || version > HistoryWriter.FORMAT_VERSION) {
+        throw new MalformedDataException(
+            "history has format version %d, expected 1 to %d"
+                .formatted(version, HistoryWriter.FORMAT_VERSION));
+      }
       for (int length = input.readInt(); length != 0; length = input.readInt()) {
         byte[] block = input.readNBytes(Math.max(length, 0));
         if (block.length != length) {

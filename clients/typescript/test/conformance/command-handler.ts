@@ -21,13 +21,14 @@ type Command =
       failover_ms: number;
       timeout_ms: number;
     }
-  | { command: "submit" | "write"; calls: ProcedureCall[] }
+  | { command: "submit" | "write" | "commit"; calls: ProcedureCall[] }
   | { command: "read" | "scan"; partition: string; key: string; view: View }
   | { command: "measure"; count: number; measured: Command }
-  | { command: "acknowledge" | "drain" | "events" | "close" };
+  | { command: "acknowledge" | "look-up" | "drain" | "events" | "close" };
 
 export class CommandHandler {
   #client!: OxbowClient;
+  #sessionName = "";
   #session!: Session;
   #lastWrite: SubmittedWrite<unknown> | undefined;
   #events: string[] = [];
@@ -55,6 +56,7 @@ export class CommandHandler {
           failoverTimeoutMillis: command.failover_ms,
           requestTimeoutMillis: command.timeout_ms,
         });
+        this.#sessionName = command.session;
         this.#session = await this.#client.openSession(command.session, this.store, {
           onVerdict: (write, verdict) => events.push(`${write.sequence} ${verdict.status}`),
           onRefusal: (write, problem) => events.push(`${write.sequence} ${problem.code}`),
@@ -71,6 +73,11 @@ export class CommandHandler {
       case "write":
         await this.#runCommand({ ...command, command: "submit" });
         return this.#runCommand({ command: "acknowledge" });
+      case "commit":
+        await this.#runCommand({ ...command, command: "submit" });
+        return this.#lastWrite?.verdict;
+      case "look-up":
+        return this.#client.getWrite(this.#sessionName, this.#lastWrite?.sequence ?? 0);
       case "drain":
         await this.#session.waitForVerdicts();
         return this.#events;

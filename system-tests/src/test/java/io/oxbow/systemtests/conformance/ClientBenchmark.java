@@ -10,6 +10,7 @@ import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.systemtests.Timings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,6 +37,8 @@ class ClientBenchmark {
                   "write", List.of(createPut("large", Map.of("text", "x".repeat(16_000)))))),
           new Operation("batch of 100", 20, createWriteCommand("write", createReceipts(100))),
           new Operation("batch of 10,000", 2, createWriteCommand("write", createReceipts(10_000))),
+          new Operation("write and verdict", 50, createWriteCommand("commit", createReceipts(1))),
+          new Operation("verdict look-up", 200, Map.of("command", "look-up")),
           new Operation("read", 500, createReadCommand("read", SITE, "stock/0", "tentative")),
           new Operation("read 16 KB", 200, createReadCommand("read", SITE, "large", "tentative")),
           new Operation(
@@ -52,11 +55,42 @@ class ClientBenchmark {
           }
         }
       }
+      for (ClientDriver driver : fixture.drivers) {
+        measureOutage(fixture, driver, 1000);
+        measureOutage(fixture, driver, 100_000);
+        measureRefusals(driver, 1000);
+        measureRefusals(driver, 20_000);
+      }
       for (int round = 1; round <= LAST_ROUND; round++) {
         measureFailover(fixture, round, "pause", fixture.cluster::pause);
         measureFailover(fixture, round, "kill", fixture.cluster::kill);
       }
     }
+  }
+
+  private static void measureOutage(ClientFixture fixture, ClientDriver driver, int writeCount) {
+    String size = ", outbox of %,d".formatted(writeCount);
+    Map<String, ?> batch = createWriteCommand("write", createReceipts(100));
+    Map<String, ?> write = createWriteCommand("write", createReceipts(1));
+    fixture.cluster.cut(SITE);
+    measureCommand(driver, "batch of 100" + size, writeCount / 100, batch);
+    measureCommand(driver, "write" + size, 100, write);
+    measureCommand(driver, "open" + size, 1, createOpenCommand(fixture, driver));
+    measureCommand(driver, "first write after open" + size, 1, write);
+    fixture.cluster.heal(SITE);
+    measureCommand(driver, "all verdicts after healing" + size, 1, Map.of("command", "drain"));
+    checkAllCommitted(driver);
+  }
+
+  /** The node refuses every hundredth write, for its quantity of 0. */
+  private static void measureRefusals(ClientDriver driver, int writeCount) {
+    List<?> calls =
+        IntStream.range(0, writeCount)
+            .mapToObj(index -> createReceipt("refusals", index % 100))
+            .toList();
+    String name = "batch of %,d with 1%% refused".formatted(writeCount);
+    measureCommand(driver, name, 1, createWriteCommand("write", calls));
+    driver.runCommand("drain");
   }
 
   /** Each client has a fault of its own, so that none gains from the peers having noticed it. */
@@ -74,33 +108,30 @@ class ClientBenchmark {
   }
 
   private static void openSession(ClientFixture fixture, ClientDriver driver) {
-    driver.runCommand(
-        fixture.createOpenCommand(SITE, driver.getRuntime().name(), DEFAULT_FAILOVER_TIMEOUT));
+    driver.runCommand(createOpenCommand(fixture, driver));
+  }
+
+  private static Map<String, ?> createOpenCommand(ClientFixture fixture, ClientDriver driver) {
+    return fixture.createOpenCommand(SITE, driver.getRuntime().name(), DEFAULT_FAILOVER_TIMEOUT);
   }
 
   private static void measureOperation(int round, ClientDriver driver, Operation operation) {
-    double[] millis =
-        driver
-            .runCommand(
-                Map.of(
-                    "command",
-                    "measure",
-                    "count",
-                    operation.count(),
-                    "measured",
-                    operation.command()))
-            .valueStream()
-            .mapToDouble(JsonNode::asDouble)
-            .sorted()
-            .toArray();
+    measureCommand(
+        driver, operation.name() + ", round " + round, operation.count(), operation.command());
+    checkAllCommitted(driver);
+  }
+
+  private static void measureCommand(
+      ClientDriver driver, String name, int count, Map<String, ?> command) {
+    JsonNode durations =
+        driver.runCommand(Map.of("command", "measure", "count", count, "measured", command));
+    Timings.printDurations(
+        driver.getRuntime() + " " + name,
+        durations.valueStream().mapToDouble(JsonNode::asDouble).toArray());
+  }
+
+  private static void checkAllCommitted(ClientDriver driver) {
     assertThat(driver.runCommand("drain")).allMatch(event -> event.asText().endsWith(" committed"));
-    System.out.printf(
-        "round %d | %s | %s | median %.2f ms | max %.2f ms%n",
-        round,
-        driver.getRuntime(),
-        operation.name(),
-        millis[millis.length / 2],
-        millis[millis.length - 1]);
   }
 
   private static List<?> createReceipts(int count) {

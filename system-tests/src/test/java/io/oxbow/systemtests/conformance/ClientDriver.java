@@ -22,6 +22,8 @@ import java.util.Map;
  *   <li>{@code submit}: puts {@code calls} in the outbox; gives the last sequence
  *   <li>{@code acknowledge}: gives the acknowledgement of the last submitted write
  *   <li>{@code write}: {@code submit}, then {@code acknowledge}
+ *   <li>{@code commit}: {@code submit}, and gives the verdict of the last write
+ *   <li>{@code look-up}: asks a node for the status of the last submitted write
  *   <li>{@code events}: gives the callbacks since {@code open}, such as {@code "1 committed"}
  *   <li>{@code drain}: the same, once the outbox is empty
  *   <li>{@code read}, {@code scan}: give the record of {@code key}, or those with that prefix

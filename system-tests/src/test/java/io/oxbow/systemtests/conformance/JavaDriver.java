@@ -34,6 +34,7 @@ final class JavaDriver {
   private final Path directory;
   private Queue<String> events;
   private OxbowClient client;
+  private String sessionName;
   private Session session;
   private SubmittedWrite lastWrite;
 
@@ -69,6 +70,9 @@ final class JavaDriver {
       case "submit" -> submitWrites(command).getSequence();
       case "acknowledge" -> lastWrite.awaitAcknowledgement(ClientDriver.TIMEOUT);
       case "write" -> submitWrites(command).awaitAcknowledgement(ClientDriver.TIMEOUT);
+      case "commit" -> submitWrites(command).awaitVerdict(ClientDriver.TIMEOUT);
+      case "look-up" ->
+          client.getWrite(sessionName, lastWrite.getSequence(), Duration.ZERO).orElseThrow();
       case "drain" -> session.awaitVerdicts(ClientDriver.TIMEOUT) ? events : List.of("timeout");
       case "events" -> events;
       case "read" -> client.getRecord(partition, key, view).orElse(null);
@@ -92,8 +96,9 @@ final class JavaDriver {
                 .setFailoverTimeout(Duration.ofMillis(command.path("failover_ms").asLong()))
                 .setRequestTimeout(Duration.ofMillis(command.path("timeout_ms").asLong())));
     events = new ConcurrentLinkedQueue<>();
-    String name = command.path("session").asText();
-    session = client.openSession(name, directory.resolve(name), new EventRecorder(events));
+    sessionName = command.path("session").asText();
+    session =
+        client.openSession(sessionName, directory.resolve(sessionName), new EventRecorder(events));
     return session.getPendingCount();
   }
 

@@ -10,6 +10,7 @@ import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,6 +63,7 @@ public final class Connection {
   private Duration timeout = Duration.ofSeconds(10);
 
   private @Nullable LocalCluster cluster;
+  private @Nullable HttpClient httpClient;
 
   public OxbowClient createClient() {
     return new OxbowClient(createOptions());
@@ -133,6 +135,13 @@ public final class Connection {
     return Topology.read(topologyFile);
   }
 
+  /** Ends the HTTP client that all clients of this connection share. */
+  void close() {
+    if (httpClient != null) {
+      httpClient.shutdownNow();
+    }
+  }
+
   private String getTarget() {
     return Objects.requireNonNullElse(target, ClusterNames.HEADQUARTERS);
   }
@@ -154,19 +163,20 @@ public final class Connection {
     }
     if (clusterDirectory != null && cluster == null) {
       cluster = LocalCluster.attach(clusterDirectory);
+      httpClient = cluster.getHttpClient();
     }
   }
 
   private ClientOptions completeOptions(List<URI> nodeUrls) {
     try {
-      ClientOptions options =
-          new ClientOptions(nodeUrls, readToken())
-              .setFailoverTimeout(FAILOVER_TIMEOUT)
-              .setRequestTimeout(timeout);
-      if (cluster != null) {
-        return options.setHttpClient(cluster.getHttpClient());
+      ClientOptions options = new ClientOptions(nodeUrls, readToken());
+      if (httpClient == null) {
+        httpClient = ClientOptions.createHttpClient(caCertificateFile);
       }
-      return caCertificateFile == null ? options : options.setCaCertificate(caCertificateFile);
+      return options
+          .setFailoverTimeout(FAILOVER_TIMEOUT)
+          .setRequestTimeout(timeout)
+          .setHttpClient(httpClient);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -17,9 +17,13 @@ import io.oxbow.cli.local.ClusterCommand;
 import io.oxbow.cli.local.DemoCommand;
 import io.oxbow.cli.local.FaultCommand;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code oxbow} command. A subcommand fails by returning non-zero or by throwing. */
@@ -29,42 +33,76 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     version = "Oxbow 0.1.0",
-    usageHelpAutoWidth = true,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      FaultCommand.class,
-      WriteCommand.class,
-      GetCommand.class,
-      ScanCommand.class,
-      VerdictCommand.class,
-      ExceptionsCommand.class,
-      ImportCommand.class,
-      ExportCommand.class,
-      ProcedureCommand.class,
-      AdminCommand.class,
-      MachineCommand.class,
-      NodeCommand.class,
-      BenchCommand.class,
-      CheckCommand.class,
-      TortureCommand.class,
-      SimulateCommand.class,
-      HelpCommand.class,
-    })
+    usageHelpAutoWidth = true)
 public final class OxbowCommand {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          FaultCommand.class,
+          WriteCommand.class,
+          GetCommand.class,
+          ScanCommand.class,
+          VerdictCommand.class,
+          ExceptionsCommand.class,
+          ImportCommand.class,
+          ExportCommand.class,
+          ProcedureCommand.class,
+          AdminCommand.class,
+          MachineCommand.class,
+          NodeCommand.class,
+          BenchCommand.class,
+          CheckCommand.class,
+          TortureCommand.class,
+          SimulateCommand.class,
+          HelpCommand.class);
+
   private OxbowCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(runCommand(arguments));
   }
 
-  /** Returns the parser of all subcommands, with the error handling that they share. */
-  public static CommandLine createCommandLine() {
-    return new CommandLine(new OxbowCommand())
+  static int runCommand(String[] arguments) {
+    return createCommandLine(arguments).execute(arguments);
+  }
+
+  /** Returns a parser for {@code arguments}, with the error handling that subcommands share. */
+  public static CommandLine createCommandLine(String[] arguments) {
+    CommandLine commandLine = new CommandLine(new OxbowCommand());
+    selectSubcommands(arguments).forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .registerConverter(Duration.class, Quantities::parseDuration)
         .setParameterExceptionHandler(ErrorReporter::reportUsageError)
+        .setExecutionStrategy(OxbowCommand::runAndDisconnect)
         .setExecutionExceptionHandler(ErrorReporter::reportFailure);
+  }
+
+  /** Reflection on all subcommands takes longer than a request, so only help and errors do it. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      if (arguments.length > 0
+          && subcommand != HelpCommand.class
+          && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return List.of(subcommand);
+      }
+    }
+    return SUBCOMMANDS;
+  }
+
+  /** The JVM's exit waits 300 ms for the selector thread of an HTTP client that is still open. */
+  private static int runAndDisconnect(ParseResult parseResult) {
+    try {
+      return new RunLast().execute(parseResult);
+    } finally {
+      for (CommandSpec mixin :
+          parseResult.asCommandLineList().getLast().getCommandSpec().mixins().values()) {
+        if (mixin.userObject() instanceof Connection connection) {
+          connection.close();
+        }
+      }
+    }
   }
 }

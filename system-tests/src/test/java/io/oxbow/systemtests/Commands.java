@@ -30,11 +30,12 @@ final class Commands {
   static Result runCommand(String template, Object... values) {
     StringWriter output = new StringWriter();
     StringWriter errors = new StringWriter();
+    String[] arguments = expandArguments(template, values).toArray(String[]::new);
     int exitCode =
-        OxbowCommand.createCommandLine()
+        OxbowCommand.createCommandLine(arguments)
             .setOut(new PrintWriter(output, true))
             .setErr(new PrintWriter(errors, true))
-            .execute(expandArguments(template, values).toArray(String[]::new));
+            .execute(arguments);
     return new Result(exitCode, output.toString(), errors.toString());
   }
 

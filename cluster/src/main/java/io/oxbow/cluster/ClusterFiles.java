@@ -98,7 +98,7 @@ record ClusterFiles(Path directory) {
           .issueCertificates(
               topology, topology.nodes(), FleetAuthority.DEFAULT_CERTIFICATE_LIFETIME);
     }
-    writeConfiguration(manifest, topology);
+    writeConfiguration(manifest, topology, options.areLinksProxied());
     long historyId = GroupFounder.generateHistoryId();
     for (Topology.Node node : topology.listCommitNodes()) {
       GroupFounder.createMember(
@@ -130,11 +130,12 @@ record ClusterFiles(Path directory) {
             options.getJvmOptions());
     Topology topology = LocalTopology.createTopology(stored.clusterId(), stored.sites(), basePort);
     checkTargets(manifest, topology);
-    writeConfiguration(manifest, topology);
+    writeConfiguration(manifest, topology, options.areLinksProxied());
     manifest.writeTo(directory);
   }
 
-  private void writeConfiguration(ClusterManifest manifest, Topology topology) throws IOException {
+  private void writeConfiguration(ClusterManifest manifest, Topology topology, boolean linksProxied)
+      throws IOException {
     topology.write(getTopologyFile());
     String adminToken =
         getKeys()
@@ -152,7 +153,9 @@ record ClusterFiles(Path directory) {
               getKeys().getTokenPublicKeyFile(),
               manifest.secure() ? getKeys().getTlsFiles(node.name()) : null,
               null,
-              LocalTopology.HOST + ":" + LocalTopology.getRoute(node).proxyPort(),
+              linksProxied
+                  ? LocalTopology.HOST + ":" + LocalTopology.getRoute(node).proxyPort()
+                  : null,
               manifest.settings())
           .write(nodeDirectory.getConfigurationFile());
     }

@@ -36,6 +36,7 @@ public final class ClusterOptions {
   private boolean secure;
   private boolean detached;
   private boolean sitesStarted = true;
+  private boolean linksProxied = true;
   private Duration readyTimeout;
 
   /** With a {@code siteCount} of 0, the cluster is the commit group alone. */
@@ -72,6 +73,12 @@ public final class ClusterOptions {
    */
   public ClusterOptions setSitesStarted(boolean sitesStarted) {
     this.sitesStarted = sitesStarted;
+    return this;
+  }
+
+  /** With false, the nodes connect directly, so link faults have no effect. */
+  public ClusterOptions setLinksProxied(boolean linksProxied) {
+    this.linksProxied = linksProxied;
     return this;
   }
 
@@ -126,6 +133,10 @@ public final class ClusterOptions {
 
   boolean areSitesStarted() {
     return sitesStarted;
+  }
+
+  boolean areLinksProxied() {
+    return linksProxied;
   }
 
   Duration getReadyTimeout() {

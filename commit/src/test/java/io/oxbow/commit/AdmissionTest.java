@@ -33,6 +33,15 @@ final class AdmissionTest {
   }
 
   @Test
+  void longerBacklogGetsALargerShare() {
+    startStorm(3 * BACKLOG_WRITE_COUNT);
+
+    group.waitUntil(() -> backlogSites.getLast().isDrained());
+    assertThat(backlogSites.getFirst().getCommittedTimestamp())
+        .isGreaterThan(2 * BACKLOG_WRITE_COUNT);
+  }
+
+  @Test
   void withoutAdmissionControlALiveWriteWaitsForTheBacklogs() {
     settings.admission =
         new AdmissionSettings(false, 1, 0, 1, 1 << 20, 2 << 10, 64 << 20, 1, 1, 40);
@@ -84,6 +93,10 @@ final class AdmissionTest {
   }
 
   private void startStorm() {
+    startStorm(BACKLOG_WRITE_COUNT);
+  }
+
+  private void startStorm(int firstSiteWriteCount) {
     group = new TestGroup(7, settings);
     liveSite = group.addSite("live");
     for (int index = 0; index < BACKLOG_SITE_COUNT; index++) {
@@ -92,7 +105,8 @@ final class AdmissionTest {
     TestGroup.MEMBERS.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(1));
     group.simulation.runFor(1_000);
     for (ScriptedSite site : backlogSites) {
-      site.addBacklog(BACKLOG_WRITE_COUNT);
+      site.addBacklog(
+          site.equals(backlogSites.getFirst()) ? firstSiteWriteCount : BACKLOG_WRITE_COUNT);
     }
     group.simulation.runFor(30);
   }

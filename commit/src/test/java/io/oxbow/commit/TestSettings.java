@@ -19,6 +19,7 @@ final class TestSettings {
       new AdmissionSettings(
           true, 4 << 10, 50, 16 << 10, 64 << 10, 2 << 10, 64 << 20, 4 << 10, 32 << 10, 40);
   int maxFrameBytes = FeedSettings.DEFAULTS.maxFrameBytes();
+  int maxSharedCommandBytes = Integer.MAX_VALUE;
   RetentionSettings retention = RetentionSettings.DEFAULTS;
   ConsensusSettings consensus = ConsensusSettings.DEFAULTS;
 
@@ -36,9 +37,11 @@ final class TestSettings {
             1L << random.nextInt(8, 16),
             random.nextInt(100, 2000),
             1L << 30,
+            1_000,
             random.nextInt(3),
             20,
-            1 << random.nextInt(11));
+            1 << random.nextInt(10),
+            Math.min(maxSharedCommandBytes, 1 << random.nextInt(11)));
     FeedSettings feed =
         new FeedSettings(2 << 10, maxFrameBytes, 8 << 10, 50, 1000, random.nextInt(500), 2);
     return new CommitSettings(

@@ -27,6 +27,11 @@ public interface Environment {
   /** Starts a pool whose tasks run in any order. An exception from a task stops the node. */
   Executor createWorkerPool(String name, int threadCount);
 
+  /** Starts a worker pool whose threads yield the processors to all others, if they can. */
+  default Executor createBackgroundPool(String name, int threadCount) {
+    return createWorkerPool(name, threadCount);
+  }
+
   /** Stops the node at once, because of an I/O error, damaged data or a broken invariant. */
   void stopNode(Throwable cause);
 }

@@ -112,8 +112,10 @@ final class RandomSettings {
         drawLimit(500, defaults.ingestBytes()),
         drawLimit(200, defaults.durableMillis()),
         defaults.maxCompactionDebtBytes(),
+        defaults.compactionDeferralMillis(),
         defaults.minEpochMillis(),
         defaults.maxEpochMillis(),
+        drawLimit(1, defaults.smallSectionBytes()),
         drawLimit(1, defaults.sharedCommandBytes()));
   }
 

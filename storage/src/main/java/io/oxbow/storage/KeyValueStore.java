@@ -47,6 +47,9 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
    */
   List<String> createCheckpoint(String directory);
 
+  /** While it is deferred, compaction starts only at three times as many new table files. */
+  void setCompactionDeferred(boolean deferred);
+
   /** Returns an estimate of the bytes that compaction has to rewrite to catch up. */
   long getCompactionDebtBytes();
 

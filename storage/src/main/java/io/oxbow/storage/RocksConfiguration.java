@@ -9,6 +9,7 @@ import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 
 /** The native option objects of one store, derived from its {@link StoreOptions}. */
@@ -16,6 +17,7 @@ final class RocksConfiguration implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final double MEMTABLE_BLOOM_SIZE_RATIO = 0.02;
   private static final int BASE_LEVEL_FILE_COUNT = 4;
+  private static final int DEFERRED_TRIGGER_FACTOR = 3;
   private static final long MAX_INFO_LOG_BYTES = 1 << 20;
 
   /** A smaller cache might evict a whole-file filter, and then read it again for each probe. */
@@ -75,6 +77,14 @@ final class RocksConfiguration implements AutoCloseable {
 
   Options getOptions() {
     return options;
+  }
+
+  MutableColumnFamilyOptions createCompactionTrigger(boolean deferred) {
+    int fileCount = options.level0FileNumCompactionTrigger();
+    return MutableColumnFamilyOptions.builder()
+        .setLevel0FileNumCompactionTrigger(
+            deferred ? DEFERRED_TRIGGER_FACTOR * fileCount : fileCount)
+        .build();
   }
 
   /** Returns the options for writing a table file that will be ingested. */

@@ -33,6 +33,7 @@ final class RocksStore implements KeyValueStore {
   private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private final CountDownLatch freed = new CountDownLatch(1);
   private final RocksReader reader;
+  private boolean compactionDeferred;
 
   private RocksStore(LocalDisk disk, RocksConfiguration configuration, RocksDB database) {
     this.disk = disk;
@@ -154,6 +155,14 @@ final class RocksStore implements KeyValueStore {
         });
     disk.syncDirectory(Disk.getParent(directory));
     return disk.listFiles(directory);
+  }
+
+  @Override
+  public synchronized void setCompactionDeferred(boolean deferred) {
+    if (deferred != compactionDeferred) {
+      compactionDeferred = deferred;
+      runNative(() -> database.setOptions(configuration.createCompactionTrigger(deferred)));
+    }
   }
 
   @Override

@@ -117,6 +117,9 @@ final class MemoryStore implements KeyValueStore {
   }
 
   @Override
+  public void setCompactionDeferred(boolean deferred) {}
+
+  @Override
   public long getCompactionDebtBytes() {
     return 0;
   }

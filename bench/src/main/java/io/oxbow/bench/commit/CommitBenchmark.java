@@ -87,7 +87,8 @@ public final class CommitBenchmark {
     ClusterOptions options =
         setup
             .createOptions(directory.resolve("cluster"), plan.getTotalSiteCount())
-            .setSitesStarted(false);
+            .setSitesStarted(false)
+            .setLinksProxied(false);
     for (String option : jvmOptions) {
       int separatorIndex = option.startsWith("-") ? -1 : option.indexOf('=');
       options.addJvmOption(
@@ -157,19 +158,23 @@ public final class CommitBenchmark {
   private void runLoad(LocalCluster cluster, SiteEnvironments environments) {
     startSites(cluster, environments);
     ProgressLog.printMessage("creating the records");
-    uploadAndWait(PreparedSite::initialBlocks);
+    List<RunningSite> liveSites = sites.subList(plan.siteCount(), sites.size());
+    uploadAndWait(liveSites, PreparedSite::initialBlocks);
+    // A backlog arrives at a group that is already serving live sites.
+    liveSites.forEach(running -> running.loop().execute(running.live()::start));
+    List<RunningSite> backlogSites = sites.subList(0, plan.siteCount());
+    uploadAndWait(backlogSites, PreparedSite::initialBlocks);
     ProgressLog.printMessage("draining the backlogs");
     Map<Long, String> roles = new HashMap<>();
     roles.put(ProcessHandle.current().pid(), DRIVER_ROLE);
     cluster.getProcessIds().values().forEach(processId -> roles.put(processId, COMMIT_ROLE));
-    List<RunningSite> liveSites = sites.subList(plan.siteCount(), sites.size());
     MemberCounters countersBefore = MemberCounters.fetchCounters(cluster);
     long feedBytesBefore = countFeedBytes();
     try (ResourceSampler resources = new ResourceSampler(() -> roles)) {
       resources.resetCpuTime();
       long startNanos = System.nanoTime();
-      liveSites.forEach(running -> running.loop().execute(running.live()::start));
-      uploadAndWait(PreparedSite::backlogBlocks);
+      liveLatencyMicros.reset();
+      uploadAndWait(backlogSites, PreparedSite::backlogBlocks);
       double seconds = (System.nanoTime() - startNanos) / 1e9;
       Map<String, ResourceUse> use = resources.measureUse();
       Map<RunningSite, Long> lastTimestamps = new HashMap<>();
@@ -178,9 +183,10 @@ public final class CommitBenchmark {
             running, CompletableFuture.supplyAsync(running.live()::stop, running.loop()).join());
       }
       waitUntil(
+          sites,
           each -> each.site().getCommittedTimestamp() >= lastTimestamps.getOrDefault(each, 0L));
       long finalCsn = sites.stream().mapToLong(each -> each.site().getCsn()).max().orElseThrow();
-      waitUntil(each -> each.site().getCsn() >= finalCsn);
+      waitUntil(sites, each -> each.site().getCsn() >= finalCsn);
       reportFigures(seconds, use, countFeedBytes() - feedBytesBefore);
       MemberCounters.fetchCounters(cluster).reportSince(countersBefore, report);
     }
@@ -206,13 +212,15 @@ public final class CommitBenchmark {
     }
   }
 
-  private void uploadAndWait(Function<PreparedSite, List<StampedBlock>> selectBlocks) {
-    for (RunningSite running : sites) {
+  private static void uploadAndWait(
+      List<RunningSite> uploaders, Function<PreparedSite, List<StampedBlock>> selectBlocks) {
+    for (RunningSite running : uploaders) {
       running
           .loop()
           .execute(() -> running.site().addBlocks(selectBlocks.apply(running.prepared())));
     }
     waitUntil(
+        uploaders,
         running -> {
           List<StampedBlock> blocks = selectBlocks.apply(running.prepared());
           return blocks.isEmpty()
@@ -220,9 +228,9 @@ public final class CommitBenchmark {
         });
   }
 
-  /** Waits for {@code condition} at every site, and fails if the feed stalls. */
-  private void waitUntil(Predicate<RunningSite> condition) {
-    for (RunningSite running : sites) {
+  /** Waits for {@code condition} at each awaited site, and fails if the feed stalls. */
+  private static void waitUntil(List<RunningSite> awaited, Predicate<RunningSite> condition) {
+    for (RunningSite running : awaited) {
       long progressNanos = System.nanoTime();
       for (long timestamp = 0; !condition.test(running); ) {
         if (running.site().getCommittedTimestamp() != timestamp) {

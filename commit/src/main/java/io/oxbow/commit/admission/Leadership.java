@@ -20,7 +20,12 @@ final class Leadership {
   /** The same limit while a backlog drains, which needs the processors more. */
   private static final int DRAINING_LIVE_BLOCKS_PER_SECOND = 5_000;
 
+  /** A block and its frame also take processors from the sites, which are then busy too. */
+  private static final int MIN_DRAINING_BLOCK_INTERVAL_MILLIS = 15;
+
   private static final int MAX_BLOCK_INTERVAL_MILLIS = 40;
+
+  private static final double MAX_BACKLOG_WEIGHT = 4;
 
   private final long term;
   private final AdmissionSettings settings;
@@ -29,6 +34,7 @@ final class Leadership {
   private final SubmissionQueue memberQueue = new SubmissionQueue(_ -> {});
   private long lastUploadId;
   private int backlogLinkCount;
+  private long backlogWriteCount;
 
   Leadership(long term, AdmissionSettings settings, Proposer proposer) {
     this.term = term;
@@ -44,8 +50,22 @@ final class Leadership {
     return backlogLinkCount;
   }
 
-  void countBacklogLink(int change) {
-    backlogLinkCount += change;
+  /** Records that a link's unsent writes have changed. A link in the live lane counts none. */
+  void updateBacklog(long oldWriteCount, long newWriteCount) {
+    backlogLinkCount += Long.signum(newWriteCount) - Long.signum(oldWriteCount);
+    backlogWriteCount += newWriteCount - oldWriteCount;
+  }
+
+  /**
+   * Returns the share of a backlog of {@code writeCount}. One site's blocks execute one after
+   * another, so a backlog above the mean that got only an equal share would finish alone, on one
+   * core.
+   */
+  double getBacklogWeight(long writeCount) {
+    return Math.clamp(
+        (double) writeCount * backlogLinkCount / Math.max(1, backlogWriteCount),
+        1,
+        MAX_BACKLOG_WEIGHT);
   }
 
   long getBacklogWindowBytes() {
@@ -60,7 +80,10 @@ final class Leadership {
     int blocksPerSecond =
         backlogLinkCount == 0 ? LIVE_BLOCKS_PER_SECOND : DRAINING_LIVE_BLOCKS_PER_SECOND;
     int liveLinkCount = uploadsById.size() - backlogLinkCount;
-    return Math.min(MAX_BLOCK_INTERVAL_MILLIS, 1_000 * liveLinkCount / blocksPerSecond);
+    return Math.clamp(
+        1_000L * liveLinkCount / blocksPerSecond,
+        backlogLinkCount == 0 ? 0 : MIN_DRAINING_BLOCK_INTERVAL_MILLIS,
+        MAX_BLOCK_INTERVAL_MILLIS);
   }
 
   /** Opens an upload. It replaces any earlier one of that node, which bounds a site's share. */
@@ -77,7 +100,7 @@ final class Leadership {
 
   void closeUpload(UploadLink upload) {
     if (uploadsById.remove(upload.getId()) != null) {
-      backlogLinkCount -= upload.isBacklogged() ? 1 : 0;
+      updateBacklog(upload.getBacklogWriteCount(), 0);
       proposer.withdraw(upload.getQueue());
       upload.getLink().close();
     }
@@ -90,7 +113,7 @@ final class Leadership {
     }
     int sizeBytes = section.payload().length;
     proposer.submit(
-        memberQueue, new Submission(section, sizeBytes, sizeBytes < settings.commandBytes()));
+        memberQueue, new Submission(section, sizeBytes, sizeBytes < settings.commandBytes(), 1));
     return true;
   }
 

@@ -7,24 +7,26 @@ import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * Decides, for one term, which queued submissions enter the log next. The live lane goes first. The
- * backlog lane takes what the {@link PipelineBudget} leaves, by deficit round robin, so that sites
- * get equal bytes whatever their block sizes. Owned by the main loop.
+ * backlog lane takes what the {@link PipelineBudget} leaves, by start-time fair queuing, so that
+ * sites get bytes in proportion to their weights, whatever their block sizes. Owned by the main
+ * loop.
  */
 final class Proposer {
   /**
-   * The live lane is dispatched in rounds, spaced so that about this many are in flight. Rounds
-   * share replica sets, so members execute them one after another. At a fixed interval, a large
-   * fleet would produce them faster than that, and their queue would use up the backlog's budget.
+   * Both lanes are dispatched in rounds, spaced so that about this many are in flight. A round
+   * shares one exchange of Raft messages and one sync. At a fixed interval, a large fleet would
+   * produce rounds faster than they execute, and their queue would use up the backlog's budget.
    */
-  private static final int LIVE_ROUNDS_IN_FLIGHT = 3;
+  private static final int ROUNDS_IN_FLIGHT = 6;
 
   /** A round's commands have no site in common, so members speculate them in parallel. */
   private static final int COMMANDS_PER_LIVE_ROUND = 8;
@@ -32,8 +34,8 @@ final class Proposer {
   /** Below this size, a command's fixed cost outweighs the parallelism. */
   private static final int MIN_LIVE_COMMAND_BYTES = 4096;
 
-  private static final long MIN_LIVE_INTERVAL_MILLIS = 1;
-  private static final long MAX_LIVE_INTERVAL_MILLIS = 25;
+  private static final long MIN_ROUND_INTERVAL_MILLIS = 1;
+  private static final long MAX_ROUND_INTERVAL_MILLIS = 25;
 
   /** How often a backlog that waits for the store or the followers looks again. */
   private static final long LAG_POLL_MILLIS = 5;
@@ -50,13 +52,18 @@ final class Proposer {
   private final BooleanSupplier isLaterStageLagging;
   private final Consumer<byte[]> propose;
   private final PipelineBudget budget;
-  private final Deque<SubmissionQueue> liveLane = new ArrayDeque<>();
-  private final Deque<SubmissionQueue> backlogLane = new ArrayDeque<>();
+  private final Queue<SubmissionQueue> liveLane = new ArrayDeque<>();
+  private final Queue<SubmissionQueue> backlogLane =
+      new PriorityQueue<>(Comparator.comparingLong(queue -> queue.virtualTime));
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private List<Command.Section> sections = new ArrayList<>();
   private long sectionBytes;
-  private long liveIntervalMillis = MIN_LIVE_INTERVAL_MILLIS;
-  private long lastLiveDispatchMillis;
+
+  /** The virtual time at which the last backlog submission started. */
+  private long virtualTime;
+
+  private long roundIntervalMillis = MIN_ROUND_INTERVAL_MILLIS;
+  private long lastRoundMillis;
   private boolean dispatchScheduled;
   private boolean lagPollScheduled;
 
@@ -102,20 +109,20 @@ final class Proposer {
     Proposal proposal = proposals.remove();
     long latencyMillis = clock.getMonotonicMillis() - proposal.timeMillis();
     budget.recordExecution(proposal.costBytes(), latencyMillis);
-    liveIntervalMillis =
+    roundIntervalMillis =
         Math.clamp(
-            latencyMillis / LIVE_ROUNDS_IN_FLIGHT,
-            MIN_LIVE_INTERVAL_MILLIS,
-            MAX_LIVE_INTERVAL_MILLIS);
-    dispatchBacklog();
+            latencyMillis / ROUNDS_IN_FLIGHT, MIN_ROUND_INTERVAL_MILLIS, MAX_ROUND_INTERVAL_MILLIS);
+    if (!liveLane.isEmpty() || !backlogLane.isEmpty()) {
+      scheduleDispatch();
+    }
   }
 
   private void scheduleDispatch() {
     if (!dispatchScheduled) {
       dispatchScheduled = true;
-      long dueMillis = lastLiveDispatchMillis + liveIntervalMillis - clock.getMonotonicMillis();
+      long dueMillis = lastRoundMillis + roundIntervalMillis - clock.getMonotonicMillis();
       loop.schedule(
-          proposals.isEmpty() ? 0 : Math.clamp(dueMillis, 0, liveIntervalMillis),
+          proposals.isEmpty() ? 0 : Math.clamp(dueMillis, 0, roundIntervalMillis),
           () -> {
             dispatchScheduled = false;
             dispatchLive();
@@ -137,7 +144,7 @@ final class Proposer {
   }
 
   private void dispatchLive() {
-    lastLiveDispatchMillis = clock.getMonotonicMillis();
+    lastRoundMillis = clock.getMonotonicMillis();
     long roundBytes = liveLane.stream().mapToLong(SubmissionQueue::getQueuedBytes).sum();
     long commandBytes = Math.max(MIN_LIVE_COMMAND_BYTES, roundBytes / COMMANDS_PER_LIVE_ROUND);
     while (!liveLane.isEmpty() && hasLiveCapacity()) {
@@ -166,15 +173,9 @@ final class Proposer {
         break;
       }
       SubmissionQueue queue = backlogLane.remove();
-      int costBytes = queue.getFirst().getCostBytes();
-      if (queue.deficitBytes < costBytes) {
-        queue.deficitBytes += settings.commandBytes();
-      }
-      if (queue.deficitBytes < costBytes) {
-        backlogLane.add(queue);
-        continue;
-      }
-      queue.deficitBytes -= costBytes;
+      virtualTime = queue.virtualTime;
+      queue.virtualTime +=
+          (long) Math.ceil(queue.getFirst().getCostBytes() / queue.getFirst().weight());
       takeSubmission(queue);
       reenterLane(queue);
     }
@@ -195,16 +196,13 @@ final class Proposer {
   }
 
   private void reenterLane(SubmissionQueue queue) {
-    if (queue.isEmpty()) {
-      queue.deficitBytes = 0;
-    } else if (!isLive(queue) && queue.deficitBytes >= queue.getFirst().getCostBytes()) {
-      backlogLane.addFirst(queue);
-    } else {
+    if (!queue.isEmpty()) {
       enterLane(queue);
     }
   }
 
   private void enterLane(SubmissionQueue queue) {
+    queue.virtualTime = Math.max(queue.virtualTime, virtualTime);
     (isLive(queue) ? liveLane : backlogLane).add(queue);
   }
 

@@ -7,8 +7,8 @@ import java.util.function.IntConsumer;
 
 /** One submitter's sections that wait at the leader, in order. Owned by the main loop. */
 final class SubmissionQueue {
-  /** A section, its size after decompression, and its lane. */
-  record Submission(Command.Section section, int rawBytes, boolean live) {
+  /** A section, its size after decompression, its lane, and its share of the backlog lane. */
+  record Submission(Command.Section section, int rawBytes, boolean live, double weight) {
     int getCostBytes() {
       return Math.max(rawBytes, section.payload().length);
     }
@@ -18,8 +18,8 @@ final class SubmissionQueue {
   private final IntConsumer onProposed;
   private long queuedBytes;
 
-  /** What deficit round robin still allows this queue in the backlog lane. */
-  long deficitBytes;
+  /** Orders the backlog lane: the bytes that this queue has been served, over their weights. */
+  long virtualTime;
 
   /** Creates a queue that reports the raw bytes of each submission that leaves it. */
   SubmissionQueue(IntConsumer onProposed) {

@@ -32,7 +32,9 @@ final class UploadLink {
   private long receivedBytes;
   private long proposedBytes;
   private long limitBytes;
-  private boolean backlogged;
+
+  /** The unsent writes that the site reported, at least 1; 0 while it is in the live lane. */
+  private long backlogWriteCount;
 
   UploadLink(
       long id,
@@ -60,7 +62,11 @@ final class UploadLink {
   }
 
   boolean isBacklogged() {
-    return backlogged;
+    return backlogWriteCount > 0;
+  }
+
+  long getBacklogWriteCount() {
+    return backlogWriteCount;
   }
 
   /** Sends the first credit, with the vector at which the upload resumes. */
@@ -86,17 +92,23 @@ final class UploadLink {
           "block starts at byte " + receivedBytes + ", beyond the credit of " + limitBytes);
     }
     receivedBytes += rawBytes;
-    boolean wasBacklogged = backlogged;
+
     // A site that claims no backlog, but fills more than the live window, has one.
-    backlogged =
+    boolean backlogged =
         Long.compareUnsigned(upload.getUnsentWriteCount(), settings.liveMaxUnsentWrites()) > 0
             || queue.getQueuedBytes() >= settings.liveWindowBytes();
-    if (backlogged != wasBacklogged) {
-      leadership.countBacklogLink(backlogged ? 1 : -1);
-    }
+    long writeCount =
+        backlogged ? Math.clamp(upload.getUnsentWriteCount(), 1, Integer.MAX_VALUE) : 0;
+    leadership.updateBacklog(backlogWriteCount, writeCount);
+    backlogWriteCount = writeCount;
     Command.Section section =
         new Command.Section(Command.Kind.UPLOAD, replicaSet, id, upload.getBlock().toByteArray());
-    leadership.getProposer().submit(queue, new Submission(section, rawBytes, !backlogged));
+    leadership
+        .getProposer()
+        .submit(
+            queue,
+            new Submission(
+                section, rawBytes, !backlogged, leadership.getBacklogWeight(writeCount)));
     grantCredit();
   }
 
@@ -106,7 +118,8 @@ final class UploadLink {
   }
 
   private void grantCredit() {
-    long windowBytes = backlogged ? leadership.getBacklogWindowBytes() : settings.liveWindowBytes();
+    long windowBytes =
+        isBacklogged() ? leadership.getBacklogWindowBytes() : settings.liveWindowBytes();
     if (proposedBytes + windowBytes - limitBytes >= Math.max(1, windowBytes / GRANTS_PER_WINDOW)) {
       limitBytes = proposedBytes + windowBytes;
       sendCredit(Credit.newBuilder());

@@ -55,14 +55,9 @@ public final class KeyFilter {
     return loaded && 2 * setBitCount < sampleCount * Long.SIZE;
   }
 
-  /**
-   * Loads the words of the first {@code count} {@link RecordKey#getLocalityHash}es into the
-   * processor's cache. The loads are independent, so their misses overlap.
-   */
-  public void prefetchWords(int[] localityHashes, int count) {
-    for (int index = 0; index < count; index++) {
-      var _ = (long) WORD.getOpaque(words, localityHashes[index] & (words.length - 1));
-    }
+  /** Prepares probes of the keys with these {@link RecordKey#getLocalityHash}es. */
+  public void prefetchWords(int[] localityHashes) {
+    Prefetching.loadElements(words, localityHashes);
   }
 
   public void add(RecordKey key) {

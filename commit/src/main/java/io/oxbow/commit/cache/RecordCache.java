@@ -118,11 +118,9 @@ public final class RecordCache {
     return buckets[localityHash & (buckets.length - 1)] >>> FILTER_BITS >= minAddress;
   }
 
-  /** Does for the buckets what {@link KeyFilter#prefetchWords} does. Any thread may call this. */
-  public void prefetchBuckets(int[] localityHashes, int count) {
-    for (int index = 0; index < count; index++) {
-      var _ = (long) BUCKET.getOpaque(buckets, localityHashes[index] & (buckets.length - 1));
-    }
+  /** Prepares puts of the keys with these {@link RecordKey#getLocalityHash}es. */
+  public void prefetchBuckets(int[] localityHashes) {
+    Prefetching.loadElements(buckets, localityHashes);
   }
 
   /**

@@ -34,12 +34,17 @@ final class CommandJob implements PreparedCommand {
   private final Map<SessionKey, SessionProgress> sessions = new HashMap<>();
   private final int speculativeExecutionCount;
 
-  CommandJob(CommitState state, Command command, MemoryBudget budget, WriteExecutor executor) {
+  CommandJob(
+      CommitState state,
+      Command command,
+      List<WorkingSet> predecessors,
+      MemoryBudget budget,
+      WriteExecutor executor) {
     this.state = state;
     this.timeMillis = command.timeMillis();
     int payloadBytes = command.sections().stream().mapToInt(each -> each.payload().length).sum();
     int expectedWrites = Math.min(MAX_EXPECTED_WRITES, payloadBytes / COMPRESSED_BYTES_PER_WRITE);
-    records = new WorkingSet(state, budget, KEYS_PER_WRITE * expectedWrites);
+    records = new WorkingSet(state, predecessors, budget, KEYS_PER_WRITE * expectedWrites);
     runner = new WriteRunner(records, executor, expectedWrites);
     for (Command.Section section : command.sections()) {
       sections.add(DecodedSection.decode(section, this::prepareWrite));
@@ -51,6 +56,10 @@ final class CommandJob implements PreparedCommand {
     } while (records.loadAssumedSlots() && ++passCount < MAX_SPECULATIVE_PASSES);
     records.prepareCommit();
     speculativeExecutionCount = runner.getExecutionCount();
+  }
+
+  WorkingSet getRecords() {
+    return records;
   }
 
   /** Runs the final pass after the applied state, and adds its changes to {@code generation}. */

@@ -46,7 +46,7 @@ final class EffectsJob implements PreparedCommand {
       localityHashes[index] = effects.get(index).key().getLocalityHash();
     }
     KeyFilter keyFilter = state.getKeyFilter();
-    keyFilter.prefetchWords(localityHashes, localityHashes.length);
+    keyFilter.prefetchWords(localityHashes);
     for (int index = 0; index < mayBeCached.length; index++) {
       mayBeCached[index] = keyFilter.mayContain(effects.get(index).key());
       keyFilter.add(effects.get(index).key());
@@ -63,7 +63,7 @@ final class EffectsJob implements PreparedCommand {
         message.getFrame().getFromCsn(),
         applied.csn());
     RecordCache cache = state.getCache();
-    cache.prefetchBuckets(localityHashes, localityHashes.length);
+    cache.prefetchBuckets(localityHashes);
     for (int index = 0; index < mayBeCached.length; index++) {
       Effect effect = effects.get(index);
       long address = cache.put(effect.key(), effect.version(), effect.value(), mayBeCached[index]);

@@ -185,12 +185,7 @@ public final class ExecutionPipeline {
 
   private SpeculationQueue createQueue() {
     return new SpeculationQueue(
-        loop,
-        workers,
-        settings.workerThreadCount(),
-        state,
-        subscriber,
-        this::applyPreparedCommands);
+        loop, workers, settings, state, subscriber, this::applyPreparedCommands);
   }
 
   private void releaseAnsweredCommands() {
@@ -218,6 +213,7 @@ public final class ExecutionPipeline {
       applyCommand(next, next.job, generation);
       if (generation.getSizeBytes() >= settings.getGenerationLimitBytes()
           || generation.getLargestPartitionBytes() >= settings.generationPartitionBytes()) {
+        flusher.deferCompaction();
         closeGeneration();
       }
       closeEpochIfDue();

@@ -46,6 +46,7 @@ final class GenerationFlusher {
   private final ReplicatedLog log;
   private final Queue<Step> steps = new ArrayDeque<>();
   private long lastDurableMillis;
+  private long compactionDeferredUntilMillis = Long.MIN_VALUE;
   private volatile long compactionDebtBytes;
 
   /** An action that runs once its parts, and all earlier steps, are complete. */
@@ -77,7 +78,7 @@ final class GenerationFlusher {
       ReplicatedLog log) {
     this.clock = environment.getClock();
     this.loop = environment.createLoop("commit-flush");
-    this.workers = environment.createWorkerPool("commit-sort", settings.flushThreadCount());
+    this.workers = environment.createBackgroundPool("commit-sort", settings.flushThreadCount());
     this.settings = settings;
     this.retention = retention;
     this.state = state;
@@ -97,6 +98,16 @@ final class GenerationFlusher {
         () -> {
           steps.add(new Step(0, action));
           runReadySteps();
+        });
+  }
+
+  /** Leaves the processors to a backlog that is filling generations, for as long as reads allow. */
+  void deferCompaction() {
+    loop.execute(
+        () -> {
+          compactionDeferredUntilMillis =
+              clock.getMonotonicMillis() + settings.compactionDeferralMillis();
+          updateCompactionDeferral();
         });
   }
 
@@ -216,7 +227,15 @@ final class GenerationFlusher {
     log.markStateDurable(index);
   }
 
+  private void updateCompactionDeferral() {
+    state
+        .getStore()
+        .getKeyValueStore()
+        .setCompactionDeferred(clock.getMonotonicMillis() < compactionDeferredUntilMillis);
+  }
+
   private void runUpkeep() {
+    updateCompactionDeferral();
     CommittedStore store = state.getStore();
     StoreMetadata metadata = StoreMetadata.decode(store.getMetadata());
     if (clock.getMonotonicMillis() - lastDurableMillis >= settings.durableMillis()) {

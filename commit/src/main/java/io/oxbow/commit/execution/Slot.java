@@ -11,6 +11,8 @@ final class Slot {
     UNREAD,
     /** It missed the cache, and counts as absent until the next batched read of the store. */
     ASSUMED_ABSENT,
+    /** The speculation of an earlier command, which may turn out otherwise. */
+    PREDECESSOR,
     CACHE,
     STORE
   }
@@ -34,6 +36,11 @@ final class Slot {
 
   byte @Nullable [] writtenValue;
   long writtenVersion;
+
+  /** Whether speculation wrote the key, and what. These stay fixed, for later commands' workers. */
+  boolean speculativelyWritten;
+
+  byte @Nullable [] speculatedValue;
 
   Slot(RecordKey key) {
     this.key = key;

@@ -1,16 +1,19 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.effects.EffectSubscriber;
+import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.engine.WriteExecutor;
 import io.oxbow.replication.wire.CommandEffects;
 import io.oxbow.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -22,25 +25,28 @@ import java.util.concurrent.PriorityBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Committed commands on their way to execution. A command is speculated on a worker once the
- * earlier commands of its replica sets have been applied: one site's blocks share most of their hot
- * keys, so an earlier start would only be repeated. Small sections are exempt: consecutive live
- * commands nearly always share a replica set, and waiting would put a round trip to a worker
- * between any two of them. A follower waits for the leader's effects of a large command, and
- * speculates it only if they do not come. Owned by the executor loop.
+ * Committed commands on their way to execution. One site's blocks share most of their hot keys, so
+ * a command is speculated after the earlier commands of its replica sets, on top of what they
+ * wrote. Small sections are exempt: consecutive live commands nearly always share a replica set,
+ * and waiting would put a round trip to a worker between any two of them.
+ *
+ * <p>A follower waits for the leader's effects of a large command, and speculates it only if they
+ * do not come. Owned by the executor loop.
  */
 final class SpeculationQueue {
   /** Speculated commands hold their records on the heap, so their number is bounded. */
-  private static final int COMMANDS_PER_WORKER = 3;
+  private static final int COMMANDS_PER_WORKER = 4;
 
-  /** A section up to this size neither waits for its replica set nor delays it. */
-  private static final int SMALL_SECTION_BYTES = 2 << 10;
+  /** A command's weight is its share in that bound. */
+  private static final int BYTES_PER_WEIGHT = 2 << 10;
 
-  /** The share of a command in the bound. One counts 1 for each small section's worth of bytes. */
   private static final int MAX_COMMAND_WEIGHT = 8;
 
   /** Speculating commands of this total weight hold as many records as one final pass may. */
   private static final int WEIGHT_PER_MEMORY_BUDGET = 4 * MAX_COMMAND_WEIGHT;
+
+  /** Each key that a command reads is looked up in all of them. */
+  private static final int MAX_PREDECESSOR_COUNT = 4;
 
   private static final Comparator<QueuedCommand> LOG_ORDER =
       Comparator.comparingLong(queued -> queued.index);
@@ -50,9 +56,10 @@ final class SpeculationQueue {
   private final CommitState state;
   private final EffectSubscriber leaderEffects;
   private final int maxStartedWeight;
+  private final int smallSectionBytes;
   private final Runnable onPrepared;
   private final Deque<QueuedCommand> commands = new ArrayDeque<>();
-  private final Map<String, Deque<QueuedCommand>> commandsBySet = new HashMap<>();
+  private final Map<String, QueuedCommand> lastCommandBySet = new HashMap<>();
   private final Queue<QueuedCommand> awaitingLeader = new ArrayDeque<>();
   private final NavigableSet<QueuedCommand> startable = new TreeSet<>(LOG_ORDER);
 
@@ -62,7 +69,7 @@ final class SpeculationQueue {
   private final Deque<WriteExecutor> idleExecutors = new ArrayDeque<>();
   private int startedWeight;
 
-  /** A log entry, and its job once a worker has prepared it. */
+  /** A log entry, and its job from when a worker has prepared it until it is applied. */
   static final class QueuedCommand {
     final long index;
     final long term;
@@ -70,38 +77,45 @@ final class SpeculationQueue {
     final int sizeBytes;
     private final Set<String> replicaSets = new LinkedHashSet<>();
     private final int weight;
-    private int blockedSetCount;
+
+    /** The previous command of each replica set, and the next ones that wait for this one. */
+    private final List<QueuedCommand> predecessors = new ArrayList<>();
+
+    private final List<QueuedCommand> successors = new ArrayList<>();
+    private int unpreparedPredecessorCount;
     private boolean awaitsLeader;
     private @Nullable CommandEffects effects;
     private @Nullable WriteExecutor executor;
+    private List<WorkingSet> predecessorRecords = List.of();
     @Nullable PreparedCommand job;
 
-    QueuedCommand(CommittedEntry entry) {
+    QueuedCommand(CommittedEntry entry, int smallSectionBytes) {
       index = entry.index();
       term = entry.term();
       command = Command.decode(entry.command());
       sizeBytes = entry.command().length;
       for (Command.Section section : command.sections()) {
-        if (section.payload().length > SMALL_SECTION_BYTES) {
+        if (section.payload().length > smallSectionBytes) {
           replicaSets.add(section.replicaSet());
         }
       }
-      weight = Math.clamp(sizeBytes / SMALL_SECTION_BYTES, 1, MAX_COMMAND_WEIGHT);
+      weight = Math.clamp(sizeBytes / BYTES_PER_WEIGHT, 1, MAX_COMMAND_WEIGHT);
     }
   }
 
   SpeculationQueue(
       EventLoop loop,
       Executor workers,
-      int workerCount,
+      PipelineSettings settings,
       CommitState state,
       EffectSubscriber leaderEffects,
       Runnable onPrepared) {
-    this.leaderEffects = leaderEffects;
     this.loop = loop;
     this.workers = workers;
     this.state = state;
-    this.maxStartedWeight = COMMANDS_PER_WORKER * MAX_COMMAND_WEIGHT * workerCount;
+    this.leaderEffects = leaderEffects;
+    this.maxStartedWeight = COMMANDS_PER_WORKER * MAX_COMMAND_WEIGHT * settings.workerThreadCount();
+    this.smallSectionBytes = settings.smallSectionBytes();
     this.onPrepared = onPrepared;
   }
 
@@ -110,13 +124,17 @@ final class SpeculationQueue {
   }
 
   void add(CommittedEntry entry) {
-    QueuedCommand queued = new QueuedCommand(entry);
+    QueuedCommand queued = new QueuedCommand(entry, smallSectionBytes);
     commands.add(queued);
     for (String replicaSet : queued.replicaSets) {
-      Deque<QueuedCommand> ofSet =
-          commandsBySet.computeIfAbsent(replicaSet, _ -> new ArrayDeque<>());
-      queued.blockedSetCount += ofSet.isEmpty() ? 0 : 1;
-      ofSet.add(queued);
+      QueuedCommand previous = lastCommandBySet.put(replicaSet, queued);
+      if (previous != null) {
+        queued.predecessors.add(previous);
+        if (previous.job == null) {
+          queued.unpreparedPredecessorCount++;
+          previous.successors.add(queued);
+        }
+      }
     }
     queued.awaitsLeader =
         queued.command.isUploadOnly() && leaderEffects.awaitEffects(queued.index, queued.sizeBytes);
@@ -151,29 +169,17 @@ final class SpeculationQueue {
     if (applied.executor != null) {
       idleExecutors.push(applied.executor);
     }
-    for (String replicaSet : applied.replicaSets) {
-      commandsBySet.computeIfPresent(replicaSet, (_, ofSet) -> releaseSuccessor(ofSet));
-    }
+    applied.job = null;
+    applied.predecessors.clear();
+    applied.replicaSets.forEach(replicaSet -> lastCommandBySet.remove(replicaSet, applied));
     startCommands();
   }
 
   private void takeEffects(QueuedCommand queued) {
     queued.effects = leaderEffects.takeEffects(queued.index);
-    if (queued.effects != null || queued.blockedSetCount == 0) {
+    if (queued.effects != null || queued.unpreparedPredecessorCount == 0) {
       startable.add(queued);
     }
-  }
-
-  private @Nullable Deque<QueuedCommand> releaseSuccessor(Deque<QueuedCommand> ofSet) {
-    ofSet.remove();
-    QueuedCommand next = ofSet.peek();
-    if (next == null) {
-      return null;
-    }
-    if (--next.blockedSetCount == 0 && !next.awaitsLeader && next.effects == null) {
-      startable.add(next);
-    }
-    return ofSet;
   }
 
   /** The next command in log order starts even at the limit, since all others wait for it. */
@@ -182,12 +188,30 @@ final class SpeculationQueue {
         && (startedWeight < maxStartedWeight
             || startable.first().index == commands.element().index)) {
       QueuedCommand queued = startable.removeFirst();
-      queued.executor =
-          idleExecutors.isEmpty() ? WriteExecutor.createForCommitGroup() : idleExecutors.pop();
+      if (queued.effects == null) {
+        queued.executor =
+            idleExecutors.isEmpty() ? WriteExecutor.createForCommitGroup() : idleExecutors.pop();
+        queued.predecessorRecords = listPredecessorRecords(queued);
+      }
       startedWeight += queued.weight;
       awaitingWorker.add(queued);
       workers.execute(this::prepareEarliestCommand);
     }
+  }
+
+  /** Returns the records of the nearest speculated commands that precede one, newest first. */
+  private static List<WorkingSet> listPredecessorRecords(QueuedCommand queued) {
+    List<WorkingSet> records = new ArrayList<>();
+    NavigableSet<QueuedCommand> candidates = new TreeSet<>(LOG_ORDER);
+    candidates.addAll(queued.predecessors);
+    while (!candidates.isEmpty() && records.size() < MAX_PREDECESSOR_COUNT) {
+      QueuedCommand newest = candidates.removeLast();
+      if (newest.job instanceof CommandJob job) {
+        records.add(job.getRecords());
+        candidates.addAll(newest.predecessors);
+      }
+    }
+    return records;
   }
 
   /** Runs on a worker. */
@@ -195,17 +219,31 @@ final class SpeculationQueue {
     QueuedCommand queued = awaitingWorker.remove();
     PreparedCommand job =
         queued.effects == null ? speculateCommand(queued) : new EffectsJob(state, queued.effects);
-    loop.execute(
-        () -> {
-          queued.job = job;
-          onPrepared.run();
-        });
+    loop.execute(() -> finishPreparation(queued, job));
   }
 
   private CommandJob speculateCommand(QueuedCommand queued) {
     long memoryBytes = queued.command.memoryBytes();
     MemoryBudget budget =
         new MemoryBudget(memoryBytes, memoryBytes * queued.weight / WEIGHT_PER_MEMORY_BUDGET);
-    return new CommandJob(state, queued.command, budget, Objects.requireNonNull(queued.executor));
+    return new CommandJob(
+        state,
+        queued.command,
+        queued.predecessorRecords,
+        budget,
+        Objects.requireNonNull(queued.executor));
+  }
+
+  private void finishPreparation(QueuedCommand queued, PreparedCommand job) {
+    queued.job = job;
+    queued.predecessorRecords = List.of();
+    for (QueuedCommand next : queued.successors) {
+      if (--next.unpreparedPredecessorCount == 0 && !next.awaitsLeader && next.effects == null) {
+        startable.add(next);
+      }
+    }
+    queued.successors.clear();
+    startCommands();
+    onPrepared.run();
   }
 }

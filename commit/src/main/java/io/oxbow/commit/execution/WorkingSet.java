@@ -29,7 +29,15 @@ final class WorkingSet {
   /** A change that the base values may lack has at least this cache address. */
   private final long startAddress;
 
+  private final List<Slot> inheritedSlots = new ArrayList<>();
+
+  /** Earlier commands that were not applied when this one started, newest first. */
+  private List<WorkingSet> predecessors;
+
   private @Nullable Slot[] table;
+
+  /** The table at the end of speculation, which later commands' workers read. */
+  private @Nullable Slot[] speculatedTable = {};
 
   /** Those of the slots, densely, so that validation need not visit each slot. */
   private int[] localityHashes = {};
@@ -44,7 +52,9 @@ final class WorkingSet {
 
   private int storeReadCount;
 
-  WorkingSet(CommitState state, MemoryBudget budget, int expectedKeyCount) {
+  WorkingSet(
+      CommitState state, List<WorkingSet> predecessors, MemoryBudget budget, int expectedKeyCount) {
+    this.predecessors = predecessors;
     this.budget = budget;
     this.state = state;
     this.cache = state.getCache();
@@ -86,12 +96,10 @@ final class WorkingSet {
   }
 
   Slot getSlot(RecordKey key) {
-    int mask = table.length - 1;
-    int index = key.hashCode() & mask;
-    for (Slot slot; (slot = table[index]) != null; index = (index + 1) & mask) {
-      if (slot.key.equals(key)) {
-        return slot;
-      }
+    int index = findIndex(table, key);
+    Slot found = table[index];
+    if (found != null) {
+      return found;
     }
     Slot added = new Slot(key);
     table[index] = added;
@@ -167,14 +175,19 @@ final class WorkingSet {
       localityHashes[index] = slot.key.getLocalityHash();
       if (slot.writtenPass == pass) {
         addToFilter(slot);
+        slot.speculativelyWritten = true;
+        slot.speculatedValue = slot.writtenValue;
       }
     }
+    speculatedTable = table.clone();
+    predecessors = List.of();
   }
 
   /** Brings the base values up to date, once every earlier command has been applied. */
   void endSpeculation() {
     defersStoreReads = false;
     budget.endSpeculation();
+    inheritedSlots.forEach(slot -> slot.source = Source.UNREAD);
     CacheWindow window = cache.getWindow();
     if (window.getStartAddress() > startAddress) {
       // Changes made during the speculation have been evicted already.
@@ -182,6 +195,7 @@ final class WorkingSet {
       return;
     }
     if (cache.getEndAddress() == startAddress) {
+      cache.prefetchBuckets(localityHashes);
       return;
     }
     for (int index = 0; index < localityHashes.length; index++) {
@@ -216,6 +230,9 @@ final class WorkingSet {
   }
 
   private void loadBase(Slot slot, boolean mayAssumeAbsent) {
+    if (inheritBase(slot)) {
+      return;
+    }
     CacheWindow window;
     long address;
     do {
@@ -230,6 +247,20 @@ final class WorkingSet {
     } else if (!confirmAbsence(slot)) {
       setStoredBase(slot, state.<@Nullable Effect>useStore(store -> store.get(slot.key)));
     }
+  }
+
+  private boolean inheritBase(Slot slot) {
+    for (int index = 0; index < predecessors.size(); index++) {
+      @Nullable Slot[] earlierTable = predecessors.get(index).speculatedTable;
+      Slot earlier = earlierTable[findIndex(earlierTable, slot.key)];
+      if (earlier != null && earlier.speculativelyWritten) {
+        slot.source = Source.PREDECESSOR;
+        slot.baseValue = earlier.speculatedValue;
+        inheritedSlots.add(slot);
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the filter proves that the key of {@code slot}, a cache miss, is absent. */
@@ -266,13 +297,18 @@ final class WorkingSet {
 
   private void growTable() {
     table = new Slot[table.length * 2];
-    int mask = table.length - 1;
     for (Slot slot : slots) {
-      int index = slot.key.hashCode() & mask;
-      while (table[index] != null) {
-        index = (index + 1) & mask;
-      }
-      table[index] = slot;
+      table[findIndex(table, slot.key)] = slot;
     }
+  }
+
+  /** Returns the index of the slot of {@code key}, or the free index at which it belongs. */
+  private static int findIndex(@Nullable Slot[] table, RecordKey key) {
+    int mask = table.length - 1;
+    int index = key.hashCode() & mask;
+    for (Slot slot; (slot = table[index]) != null && !slot.key.equals(key); ) {
+      index = (index + 1) & mask;
+    }
+    return index;
   }
 }

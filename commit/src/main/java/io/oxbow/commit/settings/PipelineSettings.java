@@ -19,8 +19,12 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  * @param durableMillis the interval at which the memtable is made durable, which lets the Raft log
  *     be truncated
  * @param maxCompactionDebtBytes backlog is not admitted while compaction lags by more than this
+ * @param compactionDeferralMillis for this long after a generation has filled up, compaction starts
+ *     only at three times as many table files
  * @param minEpochMillis the least interval at which changes are handed to the feed
  * @param maxEpochMillis that interval while commands are queued, when coalescing pays
+ * @param smallSectionBytes a block up to this compressed size is speculated without waiting for the
+ *     earlier blocks of its replica set
  * @param sharedCommandBytes the leader sends the followers its effects of an upload command of this
  *     compressed size, which they then need not execute
  */
@@ -35,14 +39,16 @@ public record PipelineSettings(
     long ingestBytes,
     int durableMillis,
     long maxCompactionDebtBytes,
+    int compactionDeferralMillis,
     int minEpochMillis,
     int maxEpochMillis,
+    int smallSectionBytes,
     int sharedCommandBytes) {
 
   public static final PipelineSettings DEFAULTS =
       new PipelineSettings(
-          8, 4, 512 << 20, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 2, 20,
-          4 << 10);
+          8, 4, 512 << 20, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 30_000,
+          2, 10, 2 << 10, 4 << 10);
 
   public PipelineSettings {
     checkRange("workerThreadCount", workerThreadCount, 1, 1024);
@@ -55,8 +61,10 @@ public record PipelineSettings(
     checkRange("ingestBytes", ingestBytes, 1, Long.MAX_VALUE);
     checkRange("durableMillis", durableMillis, 1, Integer.MAX_VALUE);
     checkRange("maxCompactionDebtBytes", maxCompactionDebtBytes, 1, Long.MAX_VALUE);
+    checkRange("compactionDeferralMillis", compactionDeferralMillis, 0, Integer.MAX_VALUE);
     checkRange("minEpochMillis", minEpochMillis, 0, 10_000);
     checkRange("maxEpochMillis", maxEpochMillis, minEpochMillis, 10_000);
+    checkRange("smallSectionBytes", smallSectionBytes, 0, Integer.MAX_VALUE);
     checkRange("sharedCommandBytes", sharedCommandBytes, 1, Integer.MAX_VALUE);
   }
 

@@ -70,6 +70,17 @@ public final class ProcessEnvironment implements Environment, Clock {
   }
 
   @Override
+  public Executor createBackgroundPool(String name, int threadCount) {
+    Executor pool = threads.createWorkerPool(name, threadCount);
+    return task ->
+        pool.execute(
+            () -> {
+              ThreadPriority.lowerCurrentThread();
+              task.run();
+            });
+  }
+
+  @Override
   public void stopNode(Throwable cause) {
     threads.reportFailure(cause);
   }

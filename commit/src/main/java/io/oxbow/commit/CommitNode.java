@@ -371,6 +371,11 @@ public final class CommitNode implements NodeService {
       }
     }
 
+    @Override
+    public long getStateBytes() {
+      return state.useStore(store -> store.getKeyValueStore().getSizeBytes());
+    }
+
     void reportResult(CommandResult result) {
       environment
           .getMainLoop()

@@ -28,4 +28,7 @@ public interface CheckpointStore {
    * and returns its applied index. Unlike the other calls, it arrives on any thread and may block.
    */
   long readAppliedIndex(String directory);
+
+  /** Returns the size of the state. It arrives on any thread, but never during an installation. */
+  long getStateBytes();
 }

@@ -38,10 +38,9 @@ final class Delivery {
     return deliveredIndex < log.getBaseIndex();
   }
 
+  /** Must not be called while the state is missing or being installed. */
   void deliverThrough(long commitIndex) {
-    while (!installing
-        && !lacksState()
-        && deliveredIndex < commitIndex
+    while (deliveredIndex < commitIndex
         && windowBytes < context.settings().maxUnacknowledgedBytes()) {
       List<LogRecord> batch = log.readBatch(deliveredIndex + 1, commitIndex);
       long weightBytes = batch.stream().mapToLong(LogRecord::getWeightBytes).sum();
@@ -58,7 +57,7 @@ final class Delivery {
     }
   }
 
-  /** Pauses until the state machine has installed the downloaded state at {@code index}. */
+  /** Has the state machine install the downloaded state at {@code index}. */
   void installCheckpoint(long index, Runnable onInstalled) {
     installing = true;
     context.awaitStateMachine(

@@ -31,7 +31,7 @@ public record LogStatus(
     AWAITING_GROUP,
     /** The restart rule still needs reports from other members. */
     AWAITING_REPORTS,
-    /** Behind the leader's retained log, and downloading a checkpoint. */
+    /** Far behind or without state, and downloading a checkpoint. */
     FETCHING_CHECKPOINT,
     /** Voting, and not yet delivered everything that was committed before the start. */
     CATCHING_UP,

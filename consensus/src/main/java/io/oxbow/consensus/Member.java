@@ -40,6 +40,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private final Delivery delivery;
   private final ReadIndexRequests readIndexRequests;
   private final CheckpointTransfers checkpoints;
+  private final CatchUp catchUp;
   private final RetentionHolds holds = new RetentionHolds();
 
   private RaftCore core;
@@ -50,9 +51,6 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
 
   /** A read index from after this start. The member has caught up once it is delivered. */
   private @Nullable CompletableFuture<Long> catchUpIndex;
-
-  /** The log starts at a checkpoint, and has not reached the leader's commit index since. */
-  private boolean followingCheckpoint;
 
   private boolean replaced;
   private boolean advanceScheduled;
@@ -81,15 +79,13 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     this.delivery = new Delivery(context, log, appliedIndex);
     this.readIndexRequests = new ReadIndexRequests(context, this::sendReadIndexQuery);
     this.checkpoints = new CheckpointTransfers(context, group.getHistoryId(), this);
+    this.catchUp =
+        new CatchUp(context, metadata, log, delivery, checkpoints, this::scheduleAdvance);
     this.core = new RaftCore(context, metadata, log, this);
   }
 
   void start() {
-    if (metadata.getContent().getInstallPending()) {
-      settleIncomingCheckpoint(log.getBaseIndex());
-    } else {
-      checkpoints.deleteIncomingCheckpoint();
-    }
+    catchUp.start();
     restartRule.admitIfSoleVoter(log.getLatestMembership());
     checkpoints.start();
     core.start();
@@ -97,6 +93,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
 
   void close(Runnable onClosed) {
     closed = true;
+    catchUp.close();
     core.close();
     endLeadership();
     readIndexRequests.close();
@@ -158,9 +155,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       catchUpIndex = new CompletableFuture<>();
       readIndexRequests.add(catchUpIndex);
     }
-    if (delivery.lacksState()) {
-      startFetch(log.getBaseIndex());
-    }
+    catchUp.runTick(leader);
     holds.runTick();
     applyRetention();
   }
@@ -217,6 +212,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       endLeadership();
       if (core.isLeader()) {
         leadership = new Leadership(context, core, log, messenger);
+        catchUp.handleElection();
         context.incrementCounter("consensus_elections_won", "Terms that this member has led");
       }
       LOG.info("{} is in term {} with leader {}", context.name(), term, leader);
@@ -238,19 +234,20 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   public void onCheckpointFetched(LogBase base) {
     long index = base.getIndex();
     // A log that reaches the checkpoint must stay: its later entries may have been acknowledged.
-    if (index > log.getBaseIndex()
-        && (index > log.getLastIndex() || log.getTerm(index) != base.getTerm())) {
+    boolean resetsLog =
+        index > log.getBaseIndex()
+            && (index > log.getLastIndex() || log.getTerm(index) != base.getTerm());
+    context.incrementCounter("consensus_checkpoints_fetched", "Checkpoints fetched from peers");
+    if (resetsLog) {
       LOG.info("{} replaces its log by a checkpoint at index {}", context.name(), index);
-      context.incrementCounter("consensus_checkpoints_fetched", "Checkpoints fetched from peers");
       core.raiseTerm(base.getTerm());
       core.close();
       log.resetToCheckpoint(base, delivery.getDeliveredIndex() < index);
       checkpoints.discardOutgoingCheckpoint();
       core = new RaftCore(context, metadata, log, this);
       core.start();
-      followingCheckpoint = true;
     }
-    settleIncomingCheckpoint(index);
+    catchUp.handleCheckpoint(index, resetsLog);
   }
 
   private void handleReport(String sender, Report report) {
@@ -288,23 +285,8 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     AppendResponse.Builder response =
         core.handleAppendRequest(sender, request, WireFormat.decodeRecords(request));
     receiver.respond(sender, request, response);
-    if (response.getAccepted()) {
-      followingCheckpoint &= response.getMatchIndex() < request.getCommitIndex();
-      if (!delivery.lacksState()) {
-        checkpoints.cancelFetch();
-      }
-    } else if (request.getIsAtBase() && request.getTerm() == core.getTerm()) {
-      followingCheckpoint = false;
-      startFetch(request.getPreviousIndex());
-    }
-  }
-
-  private void startFetch(long minimumIndex) {
-    if (!delivery.isInstalling()) {
-      checkpoints.startFetch(
-          core.getLeader(),
-          log.getLatestMembership().getVotersList(),
-          Math.max(minimumIndex, log.getBaseIndex()));
+    if (request.getTerm() == core.getTerm()) {
+      catchUp.handleAppendRequest(sender, request, response);
     }
   }
 
@@ -337,7 +319,9 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       leadership.advance();
     }
     receiver.acknowledgeSyncedEntries(core.getTerm());
-    delivery.deliverThrough(core.getCommitIndex());
+    if (!catchUp.isReplacingState()) {
+      delivery.deliverThrough(core.getCommitIndex());
+    }
     if (leadership != null) {
       leadership.announceIfReady(delivery.getDeliveredIndex());
     }
@@ -346,25 +330,6 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       metadata.update(content -> content.setLogLost(false));
     }
     statusSink.accept(status);
-  }
-
-  /** Installs the incoming checkpoint at {@code index} if the state needs it, or deletes it. */
-  private void settleIncomingCheckpoint(long index) {
-    if (delivery.lacksState()) {
-      delivery.installCheckpoint(
-          index,
-          () -> {
-            if (!closed) {
-              settleIncomingCheckpoint(index);
-              scheduleAdvance();
-            }
-          });
-      return;
-    }
-    if (metadata.getContent().getInstallPending()) {
-      metadata.update(content -> content.setInstallPending(false));
-    }
-    checkpoints.deleteIncomingCheckpoint();
   }
 
   private void sendReadIndexQuery(long queryId) {
@@ -397,11 +362,9 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             .setLatestMembership(log.getLatestMembership())
             .setCommittedMembership(log.getMembership(core.getCommitIndex()))
             .setLogLost(metadata.getContent().getLogLost());
-    Long incomingIndex = checkpoints.getIncomingIndex();
-    if (incomingIndex != null) {
-      report.setNeededAfterIndex(Math.max(incomingIndex, core.getCommitIndex()));
-    } else if (followingCheckpoint) {
-      report.setNeededAfterIndex(core.getCommitIndex());
+    Long neededAfterIndex = catchUp.getNeededAfterIndex(core.getCommitIndex());
+    if (neededAfterIndex != null) {
+      report.setNeededAfterIndex(neededAfterIndex);
     }
     for (String peer : messenger.links().getConnectedPeers()) {
       messenger.send(peer, Envelope.newBuilder().setReport(report));
@@ -457,7 +420,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       return Phase.REMOVED;
     } else if (!restartRule.isAdmitted()) {
       return Phase.AWAITING_REPORTS;
-    } else if (checkpoints.isFetching() || delivery.lacksState()) {
+    } else if (catchUp.isReplacingState()) {
       return Phase.FETCHING_CHECKPOINT;
     }
     // An old disk counts as repaired only once the entries that it lacked are synced again.

@@ -22,6 +22,52 @@ class RebuildTest {
   private static final ConsensusSettings SLOW_TRANSFER =
       new ConsensusSettings(1_000, 0, 0, 1_024, 0, 1_024, 4_096, 16, 8, 100, 200);
 
+  /** Nothing is truncated, and a member is far behind at 64 entries. */
+  private static final ConsensusSettings FULL_LOG =
+      new ConsensusSettings(1_000, 1 << 30, 3_600_000, 1_024, 0, 1_024, 4_096, 16, 8, 256, 1 << 20);
+
+  @Test
+  void emptyMemberFetchesACheckpointInPlaceOfALongLog() {
+    TestGroup group = TestGroup.startFive(1, FULL_LOG);
+    group.commitEverywhere(300);
+    String emptied = group.getFollowers().getFirst();
+    String stateless = group.getFollowers().getLast();
+    group.restartWithEmptyDisk(emptied);
+    group.discardState(stateless);
+    group.startMember(stateless);
+    group.commitEverywhere(1);
+
+    for (String name : List.of(emptied, stateless)) {
+      assertThat(group.getCount(name, FETCHED)).isOne();
+      assertThat(group.getMember(name).getExecutedCount()).isLessThan(10);
+    }
+  }
+
+  @Test
+  void memberWithALargeStateExecutesALongLog() {
+    TestGroup group = TestGroup.startFive(1, FULL_LOG);
+    String name = group.getFollowers().getFirst();
+    group.getNode(name).crash();
+    group.commitCommands(300);
+    group.startMember(name);
+    group.getMember(name).setStateBytes(1L << 30);
+    group.commitEverywhere(1);
+
+    assertThat(group.getCount(name, FETCHED)).isZero();
+  }
+
+  @Test
+  void memberExecutesALongLogIfNoCheckpointArrives() {
+    TestGroup group = TestGroup.startFive(1, FULL_LOG);
+    group.commitEverywhere(300);
+    group.getRunningMembers().forEach(TestMember::stallCheckpoints);
+    String name = group.getFollowers().getFirst();
+    group.restartWithEmptyDisk(name);
+    group.commitEverywhere(1);
+
+    assertThat(group.getCount(name, FETCHED)).isZero();
+  }
+
   @Test
   void damagedCheckpointStopsItsSenderAndNotItsReceiver() {
     TestGroup group = startTruncatedGroup(SLOW_TRANSFER);

@@ -29,6 +29,9 @@ final class TestMember implements LogListener, CheckpointStore {
   private long flushedIndex;
   private long leaderTerm;
   private long proposalCount;
+  private long executedCount;
+  private long stateBytes;
+  private boolean checkpointsStalled;
   private boolean acknowledging = true;
 
   TestMember(
@@ -84,6 +87,18 @@ final class TestMember implements LogListener, CheckpointStore {
     }
   }
 
+  void setStateBytes(long stateBytes) {
+    this.stateBytes = stateBytes;
+  }
+
+  long getExecutedCount() {
+    return executedCount;
+  }
+
+  void stallCheckpoints() {
+    checkpointsStalled = true;
+  }
+
   void propose(int paddingBytes) {
     ByteWriter command = new ByteWriter(Long.BYTES + paddingBytes);
     command.writeLong(++proposalCount);
@@ -126,6 +141,7 @@ final class TestMember implements LogListener, CheckpointStore {
       if (entry.index() != ++appliedIndex) {
         throw new AssertionError("got entry " + entry.index() + ", expected " + appliedIndex);
       }
+      executedCount++;
       prefixHash = history.recordEntry(prefixHash, entry);
     }
     setAcknowledging(acknowledging);
@@ -151,6 +167,9 @@ final class TestMember implements LogListener, CheckpointStore {
 
   @Override
   public CompletableFuture<Long> createCheckpoint(String directory) {
+    if (checkpointsStalled) {
+      return new CompletableFuture<>();
+    }
     flushState();
     store.createCheckpoint(directory);
     return CompletableFuture.completedFuture(appliedIndex);
@@ -171,6 +190,11 @@ final class TestMember implements LogListener, CheckpointStore {
       byte[] state = checkpoint.get(STATE_KEY);
       return state == null ? 0 : new ByteReader(state).readLong();
     }
+  }
+
+  @Override
+  public long getStateBytes() {
+    return stateBytes;
   }
 
   private void openStore() {

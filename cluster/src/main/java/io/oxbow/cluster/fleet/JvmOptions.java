@@ -24,9 +24,13 @@ public final class JvmOptions {
   private static final List<String> SITE =
       List.of(
           "-XX:+UseSerialGC",
-          "-Xms32m",
+          "-Xms24m",
           "-Xmx4g",
-          "-Xmn16m",
+          // The young generation follows the old one, which grows only under batches or a drain.
+          "-XX:NewSize=8m",
+          "-XX:MaxNewSize=64m",
+          // Loading classes would otherwise cause a full collection under the first load.
+          "-XX:MetaspaceSize=64m",
           "-XX:MinHeapFreeRatio=30",
           "-XX:MaxHeapFreeRatio=50",
           "-XX:-ShrinkHeapInSteps",
@@ -36,6 +40,11 @@ public final class JvmOptions {
           "-XX:InlineSmallCode=500",
           "-XX:LoopUnrollLimit=10",
           "-XX:LoopOptsCount=10",
+          // At a site's request rates, the defaults run profiling code for minutes.
+          "-XX:Tier4InvocationThreshold=1250",
+          "-XX:Tier4MinInvocationThreshold=150",
+          "-XX:Tier4CompileThreshold=3750",
+          "-XX:Tier4BackEdgeThreshold=10000",
           // Profiling code is most of the code cache, and inlining into it costs 10 MB.
           "-XX:C1InlineStackLimit=0",
           "-XX:C1MaxInlineSize=15",

@@ -11,6 +11,14 @@ public final class HeapLimiter {
   /** The garbage that is always tolerated, which includes the young generation. */
   private static final long SLACK_BYTES = 64 << 20;
 
+  /** Garbage that accumulates slowly is collected sooner, since those pauses are rare. */
+  private static final long SLOW_SLACK_BYTES = 8 << 20;
+
+  private static final long SLOW_INTERVAL_MILLIS = 300_000;
+
+  /** About what a connected node holds, so that its first minutes need no collection. */
+  private static final long INITIAL_LIVE_BYTES = 12 << 20;
+
   private HeapLimiter() {}
 
   public static void start() {
@@ -19,13 +27,18 @@ public final class HeapLimiter {
 
   /** Collects when the heap has doubled, so that the pauses cost a constant share of allocation. */
   private static void limitHeap() {
-    long liveBytes = 0;
+    long liveBytes = INITIAL_LIVE_BYTES;
+    long millisSinceCollection = 0;
     try {
       while (true) {
         Thread.sleep(CHECK_INTERVAL_MILLIS);
-        if (getUsedBytes() > 2 * liveBytes + SLACK_BYTES) {
+        millisSinceCollection += CHECK_INTERVAL_MILLIS;
+        long slackBytes =
+            millisSinceCollection < SLOW_INTERVAL_MILLIS ? SLACK_BYTES : SLOW_SLACK_BYTES;
+        if (getUsedBytes() > 2 * liveBytes + slackBytes) {
           System.gc();
           liveBytes = getUsedBytes();
+          millisSinceCollection = 0;
         }
       }
     } catch (InterruptedException e) {

@@ -77,15 +77,24 @@ final class WriteAcceptance {
     }
   }
 
-  /** Arranges for the reply or for the remaining writes, once the accepted ones are in the log. */
-  void replyOrResume() {
-    if (reply.getResultCount() == submissions.size()) {
+  int getRemainingWriteCount() {
+    return submissions.size() - reply.getResultCount();
+  }
+
+  /**
+   * Arranges for the reply, or for a blocked write, once the accepted ones are in the log.
+   *
+   * @return false if the request only needs another entry, which is up to the queue
+   */
+  boolean replyOrWait() {
+    if (getRemainingWriteCount() == 0) {
       reply.send();
     } else if (blocked) {
       awaitUnblocking(submissions.get(reply.getResultCount()));
     } else {
-      resumeLater();
+      return false;
     }
+    return true;
   }
 
   private void resumeLater() {

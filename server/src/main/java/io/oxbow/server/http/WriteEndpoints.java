@@ -29,7 +29,11 @@ final class WriteEndpoints {
   /** From this size, about 100 writes, parsing a batch costs more than two thread switches. */
   private static final int MIN_WORKER_BODY_BYTES = 16 << 10;
 
+  /** One batch is parsed while the next is executed and the third is synced. */
+  private static final int MAX_OPEN_SITE_BATCHES = 3;
+
   private final ApiContext api;
+  private final BatchGate batchGate;
 
   /** Parses large batches. The budget for request bodies bounds its queue. */
   private final Executor parser;
@@ -39,6 +43,11 @@ final class WriteEndpoints {
 
   WriteEndpoints(ApiContext api) {
     this.api = api;
+    // A commit node answers only after a Raft round, and has a large heap.
+    batchGate =
+        new BatchGate(
+            api.threads().getMainLoop(),
+            api.self().isCommitNode() ? Integer.MAX_VALUE : MAX_OPEN_SITE_BATCHES);
     parser = api.threads().createWorkerPool("parser", 1);
     compiler = api.threads().createWorkerPool("compiler", 1);
   }
@@ -57,23 +66,27 @@ final class WriteEndpoints {
 
   void submitBatch(Exchange exchange) {
     if (exchange.getRequest().bodyLength() < MIN_WORKER_BODY_BYTES) {
-      submitParsedBatch(exchange, RequestJson.readBody(exchange, WriteParser::readBatch));
+      submitParsedBatch(exchange, RequestJson.readBody(exchange, WriteParser::readBatch), () -> {});
     } else {
-      runOnWorker(
-          exchange,
-          parser,
-          () -> RequestJson.readBody(exchange, WriteParser::readBatch),
-          writes -> submitParsedBatch(exchange, writes));
+      batchGate.addBatch(
+          permit ->
+              runOnWorker(
+                  exchange,
+                  parser,
+                  () -> RequestJson.readBody(exchange, WriteParser::readBatch),
+                  writes -> submitParsedBatch(exchange, writes, permit::release)));
     }
   }
 
-  private void submitParsedBatch(Exchange exchange, List<ParsedWrite> writes) {
+  private void submitParsedBatch(Exchange exchange, List<ParsedWrite> writes, Runnable onResults) {
     submitWrites(
         exchange,
         writes,
-        results ->
-            exchange.sendJson(
-                HttpResponseStatus.OK, json -> writeBatchResults(json, writes, results)));
+        results -> {
+          onResults.run();
+          exchange.sendJson(
+              HttpResponseStatus.OK, json -> writeBatchResults(json, writes, results));
+        });
   }
 
   private void submitSingleWrite(Exchange exchange, ParsedWrite write) {

@@ -1,0 +1,44 @@
+package io.oxbow.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class BatchGateTest {
+  private final List<Runnable> timers = new ArrayList<>();
+  private final List<BatchGate.Permit> permits = new ArrayList<>();
+  private final BatchGate gate =
+      new BatchGate(
+          new EventLoop() {
+            @Override
+            public void execute(Runnable task) {
+              task.run();
+            }
+
+            @Override
+            public Timer schedule(long delayMillis, Runnable task) {
+              timers.add(task);
+              return () -> timers.remove(task);
+            }
+          },
+          2);
+
+  @Test
+  void eachPermitOpensOneFurtherBatchWhetherReleasedOrExpired() {
+    for (int index = 0; index < 5; index++) {
+      gate.addBatch(permits::add);
+    }
+    assertThat(permits).hasSize(2);
+
+    permits.get(0).release();
+    timers.get(0).run();
+    assertThat(permits).hasSize(3);
+
+    timers.get(1).run();
+    permits.get(1).release();
+    assertThat(permits).hasSize(4);
+  }
+}

@@ -42,6 +42,7 @@ final class PeerPacer {
 
   private EventLoop.@Nullable Timer hedgeTimer;
   private boolean hedgeDue;
+  private boolean relayRequested;
   private double hedgeFactor = 1;
   private long nextBatchMillis;
   private Mode batchedMode = Mode.NOTHING;
@@ -61,11 +62,19 @@ final class PeerPacer {
     nextBatchMillis = clock.getMonotonicMillis();
   }
 
+  /**
+   * Sends everything in the next round. A node's first client may come from a failed node, with a
+   * token for commits that no other live node has been sent.
+   */
+  void requestRelay() {
+    relayRequested = true;
+  }
+
   /** Call it in each round, after replies have been released and before {@link #getMode}. */
   void beginRound() {
     boolean replyWaiting = durability.getWaiterCount() > 0;
     long nowMillis = clock.getMonotonicMillis();
-    if (hedgeDue && replyWaiting) {
+    if (relayRequested || (hedgeDue && replyWaiting)) {
       batchedMode = Mode.EVERYTHING;
     } else if (nowMillis >= nextBatchMillis || hedgeDelayMillis == 0) {
       batchedMode = Mode.REGULAR;
@@ -73,6 +82,7 @@ final class PeerPacer {
       batchedMode = Mode.NOTHING;
     }
     hedgeDue = false;
+    relayRequested = false;
     if (batchedMode != Mode.NOTHING) {
       nextBatchMillis = nowMillis + BATCH_INTERVAL_MILLIS;
     }

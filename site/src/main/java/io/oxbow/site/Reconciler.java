@@ -138,6 +138,10 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     return durability;
   }
 
+  ViewScheduler getScheduler() {
+    return scheduler;
+  }
+
   CommitQueries getQueries() {
     return queries;
   }
@@ -166,6 +170,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     urgentMillis = URGENT_MILLIS;
     if (!wasUrgent) {
       scheduler.appendReceivedEntries();
+      peerPacer.requestRelay();
       requestRound();
     }
   }
@@ -261,7 +266,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
   private void handleTick() {
     long tickMillis = Math.ceilDiv(settings.siteFailureTimeoutMillis(), TICKS_PER_FAILURE_TIMEOUT);
     uptimeMillis += tickMillis;
-    scheduler.handleTick();
+    scheduler.handleTick(tickMillis);
     urgentMillis = waiters.size() > 0 ? URGENT_MILLIS : Math.max(0, urgentMillis - tickMillis);
     peerLinks.handleTick(tickMillis);
     uplink.handleTick(tickMillis);

@@ -78,7 +78,7 @@ public final class SiteNode implements NodeService {
       List<WriteSubmission> submissions,
       long waitMillis,
       Responder<List<WriteResult>> responder) {
-    if (admitRequest(responder) && admitWrites(responder)) {
+    if (admitViewRequest(responder) && admitWrites(responder)) {
       WriteReply reply = new WriteReply(support, writeCounters, context, waitMillis, responder);
       acceptanceQueue.addRequest(
           new WriteAcceptance(support, validator, context, submissions, acceptanceQueue, reply));
@@ -88,7 +88,7 @@ public final class SiteNode implements NodeService {
   @Override
   public void getRecord(
       RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
-    if (admitRequest(responder)) {
+    if (admitViewRequest(responder)) {
       recordReads.getRecord(context, key, view, responder);
     }
   }
@@ -96,7 +96,7 @@ public final class SiteNode implements NodeService {
   @Override
   public void scanRecords(
       RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
-    if (admitRequest(responder)) {
+    if (admitViewRequest(responder)) {
       recordReads.scanRecords(context, request, responder);
     }
   }
@@ -197,6 +197,11 @@ public final class SiteNode implements NodeService {
   private void handleEntry() {
     reconciler.requestRound();
     support.waiters().onEntriesPublished();
+  }
+
+  private boolean admitViewRequest(Responder<?> responder) {
+    reconciler.getScheduler().markViewUsed();
+    return admitRequest(responder);
   }
 
   private boolean admitRequest(Responder<?> responder) {

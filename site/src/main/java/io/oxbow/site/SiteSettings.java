@@ -25,7 +25,8 @@ import io.oxbow.replication.snapshot.SnapshotSettings;
  * @param siteRebaseBytes the committed changes that one rebase may hold in memory
  * @param siteRebaseWrites the out-of-order writes that one rebase may insert
  * @param siteReplaySteps the steps of replay between two looks at the clock
- * @param siteMaxRebaseDelayMillis how long commits may wait after a rebase with many replays
+ * @param siteMaxRebaseDelayMillis how long commits may wait after a rebase with many replays; four
+ *     times as long at a node that gets no reads or writes
  * @param siteIdleSessions how many sessions without tentative writes stay cached
  * @param siteFollowHistoryId the history id, in hexadecimal, for which the node may discard its
  *     committed state after the commit group was restored from a backup; empty for none

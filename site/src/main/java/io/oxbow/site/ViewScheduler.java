@@ -36,6 +36,13 @@ final class ViewScheduler {
   private static final long REPLAYS_PER_DELAY_MILLI = 20;
 
   /**
+   * Replays serve only reads and new writes, so a node that gets neither waits this much longer.
+   */
+  private static final long UNUSED_VIEW_DELAY_FACTOR = 4;
+
+  private static final long VIEW_USE_MILLIS = 10_000;
+
+  /**
    * No tail drains faster than this, so frames that wait for the tail's length at this rate do not
    * delay its last verdict. Frames that are applied together write a hot key once.
    */
@@ -69,6 +76,7 @@ final class ViewScheduler {
   private boolean tickElapsed;
   private long timerDeadlineMillis = Long.MAX_VALUE;
   private long lastApplyMillis;
+  private long viewUseMillis;
   private long pauseDebtNanos = -UNPACED_REPLAY_NANOS;
   private long lastPublicationMillis;
   private long replayCountAtPublication;
@@ -91,8 +99,14 @@ final class ViewScheduler {
     mayPublishCsn = csn -> durability.isCsnStable(csn) && checkRebaseDue();
   }
 
-  void handleTick() {
+  /** Notes a request that reads records or submits writes. */
+  void markViewUsed() {
+    viewUseMillis = VIEW_USE_MILLIS;
+  }
+
+  void handleTick(long elapsedMillis) {
     tickElapsed = true;
+    viewUseMillis = Math.max(0, viewUseMillis - elapsedMillis);
   }
 
   /** Starts to apply the durable frames, if that is due. */
@@ -177,10 +191,14 @@ final class ViewScheduler {
     // Only writes that stay in the tail can be replayed, so the end of a drain does not wait.
     long remainingWriteCount =
         replica.getTail().countWritesAfter(applier.getLatestPrefix().getVector());
+    long factor = viewUseMillis > 0 ? 1 : UNUSED_VIEW_DELAY_FACTOR;
     long delayMillis =
         Math.min(
-            Math.min(lastRebaseReplayCount, remainingWriteCount) / REPLAYS_PER_DELAY_MILLI,
-            settings.siteMaxRebaseDelayMillis());
+            factor
+                * Math.min(
+                    lastRebaseReplayCount / REPLAYS_PER_DELAY_MILLI,
+                    settings.siteMaxRebaseDelayMillis()),
+            remainingWriteCount / REPLAYS_PER_DELAY_MILLI);
     return checkDeadline(lastPublicationMillis + delayMillis);
   }
 

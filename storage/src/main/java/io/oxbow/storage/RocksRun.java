@@ -13,8 +13,6 @@ import org.rocksdb.SstFileWriter;
 
 /** A table file that awaits ingestion. */
 record RocksRun(Path path) implements KeyValueStore.PreparedRun {
-  /** Keys and values up to this size cross JNI in direct buffers, which saves two native copies. */
-  private static final int BUFFER_BYTES = 64 << 10;
 
   @Override
   public void close() {
@@ -48,11 +46,10 @@ record RocksRun(Path path) implements KeyValueStore.PreparedRun {
     public void append(StoreBatch sortedBatch) {
       checkOpen();
       try (Arena arena = Arena.ofConfined()) {
-        sortedBatch.visitOperations(
-            new TableVisitor(
-                writer,
-                arena.allocate(BUFFER_BYTES).asByteBuffer(),
-                arena.allocate(BUFFER_BYTES).asByteBuffer()));
+        // Ranges of one direct copy cross JNI with no copy of each key and value.
+        ByteBuffer copy = arena.allocate(sortedBatch.getSizeBytes()).asByteBuffer();
+        copy.put(0, sortedBatch.getBuffer(), 0, sortedBatch.getSizeBytes());
+        sortedBatch.visitOperations(new TableVisitor(writer, copy, copy.duplicate()));
       }
     }
 
@@ -88,13 +85,11 @@ record RocksRun(Path path) implements KeyValueStore.PreparedRun {
   private record TableVisitor(SstFileWriter writer, ByteBuffer keyBuffer, ByteBuffer valueBuffer)
       implements StoreBatch.Visitor {
     @Override
-    public void put(byte[] key, byte[] value) {
+    public void put(byte[] buffer, int keyOffset, int keyLength, int valueOffset, int valueLength) {
       try {
-        if (key.length <= BUFFER_BYTES && value.length <= BUFFER_BYTES) {
-          writer.put(keyBuffer.clear().put(key).flip(), valueBuffer.clear().put(value).flip());
-        } else {
-          writer.put(key, value);
-        }
+        writer.put(
+            keyBuffer.limit(keyOffset + keyLength).position(keyOffset),
+            valueBuffer.limit(valueOffset + valueLength).position(valueOffset));
       } catch (RocksDBException e) {
         throw RocksErrors.translateError(e);
       }

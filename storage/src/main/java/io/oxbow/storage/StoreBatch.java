@@ -69,6 +69,11 @@ public final class StoreBatch {
     return bytes;
   }
 
+  /** Returns the array that a {@link Visitor} gets, valid up to {@link #getSizeBytes}. */
+  byte[] getBuffer() {
+    return output.getBuffer();
+  }
+
   /** Passes the operations to {@code visitor}, in order. */
   public void visitOperations(Visitor visitor) {
     visitOperations(new ByteReader(output.getBuffer(), 0, output.getLength()), visitor);
@@ -79,11 +84,16 @@ public final class StoreBatch {
     input.skip(HEADER_BYTES);
     while (input.hasRemaining()) {
       int type = input.readByte();
-      byte[] key = input.readBytes();
       switch (type) {
-        case PUT -> visitor.put(key, input.readBytes());
-        case DELETE -> visitor.delete(key);
-        case DELETE_RANGE -> visitor.deleteRange(key, input.readBytes());
+        case PUT -> {
+          int keyLength = input.readLength();
+          int keyOffset = input.skip(keyLength);
+          int valueLength = input.readLength();
+          visitor.put(
+              input.getBuffer(), keyOffset, keyLength, input.skip(valueLength), valueLength);
+        }
+        case DELETE -> visitor.delete(input.readBytes());
+        case DELETE_RANGE -> visitor.deleteRange(input.readBytes(), input.readBytes());
         default -> throw new MalformedDataException("batch has unknown operation type " + type);
       }
     }
@@ -98,7 +108,8 @@ public final class StoreBatch {
 
   /** Receives the operations of a batch. */
   public interface Visitor {
-    void put(byte[] key, byte[] value);
+    /** The key and the value are ranges of {@code buffer}, which holds the encoded batch. */
+    void put(byte[] buffer, int keyOffset, int keyLength, int valueOffset, int valueLength);
 
     void delete(byte[] key);
 

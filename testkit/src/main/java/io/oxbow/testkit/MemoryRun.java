@@ -54,8 +54,10 @@ final class MemoryRun implements PreparedRun, StoreBatch.Visitor {
   }
 
   @Override
-  public void put(byte[] key, byte[] value) {
-    addChange(key, Optional.of(value));
+  public void put(byte[] buffer, int keyOffset, int keyLength, int valueOffset, int valueLength) {
+    addChange(
+        Arrays.copyOfRange(buffer, keyOffset, keyOffset + keyLength),
+        Optional.of(Arrays.copyOfRange(buffer, valueOffset, valueOffset + valueLength)));
   }
 
   @Override

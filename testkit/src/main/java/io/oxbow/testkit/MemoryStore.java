@@ -156,8 +156,11 @@ final class MemoryStore implements KeyValueStore {
 
   private final class EntryUpdater implements StoreBatch.Visitor {
     @Override
-    public void put(byte[] key, byte[] value) {
-      entries = entries.plus(key, value);
+    public void put(byte[] buffer, int keyOffset, int keyLength, int valueOffset, int valueLength) {
+      entries =
+          entries.plus(
+              Arrays.copyOfRange(buffer, keyOffset, keyOffset + keyLength),
+              Arrays.copyOfRange(buffer, valueOffset, valueOffset + valueLength));
     }
 
     @Override

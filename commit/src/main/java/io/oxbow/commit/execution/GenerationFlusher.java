@@ -16,6 +16,7 @@ import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.EffectBatch;
+import io.oxbow.replication.state.EffectRuns;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Clock;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * generations in order. Its methods may be called from any thread.
  */
 final class GenerationFlusher {
+  /** A table file is written in batches that stay in the processor's cache. */
+  private static final int RUN_BATCH_BYTES = 128 << 10;
+
   private final Clock clock;
   private final EventLoop loop;
   private final Executor workers;
@@ -66,7 +70,7 @@ final class GenerationFlusher {
     final SequencedMap<String, List<byte[]>> chunks = new LinkedHashMap<>();
     long sizeBytes;
     @Nullable EffectBatch batch;
-    CommittedStore.@Nullable SortedRun run;
+    @Nullable EffectRuns run;
   }
 
   GenerationFlusher(
@@ -164,11 +168,16 @@ final class GenerationFlusher {
 
   private void preparePart(Part part, AppliedState end, boolean ingest) {
     CacheWindow window = end.window();
-    EffectBatch batch = new EffectBatch(Math.toIntExact(part.sizeBytes));
+    EffectRuns run = ingest ? new EffectRuns(state.getStore()) : null;
+    EffectBatch batch = new EffectBatch(ingest ? RUN_BATCH_BYTES : Math.toIntExact(part.sizeBytes));
     for (PartitionChanges changes : part.partitions) {
       long[] sorted = EntrySorter.sortLatest(window, changes.copyAddresses(0, end.endAddress()));
       for (long address : sorted) {
         window.copyTo(address, batch);
+        if (run != null && batch.getSizeBytes() >= RUN_BATCH_BYTES / 8 * 7) {
+          run.addBatch(batch);
+          batch = new EffectBatch(RUN_BATCH_BYTES);
+        }
       }
       String partition = changes.getPartition();
       if (!partition.equals(SessionRecord.PARTITION)) {
@@ -179,8 +188,10 @@ final class GenerationFlusher {
                 : ChunkEncoder.encodeChanges(changes, window, 0, end.endAddress()));
       }
     }
-    if (ingest) {
-      part.run = state.getStore().prepareRun(batch);
+    if (run != null) {
+      run.addBatch(batch);
+      run.finishRun();
+      part.run = run;
     } else {
       part.batch = batch;
     }
@@ -189,7 +200,7 @@ final class GenerationFlusher {
   private void storeParts(List<Part> parts, AppliedState end) {
     long nowMillis = clock.getWallClockMillis();
     SequencedMap<String, List<byte[]>> chunks = new LinkedHashMap<>();
-    List<CommittedStore.SortedRun> runs = new ArrayList<>();
+    List<EffectRuns> runs = new ArrayList<>();
     EffectBatch batch = new EffectBatch(256);
     for (Part part : parts) {
       chunks.putAll(part.chunks);

@@ -105,25 +105,16 @@ public final class CommittedStore implements AutoCloseable {
     }
   }
 
-  /**
-   * Writes a table file for {@link #ingest}. Threads may prepare several in parallel.
-   *
-   * @param sortedEffects one or more effects in strictly ascending key order
-   */
-  public SortedRun prepareRun(EffectBatch sortedEffects) {
-    return new SortedRun(
-        store.prepareRun(sortedEffects.getRecords()), sortedEffects.finishIndexRows());
-  }
-
   /** Like {@code apply}, but durably and without the memtable. No two runs may share a key. */
-  public void ingest(List<SortedRun> runs, Position position, byte @Nullable [] metadata) {
+  public void ingest(List<EffectRuns> runs, Position position, byte @Nullable [] metadata) {
     synchronized (changeLock) {
       StoreHeader next = advanceHeader(position, metadata);
       NavigableMap<byte[], byte[]> indexRows = TombstoneIndex.createRowMap();
       List<KeyValueStore.PreparedRun> files = new ArrayList<>();
-      for (SortedRun run : runs) {
-        indexRows.putAll(run.indexRows);
-        files.add(run.file);
+      for (EffectRuns effects : runs) {
+        effects.finishRun();
+        indexRows.putAll(effects.getIndexRows());
+        files.addAll(effects.getRuns());
       }
       StoreBatch headerRun = new StoreBatch();
       addIndexRows(indexRows, headerRun);
@@ -264,22 +255,6 @@ public final class CommittedStore implements AutoCloseable {
     }
     if (previous != null) {
       previous.close();
-    }
-  }
-
-  /** A prepared table file. Closing it before ingestion discards it. */
-  public static final class SortedRun implements AutoCloseable {
-    private final KeyValueStore.PreparedRun file;
-    private final NavigableMap<byte[], byte[]> indexRows;
-
-    private SortedRun(KeyValueStore.PreparedRun file, NavigableMap<byte[], byte[]> indexRows) {
-      this.file = file;
-      this.indexRows = indexRows;
-    }
-
-    @Override
-    public void close() {
-      file.close();
     }
   }
 

@@ -8,9 +8,8 @@ import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Effects in ascending key order that are written to table files as they come, for an installation
- * to ingest. The store does not change until then, and a crash loses them. One thread at a time
- * uses it.
+ * Effects in ascending key order that are written to table files as they come, to be ingested. The
+ * store does not change until then, and a crash loses them. One thread at a time uses it.
  */
 public final class EffectRuns implements AutoCloseable {
   /** Large, because each file that lands in level 0 brings the store closer to a write stall. */
@@ -29,10 +28,14 @@ public final class EffectRuns implements AutoCloseable {
 
   /** Adds {@code effects}, whose keys ascend strictly and follow all earlier ones. */
   public void addEffects(List<Effect> effects) {
-    if (effects.isEmpty()) {
+    addBatch(CommittedStore.createBatch(effects));
+  }
+
+  /** Like {@link #addEffects}. The batch cannot be used again. */
+  public void addBatch(EffectBatch batch) {
+    if (batch.isEmpty()) {
       return;
     }
-    EffectBatch batch = CommittedStore.createBatch(effects);
     if (writer == null) {
       writer = store.openRun();
     }

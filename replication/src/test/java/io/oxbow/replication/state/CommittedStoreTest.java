@@ -181,10 +181,10 @@ final class CommittedStoreTest {
     store = new CommittedStore(disk.openStore("state", StoreOptions.forSiteNode()));
   }
 
-  private CommittedStore.SortedRun prepareRun(Effect... effects) {
-    EffectBatch batch = new EffectBatch(64);
-    List.of(effects).forEach(batch::add);
-    return store.prepareRun(batch);
+  private EffectRuns prepareRun(Effect... effects) {
+    EffectRuns runs = new EffectRuns(store);
+    runs.addEffects(List.of(effects));
+    return runs;
   }
 
   private long computeDigest() {

@@ -16,17 +16,21 @@ public final class RecordKey implements Comparable<RecordKey> {
   /** The longest key that a write may use, without its partition. */
   public static final int MAX_KEY_BYTES = 512;
 
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
   private final byte[] encoded;
   private final int partitionLength;
   private final int hash;
 
-  /** Computed on first use. Threads that race store the same value. */
-  private int localityHash;
+  private final int localityHash;
 
   private RecordKey(byte[] encoded, int partitionLength) {
     this.encoded = encoded;
     this.partitionLength = partitionLength;
-    this.hash = (int) ByteHashing.computeHash(encoded, 0, encoded.length);
+    int lastIndex = encoded.length - 1;
+    long wideHash = ByteHashing.computeHash(encoded, 0, lastIndex) + encoded[lastIndex];
+    this.localityHash = (int) wideHash;
+    this.hash = (int) ((wideHash * GOLDEN_RATIO) >>> Integer.SIZE);
   }
 
   public static RecordKey of(String partition, String key) {
@@ -104,13 +108,7 @@ public final class RecordKey implements Comparable<RecordKey> {
    * table or a filter, ids from a counter then share the processor's cache lines.
    */
   public int getLocalityHash() {
-    int result = localityHash;
-    if (result == 0) {
-      int lastIndex = encoded.length - 1;
-      result = (int) ByteHashing.computeHash(encoded, 0, lastIndex) + encoded[lastIndex];
-      localityHash = result;
-    }
-    return result;
+    return localityHash;
   }
 
   @Override

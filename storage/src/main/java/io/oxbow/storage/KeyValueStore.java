@@ -50,6 +50,9 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
   /** While it is deferred, compaction starts only at three times as many new table files. */
   void setCompactionDeferred(boolean deferred);
 
+  /** Returns the new table files, which a read may all have to probe. */
+  long getLevel0FileCount();
+
   /** Returns an estimate of the bytes that compaction has to rewrite to catch up. */
   long getCompactionDebtBytes();
 

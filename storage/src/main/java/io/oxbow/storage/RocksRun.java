@@ -2,8 +2,6 @@ package io.oxbow.storage;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.rocksdb.EnvOptions;
@@ -45,12 +43,7 @@ record RocksRun(Path path) implements KeyValueStore.PreparedRun {
     @Override
     public void append(StoreBatch sortedBatch) {
       checkOpen();
-      try (Arena arena = Arena.ofConfined()) {
-        // Ranges of one direct copy cross JNI with no copy of each key and value.
-        ByteBuffer copy = arena.allocate(sortedBatch.getSizeBytes()).asByteBuffer();
-        copy.put(0, sortedBatch.getBuffer(), 0, sortedBatch.getSizeBytes());
-        sortedBatch.visitOperations(new TableVisitor(writer, copy, copy.duplicate()));
-      }
+      NativeTableWriter.appendBatch(writer, sortedBatch);
     }
 
     @Override
@@ -79,34 +72,6 @@ record RocksRun(Path path) implements KeyValueStore.PreparedRun {
       if (closed) {
         throw new IllegalStateException("the writer of " + run.path() + " is closed");
       }
-    }
-  }
-
-  private record TableVisitor(SstFileWriter writer, ByteBuffer keyBuffer, ByteBuffer valueBuffer)
-      implements StoreBatch.Visitor {
-    @Override
-    public void put(byte[] buffer, int keyOffset, int keyLength, int valueOffset, int valueLength) {
-      try {
-        writer.put(
-            keyBuffer.limit(keyOffset + keyLength).position(keyOffset),
-            valueBuffer.limit(valueOffset + valueLength).position(valueOffset));
-      } catch (RocksDBException e) {
-        throw RocksErrors.translateError(e);
-      }
-    }
-
-    @Override
-    public void delete(byte[] key) {
-      try {
-        writer.delete(key);
-      } catch (RocksDBException e) {
-        throw RocksErrors.translateError(e);
-      }
-    }
-
-    @Override
-    public void deleteRange(byte[] startKey, byte[] endKey) {
-      throw new IllegalArgumentException("a sorted run cannot contain a range deletion");
     }
   }
 }

@@ -166,6 +166,11 @@ final class RocksStore implements KeyValueStore {
   }
 
   @Override
+  public long getLevel0FileCount() {
+    return Long.parseLong(callNative(() -> database.getProperty("rocksdb.num-files-at-level0")));
+  }
+
+  @Override
   public long getCompactionDebtBytes() {
     return callNative(() -> database.getLongProperty("rocksdb.estimate-pending-compaction-bytes"));
   }

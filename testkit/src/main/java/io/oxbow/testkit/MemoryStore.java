@@ -120,6 +120,11 @@ final class MemoryStore implements KeyValueStore {
   public void setCompactionDeferred(boolean deferred) {}
 
   @Override
+  public long getLevel0FileCount() {
+    return 0;
+  }
+
+  @Override
   public long getCompactionDebtBytes() {
     return 0;
   }

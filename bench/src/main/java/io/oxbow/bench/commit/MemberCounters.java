@@ -47,6 +47,7 @@ record MemberCounters(Map<String, Double> values) {
       report.putField(name, getValue(name) - earlier.getValue(name));
     }
     report.putField("compaction_debt_bytes", getValue("compaction_debt_bytes"));
+    report.putField("level0_files", getValue("level0_files"));
   }
 
   private double getValue(String name) {

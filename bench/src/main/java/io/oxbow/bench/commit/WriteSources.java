@@ -23,8 +23,8 @@ final class WriteSources {
   private static final int MAX_QUANTITY = 5;
   private static final int SESSIONS_PER_SITE = 30;
 
-  /** Untimed reservations of other stock come first, so that the members run compiled code. */
-  private static final int WRITES_PER_WARM_UP_WRITE = 4;
+  /** As many untimed reservations of other stock come first, so that members run compiled code. */
+  private static final int MAX_WARM_UP_WRITES = 6_000_000;
 
   /** Exhausts the stock about halfway, so that the warm-up includes rejections. */
   private static final int WARM_UP_WRITES_PER_SKU = 600;
@@ -70,7 +70,7 @@ final class WriteSources {
     List<String> sessions =
         IntStream.range(0, SESSIONS_PER_SITE).mapToObj(index -> partition + "-" + index).toList();
     long[] sequences = new long[SESSIONS_PER_SITE];
-    int warmUpCount = plan.writeCount() / plan.siteCount() / WRITES_PER_WARM_UP_WRITE;
+    int warmUpCount = Math.min(plan.writeCount(), MAX_WARM_UP_WRITES) / plan.siteCount();
     int warmUpSkuCount = Math.ceilDiv(warmUpCount, WARM_UP_WRITES_PER_SKU);
     int initialCount = warmUpSkuCount + warmUpCount + skuCount;
     IntFunction<Operation> createOperation =

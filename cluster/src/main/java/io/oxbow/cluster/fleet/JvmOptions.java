@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 /** The JVM options of every kind of process. See journal/jvm-options.md for the measurements. */
 public final class JvmOptions {
   private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
-  private static final long MIN_COMMIT_HEAP_MEGABYTES = 2048;
+  private static final long MIN_COMMIT_HEAP_MEGABYTES = 3072;
 
   private static final List<String> COMMON =
       List.of(

@@ -22,6 +22,7 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.storage.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,6 +53,7 @@ final class GenerationFlusher {
   private long lastDurableMillis;
   private long compactionDeferredUntilMillis = Long.MIN_VALUE;
   private volatile long compactionDebtBytes;
+  private volatile long level0FileCount;
 
   /** An action that runs once its parts, and all earlier steps, are complete. */
   private static final class Step {
@@ -89,6 +91,12 @@ final class GenerationFlusher {
     this.feedLog = feedLog;
     this.log = log;
     this.lastDurableMillis = clock.getMonotonicMillis();
+    environment
+        .getMetrics()
+        .registerGauge(
+            "commit_level0_files",
+            "Table files that await their first compaction",
+            () -> level0FileCount);
     loop.execute(this::runUpkeep);
   }
 
@@ -230,7 +238,13 @@ final class GenerationFlusher {
       reportDurable(end.index());
     }
     feedLog.truncate(nowMillis);
-    compactionDebtBytes = store.getKeyValueStore().getCompactionDebtBytes();
+    sampleCompaction();
+  }
+
+  private void sampleCompaction() {
+    KeyValueStore store = state.getStore().getKeyValueStore();
+    compactionDebtBytes = store.getCompactionDebtBytes();
+    level0FileCount = store.getLevel0FileCount();
   }
 
   private void reportDurable(long index) {
@@ -255,7 +269,7 @@ final class GenerationFlusher {
     }
     long nowMillis = clock.getWallClockMillis();
     feedLog.truncate(nowMillis);
-    compactionDebtBytes = store.getKeyValueStore().getCompactionDebtBytes();
+    sampleCompaction();
     boolean hasMore =
         store.sweepTombstones(
             metadata.findCsnOlderThan(nowMillis, retention.tombstoneMillis()),

@@ -47,7 +47,7 @@ public record PipelineSettings(
 
   public static final PipelineSettings DEFAULTS =
       new PipelineSettings(
-          8, 4, 512 << 20, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 30_000,
+          8, 4, 1 << 30, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 30_000,
           2, 10, 2 << 10, 4 << 10);
 
   public PipelineSettings {

@@ -13,11 +13,14 @@ final class TestClusters {
   private TestClusters() {}
 
   static LocalCluster startCluster(Path directory, int siteCount) {
-    return LocalCluster.start(
-        new ClusterOptions(directory, siteCount)
-            .setBasePort(ClusterOptions.ANY_BASE_PORT)
-            .addJvmOption("hq", QUICK_START_OPTION)
-            .addJvmOption(ClusterOptions.ALL_SITES, QUICK_START_OPTION));
+    return LocalCluster.start(createOptions(directory, siteCount));
+  }
+
+  static ClusterOptions createOptions(Path directory, int siteCount) {
+    return new ClusterOptions(directory, siteCount)
+        .setBasePort(ClusterOptions.ANY_BASE_PORT)
+        .addJvmOption("hq", QUICK_START_OPTION)
+        .addJvmOption(ClusterOptions.ALL_SITES, QUICK_START_OPTION);
   }
 
   static OxbowClient createScannerClient(LocalCluster cluster, String site) {

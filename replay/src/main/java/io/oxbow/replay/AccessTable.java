@@ -184,6 +184,14 @@ final class AccessTable {
   int findNextOfKey(int keyNode, Stamp stamp, int node) {
     boolean isWriter = node != NULL && isWriter(node);
     boolean isReader = node != NULL && !isWriter;
+    if (isWriter) {
+      // In a chain of updates, any readers are usually at its end, where writes start to conflict.
+      int nextWriter = writers.getNext(node);
+      if (nextWriter != NULL
+          && chooseEarlier(nextWriter, readers.getFirst(keyNode)) == nextWriter) {
+        return nextWriter;
+      }
+    }
     return chooseEarlier(
         writers.getNextOrFirst(keyNode, isWriter ? node : findPrevious(writers, keyNode, stamp)),
         readers.getNextOrFirst(keyNode, isReader ? node : findPrevious(readers, keyNode, stamp)));
@@ -197,7 +205,6 @@ final class AccessTable {
     if (first == NULL || second == NULL) {
       return first == NULL ? second : first;
     }
-    Stamp secondStamp = writes.getStamp(getWriteNode(second));
-    return writes.compareStamp(getWriteNode(first), secondStamp) < 0 ? first : second;
+    return writes.compareNodes(getWriteNode(first), getWriteNode(second)) < 0 ? first : second;
   }
 }

@@ -65,9 +65,9 @@ final class KeyTable implements OrderedIndex.Owner {
     return hashIndex.find(key.hashCode(), node -> hasKey(node, key));
   }
 
-  /** Returns false only if {@code key} has no node. See {@link HashIndex#isFirstSlotUsed}. */
-  boolean mayHaveNode(RecordKey key) {
-    return hashIndex.isFirstSlotUsed(key.hashCode());
+  /** Tells which keys may have a node. See {@link HashIndex#findCandidates}. */
+  long findCandidates(int[] keyHashes, int count) {
+    return hashIndex.findCandidates(keyHashes, count);
   }
 
   /** Returns the nodes with a published value from {@code from} on, in key order. */

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScopedPass {
   /** How many changes are looked up together, so that their cache misses overlap. */
-  private static final int LOOKUP_BATCH_SIZE = 32;
+  private static final int LOOKUP_BATCH_SIZE = Long.SIZE;
 
   private enum Phase {
     REMOVING_COMMITS,
@@ -44,8 +44,11 @@ final class ScopedPass {
   private final boolean isFullReplay;
   private Phase phase = Phase.REMOVING_COMMITS;
 
-  /** One bit for each change of the current batch whose key may be in the tail. */
-  private int candidateMask;
+  private final Rebase.Change[] batchChanges = new Rebase.Change[LOOKUP_BATCH_SIZE];
+  private final int[] batchHashes = new int[LOOKUP_BATCH_SIZE];
+
+  /** One bit for each change of the batch whose key may be in the tail. */
+  private long candidateMask;
 
   private int changeIndex;
   private int insertionIndex;
@@ -123,23 +126,23 @@ final class ScopedPass {
     }
     int indexInBatch = changeIndex % LOOKUP_BATCH_SIZE;
     if (indexInBatch == 0) {
-      candidateMask = findCandidates(changes);
+      loadBatch(changes);
     }
-    Rebase.Change change = changes.get(changeIndex++);
+    changeIndex++;
     // A key that was added since the batch began has no cached base and no reader to invalidate.
-    if ((candidateMask & (1 << indexInBatch)) != 0) {
-      stageChange(change);
+    if ((candidateMask & (1L << indexInBatch)) != 0) {
+      stageChange(batchChanges[indexInBatch]);
     }
     return true;
   }
 
-  private int findCandidates(List<Rebase.Change> changes) {
-    int mask = 0;
+  private void loadBatch(List<Rebase.Change> changes) {
     int count = Math.min(LOOKUP_BATCH_SIZE, changes.size() - changeIndex);
     for (int index = 0; index < count; index++) {
-      mask |= (keys.mayHaveNode(changes.get(changeIndex + index).key()) ? 1 : 0) << index;
+      batchChanges[index] = changes.get(changeIndex + index);
+      batchHashes[index] = batchChanges[index].key().hashCode();
     }
-    return mask;
+    candidateMask = keys.findCandidates(batchHashes, count);
   }
 
   private void stageChange(Rebase.Change change) {

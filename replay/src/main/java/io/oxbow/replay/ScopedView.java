@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * read differs, and a rebase does not visit the rest of the tail. {@link ScopedPass} has the
  * algorithm. Owned by one thread.
  *
- * <p>The tail and its index live outside the Java heap and spill to scratch files. A key may have
- * at most {@value OrderedIndex#MAX_KEY_BYTES} bytes.
+ * <p>The tail lives outside the Java heap and spills to scratch files, apart from a hash index. A
+ * key may have at most {@value OrderedIndex#MAX_KEY_BYTES} bytes.
  */
 public final class ScopedView extends AbstractView {
   private final PredictionListener listener;

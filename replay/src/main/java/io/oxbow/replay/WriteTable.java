@@ -132,6 +132,11 @@ final class WriteTable {
     return order != 0 ? order : getStamp(node).compareTo(stamp);
   }
 
+  int compareNodes(int first, int second) {
+    int order = Long.compare(heap.getLong(first, TIMESTAMP), heap.getLong(second, TIMESTAMP));
+    return order != 0 ? order : getStamp(first).compareTo(getStamp(second));
+  }
+
   Write loadWrite(int node) {
     return Write.wrap(bodies.load(heap.getInt(node, WRITE)));
   }

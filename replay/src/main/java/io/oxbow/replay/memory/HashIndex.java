@@ -20,12 +20,18 @@ public final class HashIndex {
 
   private final int[] entryCounts = new int[1 << TABLE_BITS];
 
+  // Removals wait here until there is a batch, or until another operation needs the tables.
+  private final int[] removedHashes = new int[Long.SIZE];
+  private final int[] removedAddresses = new int[Long.SIZE];
+  private int removedCount;
+
   public HashIndex() {
     Arrays.setAll(tables, _ -> new long[MIN_TABLE_SLOTS]);
   }
 
   /** Returns an address of {@code hash} that satisfies {@code isMatch}, or NULL. */
   public int find(int hash, IntPredicate isMatch) {
+    applyRemovals();
     long[] table = tables[getTableIndex(hash)];
     int mask = table.length - 1;
     for (int index = hash & mask; table[index] != 0; index = (index + 1) & mask) {
@@ -37,15 +43,21 @@ public final class HashIndex {
   }
 
   /**
-   * Returns whether {@link #find} would probe any entry. The result needs no branch, so the cache
-   * misses of consecutive calls overlap.
+   * Returns a bit for each of up to 64 {@code hashes}, which is 0 only if it has no address. The
+   * loop has no branch that depends on a table, so its cache misses overlap.
    */
-  public boolean isFirstSlotUsed(int hash) {
-    long[] table = tables[getTableIndex(hash)];
-    return table[hash & (table.length - 1)] != 0;
+  public long findCandidates(int[] hashes, int count) {
+    long candidateMask = 0;
+    for (int index = 0; index < count; index++) {
+      long[] table = tables[getTableIndex(hashes[index])];
+      long entry = table[hashes[index] & (table.length - 1)];
+      candidateMask |= ((entry | -entry) >>> (Long.SIZE - 1)) << index;
+    }
+    return candidateMask;
   }
 
   public void insert(int hash, int address) {
+    applyRemovals();
     int tableIndex = getTableIndex(hash);
     int slotCount = tables[tableIndex].length;
     if (++entryCounts[tableIndex] > slotCount / 8 * 5) {
@@ -54,15 +66,38 @@ public final class HashIndex {
     insertEntry(tables[tableIndex], createEntry(hash, address));
   }
 
-  /** Removes an entry, which must be present. */
+  /** Removes an entry, which must be present. A later call throws if it is not. */
   public void remove(int hash, int address) {
+    removedHashes[removedCount] = hash;
+    removedAddresses[removedCount] = address;
+    if (++removedCount == removedHashes.length) {
+      applyRemovals();
+    }
+  }
+
+  private void applyRemovals() {
+    int count = removedCount;
+    if (count == 0) {
+      return;
+    }
+    removedCount = 0;
+    // This check loads the slots in parallel, which the removals would do one after another.
+    if (Long.bitCount(findCandidates(removedHashes, count)) != count) {
+      throw new IllegalStateException("one of " + count + " removed hashes has no address");
+    }
+    for (int index = 0; index < count; index++) {
+      removeEntry(removedHashes[index], removedAddresses[index]);
+    }
+  }
+
+  private void removeEntry(int hash, int address) {
     int tableIndex = getTableIndex(hash);
     long[] table = tables[tableIndex];
     int mask = table.length - 1;
     int gap = hash & mask;
     for (long entry = createEntry(hash, address); table[gap] != entry; gap = (gap + 1) & mask) {
       if (table[gap] == 0) {
-        throw new IllegalArgumentException("hash " + hash + " has no address " + address);
+        throw new IllegalStateException("hash " + hash + " has no address " + address);
       }
     }
     for (int index = (gap + 1) & mask; table[index] != 0; index = (index + 1) & mask) {

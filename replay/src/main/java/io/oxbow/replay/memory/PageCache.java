@@ -28,6 +28,7 @@ public final class PageCache implements AutoCloseable {
   private final PageCacheLimits limits;
   private final ScratchFiles files;
   private final BitSet fullExtents = new BitSet();
+  private final BitSet emptyExtents = new BitSet();
   private final BitSet slabsWithRoom = new BitSet();
   private Extent[] extents = new Extent[0];
 
@@ -87,6 +88,7 @@ public final class PageCache implements AutoCloseable {
     if (++extent.allocatedCount == Extent.PAGE_COUNT - (extentIndex == 0 ? 1 : 0)) {
       fullExtents.set(extentIndex);
     }
+    emptyExtents.clear(extentIndex);
     allocatedPageCount++;
     int page = (extentIndex << Extent.PAGE_BITS) + indexInExtent;
     bindFrame(findFreeFrame(), page, DIRTY);
@@ -112,7 +114,9 @@ public final class PageCache implements AutoCloseable {
       unbindFrame(extent.frameByPage[getIndexInExtent(page)]);
     }
     extent.allocatedPages.clear(getIndexInExtent(page));
-    extent.allocatedCount--;
+    if (--extent.allocatedCount == 0) {
+      emptyExtents.set(page >>> Extent.PAGE_BITS);
+    }
     fullExtents.clear(page >>> Extent.PAGE_BITS);
     allocatedPageCount--;
   }
@@ -151,17 +155,15 @@ public final class PageCache implements AutoCloseable {
       return false;
     }
     // Once everything fits with room to spare, a few long-lived pages must not keep their files.
-    boolean shouldLoadAll = allocatedPageCount <= getFrameLimit() / 2;
-    for (int extentIndex = extents.length - 1; extentIndex >= 0; extentIndex--) {
-      Extent extent = extents[extentIndex];
-      if ((shouldLoadAll || extent.allocatedCount == 0) && files.hasFile(extentIndex)) {
-        if (detachFromFile(extentIndex)) {
-          files.deleteFile(extentIndex);
-        }
-        return true;
-      }
+    BitSet candidates = files.copyFileIndexes();
+    if (allocatedPageCount > getFrameLimit() / 2) {
+      candidates.and(emptyExtents);
     }
-    return false;
+    int extentIndex = candidates.length() - 1;
+    if (extentIndex >= 0 && detachFromFile(extentIndex)) {
+      files.deleteFile(extentIndex);
+    }
+    return extentIndex >= 0;
   }
 
   /** Makes an extent's pages resident and dirty, and returns whether it reached the last one. */

@@ -2,6 +2,7 @@ package io.oxbow.replay.memory;
 
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.DiskFile;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 final class ScratchFiles implements AutoCloseable {
   private final Disk disk;
   private final Map<Integer, DiskFile> filesByIndex = new TreeMap<>();
+  private final BitSet fileIndexes = new BitSet();
   private final byte[] pageBytes = new byte[PageCache.PAGE_BYTES];
 
   ScratchFiles(Disk disk) {
@@ -22,8 +24,8 @@ final class ScratchFiles implements AutoCloseable {
     return filesByIndex.size();
   }
 
-  boolean hasFile(int fileIndex) {
-    return filesByIndex.containsKey(fileIndex);
+  BitSet copyFileIndexes() {
+    return (BitSet) fileIndexes.clone();
   }
 
   void read(int fileIndex, long position, long framePointer) {
@@ -37,15 +39,18 @@ final class ScratchFiles implements AutoCloseable {
     filesByIndex
         .computeIfAbsent(fileIndex, _ -> disk.createScratchFile())
         .write(position, pageBytes);
+    fileIndexes.set(fileIndex);
   }
 
   void deleteFile(int fileIndex) {
     Objects.requireNonNull(filesByIndex.remove(fileIndex)).close();
+    fileIndexes.clear(fileIndex);
   }
 
   @Override
   public void close() {
     filesByIndex.values().forEach(DiskFile::close);
     filesByIndex.clear();
+    fileIndexes.clear();
   }
 }

@@ -1,7 +1,7 @@
 package io.oxbow.replay.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,13 +29,18 @@ class HashIndexTest {
       } else {
         Collections.swap(entries, random.nextInt(entries.size()), entries.size() - 1);
         Entry entry = entries.removeLast();
-        assertThat(index.isFirstSlotUsed(entry.hash())).isTrue();
+        assertThat(index.findCandidates(new int[] {entry.hash()}, 1)).isEqualTo(1);
         assertThat(findEntry(index, entry)).isEqualTo(entry.address());
         index.remove(entry.hash(), entry.address());
+        while (step % 500 == 0 && entries.size() % 150 != 0) {
+          Entry other = entries.removeLast();
+          index.remove(other.hash(), other.address());
+        }
         assertThat(findEntry(index, entry)).isEqualTo(PagedHeap.NULL);
       }
     }
-    assertThatIllegalArgumentException().isThrownBy(() -> index.remove(fixedBits, 1));
+    index.remove(fixedBits, 1);
+    assertThatIllegalStateException().isThrownBy(() -> index.find(fixedBits, _ -> true));
   }
 
   private static int findEntry(HashIndex index, Entry entry) {

@@ -21,10 +21,10 @@ It is flat. On the accepting node's main loop, 35% is optimized code, 24% the ke
 | A node without clients advances its view once a tick, commits first | The second node's main loop: 1.41 to 1.27, by the same interpolation |
 | Recent entries and frames stay decoded; one zstd context; with the fewer messages above | The first node's main loop: 3.25 to 3.1, which is within the noise |
 | A verdict stream is served from the last frames, without a store iterator | Not measured apart. The iterator was 7% of the first node's main loop |
-| The optimizing compiler starts at a quarter of the default counts | During a storm, connected nodes used 21 to 29% less than those of a site with the defaults and a 15% higher rate. That run scaled the first compiler's counts too, which cost up to 4 MB |
+| The optimizing compiler starts at a quarter of the default counts | During a storm, connected nodes used 21 to 29% less than those of a site with the defaults and a 13% higher rate. That run scaled the first compiler's counts too, which cost up to 4 MB |
 
 **Batches for the third node** give up the choice of the faster of two peers. A reply that has waited for `site.hedge_delay_millis` therefore sends
-everything to all peers. With a fixed 3 ms, an overloaded site (acknowledgement p50 10 ms) hedged most writes and saved a third as much, so the delay adapts, up
+everything to all peers. With a fixed 3 ms, an overloaded site (acknowledgement p50 10 ms) hedged most writes and saved less than half as much, so the delay adapts, up
 to three times the setting. A failure leaves the third node up to 150 ms behind, so a node also relays everything when it, or its peer, gets a first client.
 The longest wait with a killed or paused node was 216 and 215 ms, against 214 and 210 ms before; 200 ms of that is the client's failover timeout.
 `site.hedge_delay_millis=0` is the earlier design.
@@ -36,7 +36,8 @@ The longest wait with a killed or paused node was 216 and 215 ms, against 214 an
 | Transparent huge pages | No gain beside the site's lower rate, and 7 MB more |
 | The client compiler only | 20 MB less and no compiler time; the main loop is as slow as half-compiled code, and 25 to 40% slower in a drain |
 | Ten times the default counts for the optimizing compiler, to spread its work | The wrong direction: a third of the compiler time, but 60% more on the main loop |
-| No speculative traps; less inlining and fewer loop optimizations | The compiler's time fell by up to 45%, and the main loop's rose by as much in seconds |
+| No speculative traps | 4 to 7% less CPU in a drain, within the noise |
+| Less inlining and fewer loop optimizations | The compiler's time fell by 25 to 50%, and the main loop's rose by about as many seconds |
 | A 200 µs scheduler slice (`sched_setattr`) for the main loop and the sync thread | Run-queue wait in a storm was between 20% lower and 35% higher than at the other sites. Not worth a native call |
 | The same, with compiler, store and compaction threads at nice 10 | Acknowledgement p99 14.9 ms, against 13.3 ms with the slice alone and 16.5 ms with neither, in single runs |
 

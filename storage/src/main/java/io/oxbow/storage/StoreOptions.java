@@ -49,7 +49,7 @@ public record StoreOptions(
         totalBytes - 2 * memtableBytes,
         memtableBytes,
         128 << 20,
-        48,
+        24,
         Math.max(2, backgroundThreadCount));
   }
 }

@@ -22,9 +22,16 @@ public final class NodeLauncher {
             ? JvmOptions.forCommitNode(
                 NodeConfiguration.read(configurationFile).settings(), extraJvmOptions)
             : JvmOptions.forSiteNode(extraJvmOptions);
-    return processes
-        .createCommand(
-            node.name(), cpuList, jvmOptions, NodeMain.class, List.of(configurationFile.toString()))
-        .redirectErrorStream(true);
+    ProcessBuilder builder =
+        processes.createCommand(
+            node.name(),
+            cpuList,
+            jvmOptions,
+            NodeMain.class,
+            List.of(configurationFile.toString()));
+    // glibc's default of 8 arenas per core multiplies the resident size of native allocations. With
+    // only two, a commit node's parallel reads wait for one another.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", node.isCommitNode() ? "16" : "2");
+    return builder.redirectErrorStream(true);
   }
 }

@@ -61,8 +61,7 @@ public final class ProcessGroup {
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command).redirectInput(new File("/dev/null"));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-    // glibc's default of 8 arenas per core multiplies the resident size of native allocations.
-    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+
     return builder;
   }
 

@@ -74,7 +74,7 @@ final class CommandJob implements PreparedCommand {
 
     metrics.executions().add(runner.getExecutionCount());
     metrics.serialExecutions().add(runner.getExecutionCount() - speculativeExecutionCount);
-    metrics.storeReads().add(records.getStoreReadCount());
+
     return pass.createSummary();
   }
 

@@ -62,7 +62,13 @@ final class CommandPass {
 
   PreparedCommand.Summary createSummary() {
     return new PreparedCommand.Summary(
-        csn, catalog, verdictCount, duplicateCount, skippedLinkIds, directResults);
+        csn,
+        catalog,
+        verdictCount,
+        duplicateCount,
+        records.getStoreReadCount(),
+        skippedLinkIds,
+        directResults);
   }
 
   void run(List<DecodedSection> sections) {

@@ -81,6 +81,7 @@ final class EffectsJob implements PreparedCommand {
         applied.catalog(),
         message.getVerdictCount(),
         message.getDuplicateCount(),
+        /* storeReadCount= */ 0,
         List.of(),
         List.of());
   }

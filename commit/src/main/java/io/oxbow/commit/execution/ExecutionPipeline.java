@@ -51,6 +51,9 @@ public final class ExecutionPipeline {
   /** Where a checkpoint stands in the log and in the commit order. */
   public record CheckpointPosition(long index, long csn) {}
 
+  /** Compaction is deferred only while about one write in ten, or fewer, reads the store. */
+  private static final long MIN_CHANGE_BYTES_PER_READ = 2 << 10;
+
   private final Clock clock;
   private final PipelineSettings settings;
   private final Components components;
@@ -67,6 +70,7 @@ public final class ExecutionPipeline {
   private List<Generation> generations = List.of(new Generation());
 
   private long generationStartIndex;
+  private long generationReadCount;
   private long unflushedAddress;
   private long epochStartCsn;
   private long epochStartAddress;
@@ -213,7 +217,9 @@ public final class ExecutionPipeline {
       applyCommand(next, next.job, generation);
       if (generation.getSizeBytes() >= settings.getGenerationLimitBytes()
           || generation.getLargestPartitionBytes() >= settings.generationPartitionBytes()) {
-        flusher.deferCompaction();
+        // Each new table file slows every read of the store.
+        flusher.deferCompaction(
+            generationReadCount * MIN_CHANGE_BYTES_PER_READ < generation.getSizeBytes());
         closeGeneration();
       }
       closeEpochIfDue();
@@ -245,6 +251,8 @@ public final class ExecutionPipeline {
     }
     queue.removeApplied();
     components.log().acknowledgeDelivery(queued.index);
+    generationReadCount += summary.storeReadCount();
+    metrics.storeReads().add(summary.storeReadCount());
     metrics.verdicts().add(summary.verdictCount());
     metrics.duplicates().add(summary.duplicateCount());
     metrics.skippedBlocks().add(summary.skippedLinkIds().size());
@@ -328,6 +336,7 @@ public final class ExecutionPipeline {
         generations.getLast(), end, () -> loop.execute(() -> releaseGeneration(end)));
     generations = Stream.concat(generations.stream(), Stream.of(new Generation())).toList();
     generationStartIndex = end.index();
+    generationReadCount = 0;
   }
 
   private void releaseGeneration(AppliedState end) {

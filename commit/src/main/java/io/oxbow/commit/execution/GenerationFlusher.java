@@ -41,6 +41,9 @@ final class GenerationFlusher {
   /** A table file is written in batches that stay in the processor's cache. */
   private static final int RUN_BATCH_BYTES = 128 << 10;
 
+  /** More parts would flush no faster than execution fills generations, and add table files. */
+  private static final int MAX_PART_COUNT = 2;
+
   private final Clock clock;
   private final EventLoop loop;
   private final Executor workers;
@@ -113,12 +116,14 @@ final class GenerationFlusher {
         });
   }
 
-  /** Leaves the processors to a backlog that is filling generations, for as long as reads allow. */
-  void deferCompaction() {
+  /** Leaves the processors to a backlog that is filling generations, or with false stops that. */
+  void deferCompaction(boolean deferred) {
     loop.execute(
         () -> {
           compactionDeferredUntilMillis =
-              clock.getMonotonicMillis() + settings.compactionDeferralMillis();
+              deferred
+                  ? clock.getMonotonicMillis() + settings.compactionDeferralMillis()
+                  : Long.MIN_VALUE;
           updateCompactionDeferral();
         });
   }
@@ -128,7 +133,9 @@ final class GenerationFlusher {
     loop.execute(
         () -> {
           boolean ingest = generation.getSizeBytes() >= settings.ingestBytes();
-          List<Part> parts = splitPartitions(generation, ingest ? settings.flushThreadCount() : 1);
+          List<Part> parts =
+              splitPartitions(
+                  generation, ingest ? Math.min(MAX_PART_COUNT, settings.flushThreadCount()) : 1);
           Step step =
               new Step(
                   parts.size(),

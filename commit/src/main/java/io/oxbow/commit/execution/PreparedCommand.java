@@ -13,6 +13,7 @@ interface PreparedCommand {
       Catalog catalog,
       int verdictCount,
       int duplicateCount,
+      int storeReadCount,
       List<Long> skippedLinkIds,
       List<DirectResult> directResults) {}
 

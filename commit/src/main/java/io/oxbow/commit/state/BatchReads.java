@@ -52,12 +52,15 @@ public final class BatchReads {
       while (end < keys.size() && areNeighbours(keys.get(end - 1), keys.get(end))) {
         end++;
       }
-      int index = end - start >= MIN_SCANNED_KEYS ? scanKeys(start, end) : start;
-      for (; index < end; index++) {
+      for (int index = start; index < end; ) {
         if (remainingBytes <= 0) {
           return Arrays.copyOf(records, index);
         }
         setRecord(index, view.get(keys.get(index)));
+        // Neighbours of an existing record are seldom new ids, and have other records between them.
+        boolean startsNewIds =
+            index == start && records[index] == null && end - start > MIN_SCANNED_KEYS;
+        index = startsNewIds ? scanKeys(index + 1, end) : index + 1;
       }
     }
     return records;

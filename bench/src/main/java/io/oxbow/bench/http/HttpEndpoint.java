@@ -94,6 +94,11 @@ public final class HttpEndpoint {
         .join();
   }
 
+  /** Makes the next request open a new connection. */
+  public void closeIdleConnections() {
+    List.copyOf(idleConnections).forEach(connection -> connection.abort("the connection was idle"));
+  }
+
   /**
    * Opens a stream of server-sent events, and returns the action that closes it silently. {@code
    * onEnd} runs if it ends for any other reason.

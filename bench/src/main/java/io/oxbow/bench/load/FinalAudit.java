@@ -146,8 +146,9 @@ public final class FinalAudit {
   }
 
   /**
-   * Records and repeats a request that gets no response. Idle connections to a machine that was
-   * replaced fail one by one on their next use, which says nothing about the node's verdicts.
+   * Records a request that gets no response, and repeats it on a new connection. Each idle
+   * connection to a machine that was replaced fails on its next use, which says nothing about the
+   * node's verdicts.
    */
   private HttpReply fetchVerdictPage(
       SiteClient client, int nodeIndex, String session, long afterSequence) {
@@ -164,6 +165,7 @@ public final class FinalAudit {
       if (attempt == MAX_PAGE_ATTEMPTS || WallClock.getMicros() >= deadlineMicros) {
         return reply;
       }
+      client.closeIdleConnections(nodeIndex);
     }
   }
 

@@ -136,6 +136,10 @@ public final class SiteClient {
     return site.endpoints().get(nodeIndex).fetchPath(path, timeoutMillis);
   }
 
+  void closeIdleConnections(int nodeIndex) {
+    worker.runTask(site.endpoints().get(nodeIndex)::closeIdleConnections);
+  }
+
   void startChecks() {
     worker.scheduleTask(worker.random().nextLong(CHECK_INTERVAL_MICROS), this::checkSessions);
   }

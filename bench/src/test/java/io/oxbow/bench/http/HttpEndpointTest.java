@@ -3,6 +3,7 @@ package io.oxbow.bench.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -49,6 +50,36 @@ final class HttpEndpointTest {
       server.stop(0);
     }
     assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void reusesConnectionUntilIdleConnectionsAreClosed() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange
+                .getResponseHeaders()
+                .add("Oxbow-Session-Token", "port-" + exchange.getRemoteAddress().getPort());
+            exchange.sendResponseHeaders(204, -1);
+          }
+        });
+    server.start();
+    try (HttpTransport transport = new HttpTransport(1, null, _ -> {})) {
+      URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+      EventLoop loop = transport.nextLoop();
+      HttpEndpoint endpoint = transport.createEndpoint(loop, url, "token");
+      String firstPort = endpoint.fetchPath("/", 30_000).sessionToken();
+      assertThat(endpoint.fetchPath("/", 30_000).sessionToken()).isEqualTo(firstPort);
+      loop.execute(endpoint::closeIdleConnections);
+      assertThat(endpoint.fetchPath("/", 30_000).sessionToken())
+          .startsWith("port-")
+          .isNotEqualTo(firstPort);
+    } finally {
+      server.stop(0);
+    }
   }
 
   @Test

@@ -38,6 +38,8 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- A module's tests end before the optimizing compiler repays its cost. See journal/test-suite.md. -->
     <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</test.jvm.options>
+    <!-- For every JVM of the system tests; see ClassArchive. It must match the nodes' object headers. -->
+    <test.process.options>-XX:SharedArchiveFile=target/processes.jsa -XX:+UseCompactObjectHeaders -Xlog:cds=off,aot=off</test.process.options>
     <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -XepOpt:NullAway:AnnotatedPackages=io.oxbow -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine -Xep:ArrayRecordComponent:OFF</errorprone.flags>
   </properties>
 
@@ -183,6 +185,16 @@
   </build>
 
   <profiles>
+    <!-- Runs the timings of docs/interface-timings.md in place of the tests, with default JVM options. -->
+    <profile>
+      <id>timings</id>
+      <properties>
+        <test>InterfaceBenchmark,ClientBenchmark</test>
+        <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
+        <test.jvm.options />
+        <test.process.options />
+      </properties>
+    </profile>
     <!-- Static checks. They run unless -Dquick is given, as the launcher does to build. -->
     <profile>
       <id>static-checks</id>

@@ -24,6 +24,16 @@
   </dependencies>
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- BadInputTest, which creates the class-data archive, is then the first with a cluster. -->
+          <runOrder>alphabetical</runOrder>
+          <environmentVariables>
+            <JAVA_TOOL_OPTIONS>${test.process.options}</JAVA_TOOL_OPTIONS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
       <!-- Checks, compiles and unit-tests the TypeScript client, which the conformance suite runs. -->
       <plugin>
         <groupId>org.codehaus.mojo</groupId>

@@ -85,7 +85,8 @@ final class Commands {
     Process process = builder.start();
     try {
       String output = process.inputReader().readAllAsString();
-      return new Result(process.waitFor(), output, "");
+      // The JVM announces the options that pom.xml puts in its environment.
+      return new Result(process.waitFor(), output.replaceFirst("\\APicked up JAVA_TOOL_OPTIONS:.*\n", ""), "");
     } finally {
       process.destroy();
     }

@@ -22,7 +22,8 @@ class DemoTest {
   @ValueSource(strings = {"demo", "demo --secure"})
   void demoPassesItsChecks(String command) throws Exception {
     ProcessBuilder demo = createProcess(directory, command);
-    demo.environment().put("JAVA_TOOL_OPTIONS", TestClusters.QUICK_START_OPTION);
+    demo.environment()
+        .merge("JAVA_TOOL_OPTIONS", " " + TestClusters.QUICK_START_OPTION, String::concat);
     Commands.Result result = runProcess(demo);
     assertThat(result.output())
         .contains("pallet_held", "merged", "All 7 checks passed")

@@ -13,7 +13,7 @@ final class TestClusters {
   private TestClusters() {}
 
   static LocalCluster startCluster(Path directory, int siteCount) {
-    return LocalCluster.start(createOptions(directory, siteCount));
+    return ClassArchive.startCluster(createOptions(directory, siteCount));
   }
 
   static ClusterOptions createOptions(Path directory, int siteCount) {

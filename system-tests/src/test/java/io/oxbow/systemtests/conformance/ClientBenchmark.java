@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Prints each client's latencies. It runs only with {@code -Dtest=ClientBenchmark}. */
+/** Prints each client's latencies. It runs only with {@code -Ptimings}. */
 class ClientBenchmark {
   /** Round 0 is the warm-up. */
   private static final int LAST_ROUND = 3;

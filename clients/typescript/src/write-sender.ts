@@ -10,6 +10,8 @@ import { isAboutContent, type WriteWindow } from "./write-window.js";
 
 const MAX_BATCH_WRITES = 1000;
 const SERVICE_MILLIS_PER_WRITE = 0.1;
+/** The `field` of a 413 that concerns the request line or the headers, not the body. */
+const HEADERS_FIELD = "headers";
 
 /** Sends a session's writes in order, one batch at a time, until `signal` aborts. */
 export class WriteSender {
@@ -81,11 +83,12 @@ export class WriteSender {
         throw error;
       }
       const { problem } = error;
-      // A refused credential or session token says nothing about the writes.
+      // A refused credential, session token or header size says nothing about the writes.
       if (
         !isAboutContent(problem) ||
         problem.status === 403 ||
-        problem.field === SESSION_TOKEN_HEADER
+        problem.field === SESSION_TOKEN_HEADER ||
+        problem.field === HEADERS_FIELD
       ) {
         throw error;
       }

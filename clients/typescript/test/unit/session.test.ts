@@ -89,10 +89,11 @@ test("a write that was accepted before it was refused ends with its verdict", as
   assert.deepEqual(events, ["1 committed"]);
 });
 
-test("a refused credential or session token does not discard writes", async (context) => {
+test("a refused credential, session token or header size does not discard writes", async (context) => {
   const problems = [
     createProblem(401, "unauthorized"),
     createProblem(400, "invalid", "Oxbow-Session-Token"),
+    createProblem(413, "too_large", "headers"),
   ];
   const { session, events } = await openSession(context, (writes, index) =>
     problems[index] ? createRefusal(problems[index]) : commitWrites(writes),
@@ -102,6 +103,7 @@ test("a refused credential or session token does not discard writes", async (con
   assert.deepEqual(events, [
     "unauthorized: unauthorized",
     "invalid (Oxbow-Session-Token): invalid",
+    "too_large (headers): too_large",
     "1 committed",
   ]);
 });

@@ -4,6 +4,9 @@ package io.oxbow.api;
 public final class Protocol {
   public static final String SESSION_TOKEN_HEADER = "Oxbow-Session-Token";
 
+  /** The {@code field} of a 413 that concerns the request line or the headers, not the body. */
+  public static final String HEADERS_FIELD = "headers";
+
   /** The most writes in one {@code POST /v1/writes/batch}. */
   public static final int MAX_BATCH_WRITES = 1000;
 

@@ -79,6 +79,14 @@ final class WriteSender implements Runnable {
     }
   }
 
+  /** A refused credential, session token or header size says nothing about the writes. */
+  private static boolean isAboutBody(Problem problem) {
+    return WriteWindow.isAboutContent(problem)
+        && problem.status() != 403
+        && !Protocol.SESSION_TOKEN_HEADER.equals(problem.field())
+        && !Protocol.HEADERS_FIELD.equals(problem.field());
+  }
+
   /** Returns a result for each write, or none if the batch must be sent again in parts. */
   private List<BatchReply.Result> fetchResults(List<WriteBody> batch) {
     Exchange exchange = pool.createExchange(OxbowClient.createBatchRequest(batch));
@@ -87,9 +95,7 @@ final class WriteSender implements Runnable {
       batchLimit = Math.min(2 * batchLimit, Protocol.MAX_BATCH_WRITES);
       return results;
     } catch (RefusedException e) {
-      if (!WriteWindow.isAboutContent(e.getProblem())
-          || e.getProblem().status() == 403
-          || Protocol.SESSION_TOKEN_HEADER.equals(e.getProblem().field())) {
+      if (!isAboutBody(e.getProblem())) {
         throw e;
       }
       // One write can make the whole request too large or too deep. Halving isolates it.

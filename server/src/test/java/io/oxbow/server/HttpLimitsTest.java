@@ -43,7 +43,7 @@ final class HttpLimitsTest extends FleetTestBase {
     String head = scanner.formatHead("GET", "/v1/status");
 
     assertThat(scanner.exchangeRaw(head + "X: " + "x".repeat(800) + "\r\n\r\n"))
-        .contains(" 413 ", "too_large");
+        .contains(" 413 ", "too_large", "\"field\":\"headers\"");
     assertThat(scanner.exchangeRaw(head + "Content-Length: -1\r\n\r\n")).contains(" 400 ");
     assertThat(scanner.exchangeRaw("hello\r\n\r\n")).contains(" 400 ", "\"invalid\"");
   }

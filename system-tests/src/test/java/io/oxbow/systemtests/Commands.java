@@ -86,7 +86,8 @@ final class Commands {
     try {
       String output = process.inputReader().readAllAsString();
       // The JVM announces the options that pom.xml puts in its environment.
-      return new Result(process.waitFor(), output.replaceFirst("\\APicked up JAVA_TOOL_OPTIONS:.*\n", ""), "");
+      return new Result(
+          process.waitFor(), output.replaceFirst("\\APicked up JAVA_TOOL_OPTIONS:.*\n", ""), "");
     } finally {
       process.destroy();
     }

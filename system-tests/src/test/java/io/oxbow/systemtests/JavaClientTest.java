@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
+import io.oxbow.client.ClientOptions;
 import io.oxbow.client.Freight;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
@@ -16,8 +17,10 @@ import io.oxbow.client.Session;
 import io.oxbow.client.SessionListener;
 import io.oxbow.client.SubmittedWrite;
 import io.oxbow.client.View;
+import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -100,6 +104,32 @@ class JavaClientTest implements SessionListener {
         .containsExactlyInAnyOrder(
             "1 invalid", "2 dependency_rejected", "3 forbidden", "4 too_large", "5 COMMITTED");
     assertThat(readAvailable(client, View.LATEST)).isEqualTo(1);
+  }
+
+  @Test
+  void oversizedHeadersDiscardNoWrite() throws Exception {
+    String validToken = cluster.issueToken("scanner", SITE);
+    AtomicReference<String> token = new AtomicReference<>(validToken);
+    List<URI> urls = cluster.getNodes(SITE).stream().map(ClusterNode::url).toList();
+    OxbowClient renewingClient =
+        new OxbowClient(new ClientOptions(urls, token::get).setRequestTimeout(TIMEOUT));
+    SessionListener listener =
+        new SessionListener() {
+          @Override
+          public void onVerdict(WriteBody write, WriteReply verdict) {}
+
+          @Override
+          public void onError(RuntimeException failure) {
+            events.add(failure.getMessage());
+          }
+        };
+    try (Session session = renewingClient.openSession(name, directory.resolve(name), listener)) {
+      token.set("x".repeat(40_000));
+      SubmittedWrite write = session.submitWrite(FREIGHT.receiveStock(name, 1));
+      waitUntil("the request is refused", () -> events.toString().contains("too_large"));
+      token.set(validToken);
+      assertThat(write.awaitVerdict(TIMEOUT).status()).isEqualTo(WriteReply.Status.COMMITTED);
+    }
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Protocol;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.process.IoThreads;
 import io.oxbow.service.Refusal;
@@ -204,7 +205,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void refuseMalformedRequest(Throwable cause) {
     completeRequest(
         cause instanceof TooLongFrameException
-            ? new Refusal(ErrorCode.TOO_LARGE, "the request line or the headers are too long")
+            ? new Refusal(
+                ErrorCode.TOO_LARGE,
+                "the request line or the headers are too long",
+                Protocol.HEADERS_FIELD,
+                0)
             : new Refusal(ErrorCode.INVALID, "the request is not valid HTTP/1.1"),
         true);
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class VerdictFollower implements Runnable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration LOOKUP_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_GROUPED_EVENTS = 1000;
 
   private final String session;
   private final WriteWindow window;
@@ -86,9 +87,21 @@ final class VerdictFollower implements Runnable {
     if (event == null) {
       return;
     }
+    // Each wake-up of the callback thread syncs the outbox, so waiting events are applied together.
+    try {
+      for (int eventCount = 1; event != null; eventCount++) {
+        applyEvent(event);
+        event = eventCount < MAX_GROUPED_EVENTS ? stream.pollEvent(Duration.ZERO) : null;
+      }
+    } finally {
+      callbacks.deliverVerdicts();
+    }
+  }
+
+  private void applyEvent(EventStream.Event event) {
     switch (event.type()) {
       case "verdict", "prediction" ->
-          applyStatus(Json.decodeReply(event.data().getBytes(UTF_8), WriteReply.class));
+          window.applyStatus(Json.decodeReply(event.data().getBytes(UTF_8), WriteReply.class));
       case "token" ->
           streamTokens = pool.getSessionTokens().advanceStream(streamTokens, event.data());
       default -> {}

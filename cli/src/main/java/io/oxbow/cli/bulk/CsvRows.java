@@ -17,7 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass over a CSV file's rows, with the line on which each starts. */
 final class CsvRows implements Closeable {
-  record Row(long lineNumber, String[] cells) {}
+  record Row(long lineNumber, String[] cells) {
+    int countCharacters() {
+      int characterCount = cells.length;
+      for (String cell : cells) {
+        characterCount += cell.length();
+      }
+      return characterCount;
+    }
+  }
 
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;

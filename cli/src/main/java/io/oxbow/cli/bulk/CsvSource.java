@@ -50,14 +50,21 @@ final class CsvSource implements RecordSource {
   public void readRecords(Consumer<ImportRecord> consumer) throws IOException {
     Header header = findHeader();
     RowConverter converter = new RowConverter(header);
+    ReadAhead.<CsvRows.Row>transferItems(
+        sink -> readDataRows(header, sink),
+        CsvRows.Row::countCharacters,
+        row -> consumer.accept(converter.convertRow(row)));
+    converter.checkUndeclaredColumns();
+  }
+
+  private void readDataRows(Header header, Consumer<CsvRows.Row> sink) throws IOException {
     try (CsvRows rows = new CsvRows(file, layout.encoding(), header.delimiter())) {
       for (CsvRows.Row row = rows.readRow(); row != null; row = rows.readRow()) {
         if (row.lineNumber() > header.lineNumber() && !isBlank(row)) {
-          consumer.accept(converter.convertRow(row));
+          sink.accept(row);
         }
       }
     }
-    converter.checkUndeclaredColumns();
   }
 
   private Header findHeader() throws IOException {

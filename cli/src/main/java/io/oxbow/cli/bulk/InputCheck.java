@@ -28,7 +28,9 @@ final class InputCheck {
       throws IOException {
     LongStream.Builder hashes = LongStream.builder();
     Set<String> validPartitions = new HashSet<>();
-    source.readRecords(
+    ReadAhead.<ImportRecord>transferItems(
+        source::readRecords,
+        record -> record.key().length() + record.value().length,
         record -> {
           if (validPartitions.add(record.partition())) {
             checkPartition(record);

@@ -16,6 +16,8 @@ import java.util.function.Consumer;
 final class JsonLinesSource implements RecordSource {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
+  private record Line(long number, int length, ObjectNode row) {}
+
   private final Path file;
   private final ImportLayout layout;
   private final List<String> addressFields;
@@ -28,6 +30,13 @@ final class JsonLinesSource implements RecordSource {
 
   @Override
   public void readRecords(Consumer<ImportRecord> consumer) throws IOException {
+    ReadAhead.<Line>transferItems(
+        this::parseLines,
+        Line::length,
+        line -> consumer.accept(convertRow(line.number(), line.row())));
+  }
+
+  private void parseLines(Consumer<Line> sink) throws IOException {
     try (BufferedReader reader =
         new BufferedReader(new InputStreamReader(Files.newInputStream(file), layout.encoding()))) {
       long lineNumber = 0;
@@ -36,13 +45,13 @@ final class JsonLinesSource implements RecordSource {
         layout.checkDecoded(lineNumber, line);
         String text = line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line;
         if (!text.isBlank()) {
-          consumer.accept(convertLine(lineNumber, text));
+          sink.accept(new Line(lineNumber, text.length(), parseLine(lineNumber, text)));
         }
       }
     }
   }
 
-  private ImportRecord convertLine(long lineNumber, String line) throws IOException {
+  private static ObjectNode parseLine(long lineNumber, String line) {
     JsonNode json;
     try {
       json = JsonInput.MAPPER.readTree(line);
@@ -52,6 +61,10 @@ final class JsonLinesSource implements RecordSource {
     if (!(json instanceof ObjectNode row)) {
       throw new InputException(lineNumber, "expected one JSON object on each line");
     }
+    return row;
+  }
+
+  private ImportRecord convertRow(long lineNumber, ObjectNode row) throws IOException {
     String partition =
         layout.partition().expandFields(lineNumber, field -> getText(lineNumber, row, field));
     String key =

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.SequenceWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import io.oxbow.api.ChangesReply;
 import io.oxbow.api.Protocol;
 import io.oxbow.api.RecordReply;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -58,22 +60,21 @@ final class PartitionSnapshot implements Closeable {
 
   /** Returns the snapshot's CSN. {@code progress} receives the number of records read. */
   long fetchRecords(LongConsumer progress) throws IOException {
-    long recordCount = 0;
-    String afterKey = null;
-    try (SequenceWriter spool = JsonInput.MAPPER.writer().writeValues(spoolFile.toFile())) {
-      do {
-        // The session token makes each page at least as new as the changes before it.
-        ScanReply page =
-            client.scanPage(partition, prefix, afterKey, Protocol.MAX_PAGE_SIZE, View.COMMITTED);
-        for (RecordReply record : page.records()) {
-          spool.write(new Entry(record.key(), record.value()));
-        }
-        csn = csn < 0 ? page.csn() : csn;
-        fetchChanges(page.csn());
-        recordCount += page.records().size();
-        progress.accept(recordCount);
-        afterKey = page.next();
-      } while (afterKey != null);
+    AtomicLong recordCount = new AtomicLong();
+    try (SequenceWriter spool =
+        JsonInput.MAPPER
+            .writer()
+            .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+            .writeValues(spoolFile.toFile())) {
+      ReadAhead.<ScanReply>transferItems(
+          this::fetchPages,
+          _ -> Integer.MAX_VALUE,
+          page -> {
+            for (RecordReply record : page.records()) {
+              spool.write(new Entry(record.key(), record.value()));
+            }
+            progress.accept(recordCount.addAndGet(page.records().size()));
+          });
     }
     return csn;
   }
@@ -100,6 +101,19 @@ final class PartitionSnapshot implements Closeable {
   @Override
   public void close() throws IOException {
     Files.deleteIfExists(spoolFile);
+  }
+
+  private void fetchPages(Consumer<ScanReply> sink) {
+    String afterKey = null;
+    do {
+      // The session token makes each page at least as new as the changes before it.
+      ScanReply page =
+          client.scanPage(partition, prefix, afterKey, Protocol.MAX_PAGE_SIZE, View.COMMITTED);
+      csn = csn < 0 ? page.csn() : csn;
+      fetchChanges(page.csn());
+      sink.accept(page);
+      afterKey = page.next();
+    } while (afterKey != null);
   }
 
   private void fetchChanges(long minimumCsn) {

@@ -1,7 +1,9 @@
 package io.oxbow.cli.bulk;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import io.oxbow.cli.JsonInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -16,6 +18,8 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
   private final String partition;
   private final List<String> fields;
   private final FileFormat format;
+  private final JsonGenerator generator;
+  private final SerializerProvider serializers = JsonInput.MAPPER.getSerializerProviderInstance();
   private long recordCount;
 
   /** A CSV file has a column for each of {@code fields}, or without any, one of JSON values. */
@@ -25,6 +29,11 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
     this.partition = partition;
     this.fields = fields;
     this.format = format;
+    generator =
+        JsonInput.MAPPER
+            .createGenerator(writer)
+            .disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM)
+            .setRootValueSeparator(null);
     if (format == FileFormat.CSV) {
       List<String> header = new ArrayList<>(List.of("partition", "key"));
       header.addAll(fields.isEmpty() ? List.of(ImportLayout.EXPORTED_VALUE) : fields);
@@ -39,7 +48,7 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
     try {
       switch (format) {
         case CSV -> CSVFormat.RFC4180.printRecord(writer, formatRow(entry).toArray());
-        case JSONL -> writer.write(formatLine(entry) + "\n");
+        case JSONL -> writeLine(entry);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -50,12 +59,15 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
     return recordCount;
   }
 
-  private JsonNode formatLine(PartitionSnapshot.Entry entry) {
-    return JsonNodeFactory.instance
-        .objectNode()
-        .put("partition", partition)
-        .put("key", entry.key())
-        .set(ImportLayout.EXPORTED_VALUE, entry.value());
+  private void writeLine(PartitionSnapshot.Entry entry) throws IOException {
+    generator.writeStartObject();
+    generator.writeStringField("partition", partition);
+    generator.writeStringField("key", entry.key());
+    generator.writeFieldName(ImportLayout.EXPORTED_VALUE);
+    entry.value().serialize(generator, serializers);
+    generator.writeEndObject();
+    generator.writeRaw('\n');
+    generator.flush();
   }
 
   private List<String> formatRow(PartitionSnapshot.Entry entry) {

@@ -5,6 +5,7 @@ import static io.oxbow.systemtests.Commands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.FormatMethod;
 import io.oxbow.api.RecordReply;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.Freight;
@@ -149,7 +150,7 @@ class TruncatedLogTest {
             return measureLargestLogs().values().stream().allMatch(size -> size <= MAX_LOG_BYTES);
           });
       printEvidence(
-          "largest logs after %d bytes: %s", round * 4 * MAX_LOG_BYTES, measureLargestLogs());
+          "largest logs after %d bytes: %s", round * 4L * MAX_LOG_BYTES, measureLargestLogs());
     }
   }
 
@@ -398,6 +399,7 @@ class TruncatedLogTest {
     }
   }
 
+  @FormatMethod
   private static void printEvidence(String template, Object... values) {
     System.out.println(template.formatted(values));
   }

@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.settings.LogSettings;
 import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.commit.state.StoredVerdicts;
+import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the commit group keeps for sites that are away, and for how long. */
 final class RetentionTest {
@@ -89,6 +94,28 @@ final class RetentionTest {
     site.waitUntilDrained();
     assertThat(site.listRuns("s")).extracting(VerdictRun::lastSequence).containsExactly(2L, 8L);
     assertThat(group.listRecords("hq-1", "global")).isEqualTo(stock);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"depot-1", "site-1", "site-3"})
+  void verdictsOfARemovedReplicaSetExpire(String name) {
+    settings.retention = new RetentionSettings(1_000, 5_000, 1_000, 100, 3);
+    TestGroup group = new TestGroup(7, settings);
+    group.addSite("site-2");
+    addReceipts(group, group.addSite(name), 3);
+    group.runAdminWrite("remove_site", Map.of("site", name));
+    assertThat(countVerdicts(group, name)).isEqualTo(3);
+
+    group.simulation.runFor(10_000);
+    assertThat(countVerdicts(group, name)).isZero();
+  }
+
+  private static long countVerdicts(TestGroup group, String replicaSet) {
+    SetRecords set = new SetRecords(replicaSet);
+    return group.listRecords("hq-2", set.getPartition()).stream()
+        .filter(record -> record.key().startsWith(set.getVerdictPrefix()))
+        .mapToLong(record -> StoredVerdicts.decodeRun(record).verdicts().size())
+        .sum();
   }
 
   private static void addReceipts(TestGroup group, ScriptedSite site, int count) {

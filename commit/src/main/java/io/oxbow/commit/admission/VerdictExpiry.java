@@ -7,7 +7,6 @@ import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
@@ -17,16 +16,27 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Environment;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Expires verdicts. The leader walks the replica sets in bounded steps, and proposes the runs to
- * drop as a command, so every member drops the same ones at the same CSN. A step reads only the
- * oldest runs of each session. Owned by the main loop; the steps run on a reader.
+ * Expires verdicts. The leader walks the replica sets in bounded steps, also those whose sites have
+ * all been removed, and proposes the runs to drop as a command, so every member drops the same ones
+ * at the same CSN. A step reads only the oldest runs of each session. Owned by the main loop; the
+ * steps run on a reader.
  */
 public final class VerdictExpiry {
+  private static final String SET_PARTITION_PREFIX = Catalog.getSetPartition("");
+
+  /** Names are ASCII, so they sort below U+007F. */
+  private static final KeyRange ALL_SETS =
+      new KeyRange(
+          KeyRange.ofPartition(SET_PARTITION_PREFIX).startKey(),
+          KeyRange.ofPartition(SET_PARTITION_PREFIX + '\u007f').startKey());
+
   private final Environment environment;
   private final RetentionSettings settings;
   private final CommitState state;
@@ -64,31 +74,54 @@ public final class VerdictExpiry {
       scheduleStep(false);
       return;
     }
+    String currentSet = replicaSet;
     SetRecords set = new SetRecords(replicaSet);
     RecordKey afterKey = lastKey;
     long heldCsn = admission.getReports().getHeldCsn(state.getApplied().catalog(), replicaSet);
     readers.execute(
         () -> {
           Step step = state.readView(view -> findExpiredRuns(view, set, afterKey, heldCsn));
-          environment.getMainLoop().execute(() -> finishStep(step));
+          String nextSet = step.lastKey() == null ? findNextSet(currentSet) : currentSet;
+          environment.getMainLoop().execute(() -> finishStep(step, nextSet));
         });
   }
 
-  private void finishStep(Step step) {
+  private void finishStep(Step step, String nextSet) {
     boolean proposed =
         step.payload().length > 0
             && admission.submitSection(Command.Kind.EXPIRY, 0, step.payload());
     lastKey = step.lastKey();
-    if (lastKey == null) {
-      NavigableSet<String> sets = new TreeSet<>();
-      sets.add(Catalog.HEADQUARTERS);
-      state.getApplied().catalog().getSites().stream()
-          .map(SiteRecord::replicaSet)
-          .forEach(sets::add);
-      String next = sets.higher(replicaSet);
-      replicaSet = next == null ? sets.first() : next;
-    }
+    replicaSet = nextSet;
     scheduleStep(proposed);
+  }
+
+  /** Returns the next set in rotation. The catalog forgets a removed set; its records remain. */
+  private String findNextSet(String currentSet) {
+    NavigableSet<String> sets = new TreeSet<>();
+    sets.add(Catalog.HEADQUARTERS);
+    state.getApplied().catalog().getSites().forEach(site -> sets.add(site.replicaSet()));
+    String first = findStoredSet(ALL_SETS.startKey());
+    String following =
+        findStoredSet(KeyRange.ofPartition(Catalog.getSetPartition(currentSet)).endKey());
+    Stream.of(first, following).filter(Objects::nonNull).forEach(sets::add);
+    String next = sets.higher(currentSet);
+    return next == null ? sets.first() : next;
+  }
+
+  /** Returns the first set with a flushed record at or after {@code startKey}. */
+  private @Nullable String findStoredSet(byte[] startKey) {
+    return state.<@Nullable String>useStore(
+        store -> {
+          try (StateView view = store.openView();
+              StateCursor cursor =
+                  view.openCursor(
+                      new KeyRange(startKey, ALL_SETS.endKey()), StateCursor.Direction.ASCENDING)) {
+            Effect record = cursor.readNext();
+            return record == null
+                ? null
+                : record.key().getPartition().substring(SET_PARTITION_PREFIX.length());
+          }
+        });
   }
 
   private Step findExpiredRuns(

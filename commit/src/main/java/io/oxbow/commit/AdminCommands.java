@@ -8,6 +8,7 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
 import java.nio.file.Path;
@@ -21,6 +22,9 @@ import java.util.concurrent.Executor;
 final class AdminCommands {
   /** Deleted after each backup and at each start, so no operator's target may have its name. */
   private static final String CHECKPOINT_DIRECTORY = "oxbow.checkpoint";
+
+  /** Lets the refusal of a backup reach the operator before the damaged node stops. */
+  private static final long STOP_DELAY_MILLIS = 1000;
 
   private final Environment environment;
   private final Disk disk;
@@ -106,11 +110,14 @@ final class AdminCommands {
         });
   }
 
-  /** A failure here concerns the target directory, so it fails the command and not the node. */
+  /** An I/O error here may be the target directory's, so it fails the command and not the node. */
   private Map<String, Object> copyCheckpoint(String directory, long csn) {
     try (Disk backup = LocalDisk.open(Path.of(directory))) {
       Backups.writeBackup(disk, CHECKPOINT_DIRECTORY, backup);
       return Map.of("csn", csn);
+    } catch (DamagedDataException e) {
+      environment.getMainLoop().schedule(STOP_DELAY_MILLIS, () -> environment.stopNode(e));
+      throw e;
     } finally {
       disk.delete(CHECKPOINT_DIRECTORY);
       environment.getMainLoop().execute(() -> backupRunning = false);

@@ -26,13 +26,19 @@ final class Backups {
 
   private Backups() {}
 
-  /** Copies the checkpoint in {@code directory} of {@code source} to {@code backup}. */
+  /**
+   * Copies the checkpoint in {@code directory} of {@code source} to {@code backup}.
+   *
+   * @throws DamagedDataException if the checkpoint is damaged, which the manifest would conceal
+   */
   static void writeBackup(Disk source, String directory, Disk backup) {
     if (backup.exists(MANIFEST_FILE) || backup.exists(FILES_DIRECTORY)) {
       throw new UnusableDirectoryException("the directory already holds a backup");
     }
+    source.openCheckpoint(directory).close();
     ByteWriter manifest = new ByteWriter(1024);
     for (String name : source.listFiles(directory)) {
+      source.verifyCheckpointFile(directory + "/" + name);
       manifest.writeString(name);
       manifest.writeVarint(
           copyFile(source, directory + "/" + name, backup, FILES_DIRECTORY + "/" + name));

@@ -198,8 +198,13 @@ public final class LocalDisk implements Disk {
 
   /** Returns a path for a temporary file, which the next start deletes. */
   Path createScratchPath(String suffix) {
+    return resolvePath(createScratchName(suffix));
+  }
+
+  /** Like {@link #createScratchPath}, but relative to the data directory. */
+  String createScratchName(String suffix) {
     createDirectory(SCRATCH_DIRECTORY);
-    return resolvePath(SCRATCH_DIRECTORY + "/" + scratchFileCount.incrementAndGet() + suffix);
+    return SCRATCH_DIRECTORY + "/" + scratchFileCount.incrementAndGet() + suffix;
   }
 
   /** File names may come from a peer during checkpoint transfer, so none may leave the root. */

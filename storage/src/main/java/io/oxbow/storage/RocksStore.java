@@ -147,12 +147,15 @@ final class RocksStore implements KeyValueStore {
   public List<String> createCheckpoint(String directory) {
     disk.delete(directory);
     disk.createDirectory(Disk.getParent(directory));
+    // After a crash, RocksDB's staging directory beside the target would pin replaced table files.
+    String scratchPath = disk.createScratchName("");
     runNative(
         () -> {
           try (Checkpoint checkpoint = Checkpoint.create(database)) {
-            checkpoint.createCheckpoint(disk.resolvePath(directory).toString());
+            checkpoint.createCheckpoint(disk.resolvePath(scratchPath).toString());
           }
         });
+    disk.rename(scratchPath, directory);
     disk.syncDirectory(Disk.getParent(directory));
     return disk.listFiles(directory);
   }

@@ -1,0 +1,40 @@
+package io.oxbow.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.DiskFile;
+import io.oxbow.storage.KeyValueStore;
+import io.oxbow.storage.LocalDisk;
+import io.oxbow.storage.StoreBatch;
+import io.oxbow.storage.StoreOptions;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class BackupsTest {
+  @Test
+  void damagedTableFileLeavesTheBackupIncomplete(@TempDir Path directory) {
+    try (Disk source = LocalDisk.open(directory.resolve("data"));
+        Disk backup = LocalDisk.open(directory.resolve("backup"));
+        KeyValueStore store = source.openStore("state", StoreOptions.forSiteNode())) {
+      StoreBatch batch = new StoreBatch();
+      batch.put(new byte[] {1}, new byte[100]);
+      store.write(batch);
+      String table =
+          store.createCheckpoint("checkpoint").stream()
+              .filter(name -> name.endsWith(".sst"))
+              .findFirst()
+              .orElseThrow();
+      try (DiskFile file = source.openFile("checkpoint/" + table)) {
+        file.write(20, new byte[] {(byte) ~file.read(20, 1)[0]});
+      }
+
+      assertThatThrownBy(() -> Backups.writeBackup(source, "checkpoint", backup))
+          .isInstanceOf(DamagedDataException.class);
+      assertThat(backup.exists("manifest")).isFalse();
+    }
+  }
+}

@@ -69,6 +69,9 @@ final class RaftCore {
 
   private long commitIndex;
 
+  /** Granting a vote restarts the election timeout in Raft, but not in MicroRaft. */
+  private long nextPreVoteMillis = Long.MIN_VALUE;
+
   RaftCore(MemberContext context, MetadataFile metadata, EntryLog log, Listener listener) {
     this.context = context;
     this.log = log;
@@ -278,6 +281,9 @@ final class RaftCore {
 
   private void finishCall() {
     persistence.throwIfFailed();
+    if (node.state().leader() != null) {
+      scheduler.resetElectionTimeout();
+    }
     listener.onRaftStateChanged();
   }
 
@@ -313,6 +319,9 @@ final class RaftCore {
     }
 
     private void sendVoteRequest(String peer, int term, boolean isPreVote) {
+      if (isPreVote && context.getMonotonicMillis() < nextPreVoteMillis) {
+        return;
+      }
       // The library counts a candidate's own vote even if its log has removed it from the voters.
       if (log.getLatestMembership().getVotersList().contains(context.name())) {
         LogPosition last = log.getLastPosition();
@@ -328,6 +337,9 @@ final class RaftCore {
     }
 
     private void sendVoteResponse(String peer, int term, boolean granted, boolean isPreVote) {
+      if (granted && !isPreVote) {
+        nextPreVoteMillis = context.getMonotonicMillis() + context.settings().leaderTimeoutMillis();
+      }
       listener.sendVoteResponse(
           peer,
           VoteResponse.newBuilder()

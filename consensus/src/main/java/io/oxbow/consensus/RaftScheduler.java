@@ -1,5 +1,6 @@
 package io.oxbow.consensus;
 
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderBackoffResetTask;
@@ -19,9 +20,15 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
   /** MicroRaft takes time 0 for "no heartbeat yet", so its clock starts well after that. */
   private static final long START_MILLIS = 3_600 * MILLIS_PER_SECOND;
 
+  private static final int MAX_ELECTION_TIMEOUT_DOUBLINGS = 3;
+
   private final MemberContext context;
   private final Runnable afterTimer;
   private final long originMillis;
+
+  /** The terms in which this member has been a candidate since it last knew a leader. */
+  private int candidacyCount;
+
   private boolean closed;
 
   RaftScheduler(MemberContext context, Runnable afterTimer) {
@@ -50,6 +57,8 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
   /**
    * Adds up to half of the delay as jitter, which separates rival candidates. Drops the task that
    * ends a follower's backoff, which turns MicroRaft's sender off in favour of {@link LogSender}.
+   * Doubles the timeout of each further candidacy, since votes that wait for a busy disk would
+   * otherwise always arrive a term late.
    */
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
@@ -57,8 +66,15 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
       return;
     }
     long delayMillis = unit.toMillis(delay) * context.getHeartbeatMillis() / MILLIS_PER_SECOND;
+    if (task instanceof LeaderElectionTimeoutTask) {
+      delayMillis <<= Math.min(candidacyCount++, MAX_ELECTION_TIMEOUT_DOUBLINGS);
+    }
     long jitterMillis = context.environment().getRandom().nextLong(delayMillis / 2 + 1);
     context.raftLoop().schedule(delayMillis + jitterMillis, () -> runTimer(task));
+  }
+
+  void resetElectionTimeout() {
+    candidacyCount = 0;
   }
 
   void close() {

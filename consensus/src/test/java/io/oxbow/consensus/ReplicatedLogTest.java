@@ -1,5 +1,7 @@
 package io.oxbow.consensus;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.oxbow.consensus.TestGroup.SMALL_LIMITS;
 import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,6 +58,26 @@ class ReplicatedLogTest {
     group.restartWithEmptyDisk(group.getFollowers().getFirst());
     group.commitEverywhere(5);
     assertThat(group.awaitLeader().getLeaderTerm()).isEqualTo(term);
+  }
+
+  /** The delay stands for the syncs of a term and a vote on a busy disk as well. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 300})
+  void slowVotesElectALeaderWithinFewTerms(int delayMillis) {
+    for (long seed = 1; seed <= 5; seed++) {
+      TestGroup group = TestGroup.startFive(seed, SMALL_LIMITS);
+      TestMember leader = group.awaitLeader();
+      long term = leader.getLeaderTerm();
+      List<String> followers = group.getFollowers();
+      for (String first : followers) {
+        for (String second : followers) {
+          group.simulation.getNetwork().setDelayMillis(first, second, delayMillis);
+        }
+      }
+      group.getNode(leader.getName()).crash();
+
+      assertThat(group.awaitLeader().getLeaderTerm()).isLessThan(term + 10);
+    }
   }
 
   @Test

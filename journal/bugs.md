@@ -33,7 +33,7 @@ had ended. Ending the fault now releases them; the timeout is unchanged.
 | `simulate`, seed 109676 at commit bc2a5d4; `RebuildTest` | One bad disk stopped two commit members | A bit flipped in a checkpoint that was being served. Chunk checksums are computed from the damaged file, so the receiver installed it. | The receiver verifies the store's own checksums first, and the sender then verifies its copy ([repair.md](repair.md)). |
 | Code review; `RebuildTest` | With 100 kB/s links and 500 kB commands, the group never committed | Heartbeats waited behind a batch for longer than the leader timeout, and each new term sent the batch again. | Arriving bytes of the leader's message count as a heartbeat, and are answered. |
 | Code review; `RebuildTest` | The only member of a group set a damaged log aside and went on without its entries | A sole voter is admitted without reports. | It refuses to start, and asks for a backup. |
-| `torture`, 30 minutes, seed 105338734317121 | `hq is not ready after 120 s` after a member's disk was emptied | Nothing had been truncated, so the member executed the group's whole history: 50 s at an age of 473 s, 103 s at 805 s. | A member that is far behind fetches a checkpoint if its state is small in comparison. |
+| `torture`, 30 minutes, seed 105338734317121 | `hq is not ready after 120 s` after a member's disk was emptied | Nothing had been truncated, so the member executed the group's whole history: 50 s at an age of 473 s, 103 s at 805 s. | A member that is far behind fetches a checkpoint if its state is small in comparison. The first threshold, 16,384 entries, was too high for that run; it is 1,024. |
 | `torture` logs: three terms within 0.5 s; `ReplicatedLogTest` | With votes that take 600 ms to come back, no leader was ever elected | See [library-review.md](library-review.md#microraft-09). | A voter waits before it campaigns, and a candidate's timeout doubles. |
 | Code review; `BackupsTest` | A backup of a damaged store looked valid | Its manifest's checksums were computed from the damaged file. | The store's own checksums are verified first. |
 | Code review; `RetentionTest` | The verdicts of a removed replica set never expired | The sweep visited only the sets in the catalog. | It also finds sets in the store. |

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
  * the Raft loop.
  */
 final class CatchUp {
-  /** Fewer entries than this many times the pending limit are always executed. */
-  private static final int MIN_SKIPPED_PENDING_LIMITS = 4;
+  /** Up to the pending limit divided by this, entries are always executed. */
+  private static final int PENDING_LIMIT_DIVISOR = 4;
 
   /** Copying this much state takes about as long as executing one small entry. */
   private static final long STATE_BYTES_PER_ENTRY = 16 << 10;
 
-  private static final int OPTIONAL_ATTEMPT_COUNT = 3;
+  private static final int OPTIONAL_ATTEMPT_COUNT = 8;
 
   private final MemberContext context;
   private final MetadataFile metadata;
@@ -137,8 +137,7 @@ final class CatchUp {
   private void considerCheckpoint(long entryCount) {
     if (choiceMade
         || isReplacingState()
-        || entryCount
-            <= (long) MIN_SKIPPED_PENDING_LIMITS * context.settings().maxPendingEntries()) {
+        || entryCount <= context.settings().maxPendingEntries() / PENDING_LIMIT_DIVISOR) {
       return;
     }
     choiceMade = true;

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Checkpoint transfer in both directions, on links and a loop of its own so that it never delays
@@ -24,6 +26,8 @@ final class CheckpointTransfers {
     /** The incoming directory holds the synced state at {@code base}. */
     void onCheckpointFetched(LogBase base);
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointTransfers.class);
 
   /** The leader's checkpoint is the most recent one, and one failure may be the link's. */
   private static final int LEADER_ATTEMPT_COUNT = 2;
@@ -96,6 +100,8 @@ final class CheckpointTransfers {
     if (peer == null) {
       return;
     }
+    LOG.info(
+        "{} asks {} for a checkpoint at index {} or later", context.name(), peer, minimumIndex);
     fetching = true;
     incomingIndex = null;
     FetchListener listener = new FetchListener(++fetchId);
@@ -161,6 +167,7 @@ final class CheckpointTransfers {
       fetching = false;
       failedFetchCount = base == null ? failedFetchCount + 1 : 0;
       if (base != null) {
+        LOG.info("{} has verified the checkpoint at index {}", context.name(), base.getIndex());
         host.onCheckpointFetched(base);
       }
     }

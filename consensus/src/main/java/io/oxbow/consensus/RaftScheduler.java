@@ -1,9 +1,9 @@
 package io.oxbow.consensus;
 
-import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderBackoffResetTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;

@@ -22,7 +22,7 @@ class RebuildTest {
   private static final ConsensusSettings SLOW_TRANSFER =
       new ConsensusSettings(1_000, 0, 0, 1_024, 0, 1_024, 4_096, 16, 8, 100, 200);
 
-  /** Nothing is truncated, and a member is far behind at 64 entries. */
+  /** Nothing is truncated, and a member is far behind at 5 entries. */
   private static final ConsensusSettings FULL_LOG =
       new ConsensusSettings(1_000, 1 << 30, 3_600_000, 1_024, 0, 1_024, 4_096, 16, 8, 256, 1 << 20);
 

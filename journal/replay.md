@@ -7,13 +7,14 @@ Every commit that lands ahead of the tail invalidates it in principle. Redoing t
 kept arriving during its 250 s). The view also shares an event loop with requests, and a day's tail does not fit in memory.
 
 Goals: ten times the tail for at most twelve times the CPU, up to 4,000,000; no replay when nothing conflicts; at most 2 s stale at 400,000.
-**The second is met. The other two are missed at the benchmark's defaults:** CPU grows 13 to 40 times, and the view is 8 to 18 s stale.
+The first design met only the second. [The second design](#second-design-cheap-commits) meets the first too, and the third on disjoint keys.
+**Staleness on a hot key is still missed at half a core.**
 
-All figures are from `bench replay` on a shared 32-core AMD EPYC virtual machine with SerialGC. The load average was 10 to 14 for the first
+The figures of the first design are from `bench replay` on a shared 32-core AMD EPYC virtual machine with SerialGC. The load average was 10 to 14 for the first
 table and 25 to 115 for the rest, so wall-clock figures are pessimistic and CPU figures include contention for caches. They need repeating on an
 idle machine.
 
-## Design
+## First design
 
 Alternatives in this table were rejected by reasoning, not built.
 
@@ -56,7 +57,7 @@ with the real executor, under heavier load:
 
 At this size, not spilling saves 17 to 25%, which does not justify 110 to 180 MB more.
 
-## Results
+## Results of the first design
 
 Defaults: 60,000 commits/s, half a core. Ranges are of three runs; the rest are single runs. No run had a violation.
 
@@ -84,10 +85,54 @@ Defaults: 60,000 commits/s, half a core. Ranges are of three runs; the rest are 
 - A call of 64 steps took 0.5 to 1.0 ms at p99 at load 40. Maxima of 12 to 26 ms there are unexplained: preemption, collections and closing a
   scratch file are all candidates.
 
-## What would close the gap
+## Second design: cheap commits
 
-- Staleness on a hot key is two passes. The executor alone takes about 1 µs per write, so two passes over 400,000 on half a core are 1.6 s before
-  any bookkeeping, which now adds about 3 µs. A pass needs most of a core as well as cheaper steps.
-- A committed write costs three index descents per key: its change, its flags and its removal. Dropping a committed prefix in bulk, with an index
-  per segment of the tail, would remove them, at the price of merging indexes in reads.
-- Index pages are never merged. After the disjoint drain of 400,000, the 20,000 writes accepted meanwhile held 103 MB of pages.
+An idle machine did not change the picture: 176 s (disjoint) and 99 s (hot key) at 4,000,000. The algorithm was linear and the layout was not. A
+committed write cost three B+ tree descents per key, each a random page load once the tree outgrew the cache.
+
+**Roofline.** Removing a disjoint write must read about 340 bytes of nodes in tail order and probe a hash table for two keys: about 0.3 µs at
+10 GB/s and one overlapped memory miss per key. A replay must run the executor, which takes 0.85 to 1.5 µs with `Write.wrap`
+([evaluator.md](evaluator.md)).
+
+| Cost | Change | Rejected by reasoning |
+| --- | --- | --- |
+| Finding a key | A hash table on the heap, in 256 parts so that a resize is short | Hash pages in the page cache: extendible hashing has no bound under colliding keys |
+| Deleting from the ordered index | A B+ tree per generation, never deleted from, with liveness in a byte array | Merged sorted runs: fewer seeks per scan, but rewriting during the drain. No ordered index: the first scan would sort the tail |
+| Changes of keys that only committed writes use | Remove the committed writes first, and skip such changes | |
+| One comparison per committed write in a chain | The last committed output becomes the key's observed base, compared once | |
+| Size-class pages, which `free` had to load and dirty | Bump allocation per kind of object, counts outside the pages, 16 KiB pages | Keys and inputs inside each write's record: denser, but a large record is copied for each reader |
+| A treap for the visit queue | A binary heap with a slot for its first element | |
+
+These six went in together (cf0a7ec), and their separate gains were not measured. Drain CPU seconds
+of `disjoint`, single runs on three CPUs of a busy machine unless marked:
+
+| Version | 40,000 | 400,000 | 4,000,000 |
+| --- | --- | --- | --- |
+| First design | 0.44 | 5.46 | 176 (idle machine) |
+| cf0a7ec | 0.07 | 0.81 | |
+| The same, idle machine, six runs | 0.055-0.070 | 0.68-0.80 | |
+| Look-ups of changes in a branch-free batch of 64, three runs | 0.075-0.088 | 0.79-0.86 | 10.0, under a profiler |
+| Batched hash removals, and a bit set of empty scratch files (8d3f3df) | 0.080 | 0.73 | 7.55 |
+
+At 4,000,000 the profile had given the hash removals 10% and the search for an empty scratch file 9%, with closing it. The batch of look-ups shows
+no gain at 400,000 by itself.
+
+Failed attempts and wrong guesses, at 400,000:
+
+- The estimate for a committed write was 0.5 µs, and it is 1.8. The profile is flat: about 150 field accesses through the page table, and caches that
+  go cold between frames 20 ms apart.
+- `sun.misc.Unsafe` in place of `MemorySegment`, whose checks are visible in profiles: 0.77 against 0.78 s on disjoint keys, and 4.2 against 4.5 s
+  of staleness on the hot key. Not worth an API that is being removed.
+- SerialGC with a 16 MB young generation, as on a site, in place of ZGC: 2.9-4.2 against 3.3-4.2 s of staleness, six runs each on an idle machine.
+- Appends hardly gained, 5 µs against 6 to 8. The executor is 36% of one, and the insertion in the ordered index 32%.
+
+## The miss: staleness on a hot key
+
+A frame that arrives just after a pass has begun waits for that pass and its own. At half a core and c µs per replay, the first takes 0.8c seconds,
+and the second nearly as long, so 2 s needs c of at most 1.3. That is the executor alone. A replay now takes about 3 µs, of which the executor with
+`Write.wrap` is 40 to 45%, page loads and evictions 5%, and the rest flat bookkeeping. No layout can meet the target at this share of a core. What could:
+
+- Not executing. A write that only adds to a number could record the range of inputs for which its outcome holds, and a chain could be shifted by the
+  difference without a replay. That needs the evaluator to track linear arithmetic.
+- Compiling procedures to JVM classes, and keeping bound arguments between the executions of one write.
+- More of a core. A site runs the first 500 ms of each pass unpaced, which the benchmark does not.

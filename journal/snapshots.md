@@ -42,7 +42,7 @@ receiver discards such chunks.
 | Ingest table files | Atomic, but overlapping rounds must be merged first, and the Java writer has no range deletion. |
 | Redo from the staging log, with a marker in the store | Chosen. Views keep the snapshot from before the marker. |
 
-Only the last was built. For 2,000,000 records of 60 bytes (14.1 bytes each on the wire), three runs,
+At first only the last was built. For 2,000,000 records of 60 bytes (14.1 bytes each on the wire), three runs,
 the last two with C1 only as on a site node:
 
 | Step | Seconds |
@@ -55,6 +55,37 @@ the last two with C1 only as on a site node:
 That adds up to 1.20-1.23 times the transfer time, with a whole core for the installation. It is not
 an end-to-end measurement. Ingestion costs 0.55-0.73 µs a record against 1.1-1.3 µs here, so it is the
 next step if a site's share of a core makes installation too slow.
+
+## End to end: the estimate left out two nodes
+
+`bench snapshot` (1,000,000 records, 5.5 s on the wire) measured 1.74. The estimate above counts one
+node, but a site is current when all three are. The other two were offered a snapshot only after the
+first had installed it, which put a second scan, copy and installation after the link.
+
+On an idle 32-core machine, with the last two rows alternating:
+
+| Version | Heal, s | Ratio | Second node installs after the first by |
+| --- | --- | --- | --- |
+| Before (one earlier run) | | 1.74 | |
+| Table files written while chunks arrive, and ingested (3b13688) | 8.01, 7.94, 8.38 | 1.45, 1.44, 1.52 | 1.9-2.4 s |
+| That, and chunks relayed to the site's other nodes (519fb97) | 6.04, 6.05, 6.10 | 1.10, 1.10, 1.11 | Under 0.04 s |
+
+The foreground limits held in all six runs. The relay costs a little latency, since three nodes now
+work at once: acknowledgement p99 went from 5.4-6.1 to 6.0-7.0 ms, and read p99 from 3.5-3.7 to
+4.2-4.6 ms.
+
+- The objections to ingestion were both avoidable. Overlapping rounds need no merge if each is
+  ingested in turn, and a replaced range is deleted by an ordinary batch before its file. The staging
+  log is still the redo log, so no stored format changed.
+- A file per batch, which the store already offered, would put about 30 files in level 0, where a
+  site's store slows writes at 20. This was reasoned, not measured. The store got a streaming writer.
+- The relay holds the last 4 MiB of chunks in memory. Serving peers from the staging log would also
+  cover a late one, but the installation deletes that log. A late peer fetches its gaps afterwards.
+- Only a transfer from the commit group is relayed. Otherwise two nodes could offer each other a
+  transfer that neither has, and refuse the uplink meanwhile.
+- Ending a relay with an existing refusal would either discard the peer's staged chunks or close a
+  link that acknowledgements need. `WITHDRAWN` does neither. An older node takes it for a refusal.
+- A transfer that is resumed after a crash writes its table files during the installation.
 
 ## The miss: finding few changes
 
@@ -70,3 +101,17 @@ routine sweep would scan the whole store; one row holds 8 KiB of keys.
 between attempts, and crashes at random disk operations. Four planted bugs each fail its default 60
 seeds: ignoring the tombstone horizon, dropping deletions, not raising the horizon after a full
 range, and not redoing an interrupted installation.
+
+With ingestion, `SnapshotFaultTest` passed 1,500 seeds, and with the relay the whole-cluster simulator
+passed 200 new ones (910000 on) with 4,039 installations.
+
+Before `TruncatedLogTest`, no test on real processes measured log sizes or interrupted a transfer on
+purpose. It runs one scenario with 64 KiB of retention, and a scanner that writes throughout:
+
+| Clause | Observed in one run |
+| --- | --- |
+| Log disk use levels off on every node | After 1, 2 and 3 MiB of overwrites, the largest Raft log had 100, 79 and 100 KB, feed log 62, 60 and 62 KB, site commit log 150 KB each time, and connected tentative log 34, 52 and 34 KB |
+| Writes in flight at the cut | 7 had committed without a verdict at the site; all 637 writes got theirs, in order |
+| Writable, with the tail intact | After each fault, new writes were acknowledged, and each node's view had every one exactly once |
+| Link cut, death of the sender, crash of the receiver, second truncation | Chunks arrived again after each, and before any node had installed. The cut and the crash resumed from staged chunks |
+| Deletions stay deleted | 64 during the outage and 64 during the transfer; all three nodes had exactly the 2,048 expected records |

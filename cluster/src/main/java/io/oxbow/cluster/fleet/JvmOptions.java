@@ -24,11 +24,9 @@ public final class JvmOptions {
   private static final List<String> SITE =
       List.of(
           "-XX:+UseSerialGC",
-          "-Xms24m",
+          "-Xms32m",
           "-Xmx4g",
-          // The young generation follows the old one, which grows only under batches or a drain.
-          "-XX:NewSize=8m",
-          "-XX:MaxNewSize=64m",
+          "-Xmn16m",
           // Loading classes would otherwise cause a full collection under the first load.
           "-XX:MetaspaceSize=64m",
           "-XX:MinHeapFreeRatio=30",

@@ -12,7 +12,7 @@ public final class HeapLimiter {
   private static final long SLACK_BYTES = 64 << 20;
 
   /** Garbage that accumulates slowly is collected sooner, since those pauses are rare. */
-  private static final long SLOW_SLACK_BYTES = 8 << 20;
+  private static final long SLOW_SLACK_BYTES = 16 << 20;
 
   private static final long SLOW_INTERVAL_MILLIS = 300_000;
 

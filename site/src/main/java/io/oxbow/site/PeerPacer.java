@@ -11,18 +11,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A reply needs one disk besides this node's, so one peer gets everything at once. Any other
  * that has no clients gets batches, which spares both ends most of their messages and syncs. If a
- * reply waits for longer than the hedge delay, all peers get everything.
+ * reply waits for longer than the hedge delay, all peers get everything; while that is common, they
+ * get each write at once.
  */
 final class PeerPacer {
   private static final long BATCH_INTERVAL_MILLIS = 50;
 
-  /**
-   * A hedge that was needed lengthens the delay by {@code HEDGE_STEP}, and one that was not
-   * shortens it by a tenth of that. So an overloaded site hedges for one reply in ten, not for all.
-   */
-  private static final double HEDGE_STEP = 0.25;
+  /** Above this share of late replies, the machines are busy, and the faster peer must count. */
+  private static final double MAX_LATE_RATIO = 0.1;
 
-  private static final double MAX_HEDGE_FACTOR = 3;
+  /** The weight of one wait in the moving share of late replies. */
+  private static final double LATE_RATIO_WEIGHT = 1.0 / 32;
 
   /** What a peer is sent in one round. */
   enum Mode {
@@ -43,7 +42,7 @@ final class PeerPacer {
   private EventLoop.@Nullable Timer hedgeTimer;
   private boolean hedgeDue;
   private boolean relayRequested;
-  private double hedgeFactor = 1;
+  private double lateRatio;
   private long nextBatchMillis;
   private Mode batchedMode = Mode.NOTHING;
 
@@ -76,7 +75,9 @@ final class PeerPacer {
     long nowMillis = clock.getMonotonicMillis();
     if (relayRequested || (hedgeDue && replyWaiting)) {
       batchedMode = Mode.EVERYTHING;
-    } else if (nowMillis >= nextBatchMillis || hedgeDelayMillis == 0) {
+    } else if (nowMillis >= nextBatchMillis
+        || hedgeDelayMillis == 0
+        || (replyWaiting && lateRatio > MAX_LATE_RATIO)) {
       batchedMode = Mode.REGULAR;
     } else {
       batchedMode = Mode.NOTHING;
@@ -87,12 +88,11 @@ final class PeerPacer {
       nextBatchMillis = nowMillis + BATCH_INTERVAL_MILLIS;
     }
     if (replyWaiting && hedgeTimer == null && hedgeDelayMillis > 0) {
-      hedgeTimer =
-          mainLoop.schedule(Math.round(hedgeFactor * hedgeDelayMillis), this::handleHedgeTimeout);
+      hedgeTimer = mainLoop.schedule(hedgeDelayMillis, this::handleHedgeTimeout);
     } else if (!replyWaiting && hedgeTimer != null) {
       hedgeTimer.cancel();
       hedgeTimer = null;
-      hedgeFactor = Math.max(1, hedgeFactor - HEDGE_STEP / 10);
+      lateRatio -= LATE_RATIO_WEIGHT * lateRatio;
     }
   }
 
@@ -116,7 +116,7 @@ final class PeerPacer {
   private void handleHedgeTimeout() {
     hedgeTimer = null;
     hedgeDue = true;
-    hedgeFactor = Math.min(MAX_HEDGE_FACTOR, hedgeFactor + HEDGE_STEP);
+    lateRatio += LATE_RATIO_WEIGHT * (1 - lateRatio);
     onHedgeDue.run();
   }
 }

@@ -65,10 +65,26 @@ Four simultaneous runs of `bench replay --tail 400000` checked the compiled code
 Higher thresholds for C1 saved 6 MB alone, and nothing on top of its inlining limits. A young generation that starts at 8 MB and may grow saved 7 MB on a
 peer, but grew on the accepting node, which ended at 157 MB.
 
+## Batches one after another
+
+Eight clients' batches used to take the loop in turn, 25 ms for each round, and left the rebase 0.2 ms of it. Nothing committed at the node during the measurement: the
+rate was that of a growing tail. Now one batch runs at a time (`AcceptanceQueue`), it yields to a running rebase, and at most three are parsed (`BatchGate`).
+Two alternating rounds on 8 virtual CPUs of a shared machine, which also differ by the new view and by [site-live-cost.md](site-live-cost.md):
+
+| | `d8013a7` | `2d80783` |
+| --- | --- | --- |
+| Single writes/s | 11,700; 11,000 | 13,100; 15,000 |
+| Batched writes/s | 62,300; 44,300 | 54,100; 61,700 |
+| Frames applied meanwhile | None | All |
+| Peak memory, MB | 465; 446 | 307; 319 |
+
+The main loop is the limit: it is busy or stopped by the collector 90 to 99% of the time, and the driver uses half a core. A batched write costs it 13 µs: execution 34%
+(10 points of that store reads), validation 14%, the view 18%, compression 6%. The collector adds 3.5 µs. The wrong guess was that waiting parsed batches were most of what it
+copies: the gate took only a sixth off its time. Default inlining limits, huge pages and a young generation of up to 96 MB each changed the batched rate by less than the
+spread between runs. One run reached 19,000 single writes/s, with that larger young generation; it was not repeated.
+
 ## What is left
 
-- The view alone costs a batched write about 7 µs, above the whole budget. Every write that is appended during a rebase is visited by it, and reads
-  the store again if it read the old prefix.
 - Young collections stop the accepting node for 10 to 20% of the time under batches. A batched write allocates about 5 kB, and no line of code more than 8% of that.
 - Sockets and HTTP are 45% of a single write. A second thread for them would raise that rate by at most 1.8 times, and would add two thread switches to every
   acknowledgement on nodes that have a fraction of a core. It was not built.

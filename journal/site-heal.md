@@ -27,5 +27,41 @@ and `bench steady --sites 1 --parts capacity`:
 It saves memory and 22 s of compilation per node, and loses 30% of the heal speed and 40% of the capacity. Limiting the server compiler's inlining
 got most of the saving without the loss ([site-capacity.md](site-capacity.md)).
 
+## Replays, frames and the collector
+
+**Roofline.** A backlog write needs, on each node, its removal from the view and about one store write: 2 to 3 µs. The nodes of cut sites used 15 to 17 µs of all threads
+in a 5 s heal, and more the longer the heal took, because each rebase replayed the writes on shared records again and the next began at once.
+
+`bench storm --sites 12 --cut-sites 5 --backlog 400000`, alternating on a 32-core machine. Both commits have the cheaper removal of [replay.md](replay.md). They differ by
+the changes below, those of [site-live-cost.md](site-live-cost.md), and one change to the commit pipeline (`45f7eda`). No run had a violation, and none held the foreground limits.
+
+| | `519fb97` | `2d80783` |
+| --- | --- | --- |
+| Time that the virtual CPUs waited for the host, s | 352, 1, 11 | 9, 1, 3 |
+| Heal, s | 12.6, 8.2, 9.4 | 7.4, 6.4, 6.5 |
+| Replays, millions | 5.1, 5.5, 5.6 | 0.67, 0.58, 0.59 |
+| CPU-seconds of cut sites | 138, 110, 126 | 78, 75, 73 |
+| CPU-seconds of connected sites | 55, 37, 45 | 30, 26, 27 |
+| Acknowledgement p99, ms | 47, 17, 25 | **35, 21, 28** |
+| Read p99, ms | 31, 12, 16 | **25, 15, 21** |
+| Largest cut node, MB | 313-317 | 359-362 |
+| Largest connected node, MB | 160-163 | 153-157 |
+
+| Change | Gain by itself |
+| --- | --- |
+| A rebase waits 50 µs for each replay of the previous one, at most 1 s | With three cut sites and the old removal, in two runs: 7.2 and 7.1 s on a peer's main loop before, 5.7 and 5.5 s after |
+| Four times that wait at a node without reads or writes | Not measured apart |
+| Frames wait in proportion to the tail, and a batch writes each record once | The store thread: 0.82 s before, 0.55 to 0.67 s after, in one run |
+| Queued changes are flat bytes (`ChangeList`) | With the row above, collection pauses fell from 0.21-0.28 s to 0.13-0.21 s |
+
+Latency got worse in the two quiet rounds. Two changes were suspected and undone after `2d80783`; their effect on p99 has not been confirmed on a quiet machine.
+
+- The hedge delay grew under load ([site-live-cost.md](site-live-cost.md)).
+- The young generation started at 8 MB and was meant to grow under load. It saved a connected node 7 MB, but the collector's logs show that it did not grow during a drain.
+  The heap reached 80 MB in place of 50, close to a full collection. It is fixed at 16 MB again.
+
+**What is left.** A cut node now uses about 12 µs per backlog write, live load included. A third of that is the optimizing compiler, which meets the drain's code for the
+first time: 350 methods and 1.4 s, once in a process's life.
+
 **Not built.** When a rebase commits most of the tail, building a new view from the rest is cheaper than removing writes one by one. It needs two
 views that both take appends, and twice the memory.

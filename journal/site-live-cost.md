@@ -24,8 +24,9 @@ It is flat. On the accepting node's main loop, 35% is optimized code, 24% the ke
 | The optimizing compiler starts at a quarter of the default counts | During a storm, connected nodes used 21 to 29% less than those of a site with the defaults and a 13% higher rate. That run scaled the first compiler's counts too, which cost up to 4 MB |
 
 **Batches for the third node** give up the choice of the faster of two peers. A reply that has waited for `site.hedge_delay_millis` therefore sends
-everything to all peers. With a fixed 3 ms, an overloaded site (acknowledgement p50 10 ms) hedged most writes and saved less than half as much, so the delay adapts, up
-to three times the setting. A failure leaves the third node up to 150 ms behind, so a node also relays everything when it, or its peer, gets a first client.
+everything to all peers. The first design lengthened that delay on an overloaded site, to keep the saving. That was the wrong trade: the storm's acknowledgement
+p99 rose ([site-heal.md](site-heal.md)). Now, while more than one wait in ten is late, all peers get each write at once, and only frames stay batched. Its effect on p99 is not confirmed.
+A failure leaves the third node up to 150 ms behind, so a node also relays everything when it, or its peer, gets a first client.
 The longest wait with a killed or paused node was 216 and 215 ms, against 214 and 210 ms before; 200 ms of that is the client's failover timeout.
 `site.hedge_delay_millis=0` is the earlier design.
 
@@ -40,6 +41,12 @@ The longest wait with a killed or paused node was 216 and 215 ms, against 214 an
 | Less inlining and fewer loop optimizations | The compiler's time fell by 25 to 50%, and the main loop's rose by about as many seconds |
 | A 200 µs scheduler slice (`sched_setattr`) for the main loop and the sync thread | Run-queue wait in a storm was between 20% lower and 35% higher than at the other sites. Not worth a native call |
 | The same, with compiler, store and compaction threads at nice 10 | Acknowledgement p99 14.9 ms, against 13.3 ms with the slice alone and 16.5 ms with neither, in single runs |
+
+## Cold start
+
+With 23 nodes on 8 busy virtual CPUs, acknowledgements and verdicts took up to 14 s for the first 20 s of load, and recovered as the code was compiled. Clients failed
+over 1,032 times, which multiplies the load on the cold nodes. That resembles the slow start in [fleet.md](fleet.md), but is not shown to be its cause. No wait of that length
+was found in the site's uplink logic. Whether the lower compiler thresholds make such a start worse was not measured.
 
 ## What is left
 

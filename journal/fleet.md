@@ -44,7 +44,21 @@ The audit took a failed request for an empty page, and the pattern is that of id
 - All 23 are at five nodes of the replaced machine, and are the audit's first requests to each: one at three nodes, all ten at two.
 - There are none at its four nodes that scanners prefer, or at the three others of cut sites, which the heal watcher polls. The driver had been using those connections since the fault.
 
-The audit now repeats a request that gets no response. The history does not record why a request failed, and the run was not repeated, so this is likely and not proven.
+That was a guess from the pattern, since the history did not record why a request failed. It was then reproduced on one machine, with two sites on run 7's build. A pause of 1.5 s made one site's scanners
+fail over to its second node and return, which left idle connections there. That node's machine was then killed and restarted empty, behind a relay that kept the old connections silent and reset each at its next use.
+
+| Driver | Old connections | Resets during the audit | Violations |
+| --- | --- | --- | --- |
+| `9700c9c`, as in run 7 | Silent | Not counted | **10**: all ten sessions that the audit asked that node for. None at the preferred node of the same machine |
+| `9700c9c` | Closed at the kill | | 0, so the rebuilt node does have the verdicts |
+| `751c691`, which repeats the request | Silent | 24 | 0 |
+| `66577aa`, which records each failure | Silent | 55, each in the history as "Connection reset by peer" | 0 |
+
+Two more runs of the last two drivers also had no violation, but did not count resets; the one that recorded failures had none, so it showed nothing.
+
+The first fix was incomplete. In a rehearsal on five small machines, a replaced machine left 105 dead connections to one node, the audit gave up after its 100 attempts, and the run had **1** violation, now with the reset
+as its cause. Since `e5070dc` the audit closes a node's idle connections after a failure. In run 11 below, it had one reset at each of ten nodes of the replaced machine, and every repeated request returned the verdicts.
+Run 7's own history cannot be examined again for the cause.
 
 ## Open
 

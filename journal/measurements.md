@@ -19,3 +19,28 @@ Single runs at `8096bdf`, with no violation in any run whose check finished.
 
 `commit` with all five members and the driver on 16 CPUs of a machine that other work was using, single runs: `standard` with 40 sites and 16,000,000 writes made 433,000 verdicts/s, and `reservations`
 with a 2 GiB cache 419,000. Both cost 6.8 µs per write and member, with a live p99 of about 250 ms.
+
+## The cost of TLS
+
+`bench storm --sites 12 --cut-sites 5 --backlog 400000` at `d8013a7`, alternately without and with `--secure`. No violation. The first run waited 245 CPU seconds for its host, and the others 19 to 52.
+
+| | Plaintext | TLS |
+| --- | --- | --- |
+| Heal time, s | 15.68, 11.41, 12.07 | 11.89, 14.01, 12.37 |
+| Node CPU while healing, s | 340, 275, 292 | 288, 328, 305 |
+| CPU of the whole run, with start-up and the check, s | 1,462, 1,271, 1,304 | 1,412, 1,486, 1,499 |
+| Acknowledgement p99, ms | 31, 23, 45 | 22, 39, 24 |
+| Upload per write, bytes | 23.4 | 23.5 |
+| Largest connected site node, MB | 158, 158, 162 | 187, 185, 192 |
+| Largest cut site node, MB | 312, 311, 312 | 336, 336, 341 |
+
+## Thirty minutes of torture
+
+| Build | Seed | CPUs | Result |
+| --- | --- | --- | --- |
+| `d8013a7` | 105338734317121 | 5, shared with builds | **Failed.** A commit member that was wiped at 1,403 s was not ready 120 s later |
+| `b6a1617` | The same | 3, saturated by other work | **Failed** in the same way after a wipe at 917 s, and was stopped at 1,420 s |
+
+An empty member executed the whole retained Raft log, so its recovery grew with the group's age. In the first run, the next fault came 28, 41, 50, 103 and 100 s after the wipes at 120, 261, 473, 805 and 1,099 s.
+A three-minute run cannot show this. `b6a1617` fetched a checkpoint only from 16,384 entries behind, which the second run had probably not reached; `4a2d864` lowered that to 1,024.
+The first run's history has 790,786 writes. It ends without the final audit, so 34 acknowledged writes have no verdict in it; the checker found nothing else.

@@ -73,7 +73,7 @@ def find_violation(class_directory: str, max_seed: int) -> tuple[str, str] | Non
 def main() -> int:
     bugs = {bug["name"]: bug for bug in tomllib.loads(BUGS_FILE.read_text())["bug"]}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", help="the bugs to plant; default: all but known misses")
+    parser.add_argument("names", nargs="*", help="the bugs to plant; default: all")
     parser.add_argument("--max-seed", type=int, default=500, help="default: %(default)s")
     arguments = parser.parse_args()
     if unknown_names := sorted(set(arguments.names) - set(bugs)):
@@ -81,8 +81,7 @@ def main() -> int:
 
     subprocess.run([ROOT / "oxbow", "--help"], check=True, stdout=subprocess.DEVNULL)
     missed_count = 0
-    default_names = [name for name, bug in bugs.items() if not bug.get("known_miss")]
-    for name in arguments.names or default_names:
+    for name in arguments.names or bugs:
         with tempfile.TemporaryDirectory(prefix="oxbow-planted-") as directory:
             compile_bug(bugs[name], directory)
             violation = find_violation(directory, arguments.max_seed)

@@ -50,7 +50,9 @@ final class FaultInjector {
     SUBSCRIPTION_CHANGE,
     POWER_LOSS_AFTER_ACKNOWLEDGEMENT,
     DISK_LOSS_AFTER_ACKNOWLEDGEMENT,
-    DISK_LOSS_IN_BARE_MAJORITY
+    DISK_LOSS_IN_BARE_MAJORITY,
+    POWER_LOSS_AFTER_TRUNCATION,
+    LAGGING_PEER
   }
 
   private final SimulatedCluster cluster;
@@ -145,10 +147,7 @@ final class FaultInjector {
           scheduleRepair(name, () -> repairNode(node));
         }
       }
-      case SLOW_DISK -> {
-        node.setBackgroundDelayMillis(random.nextInt(5, 300));
-        scheduleRepair(name, () -> node.setBackgroundDelayMillis(0));
-      }
+      case SLOW_DISK -> slowDisk(node);
       case SLOW_REPLAY -> {
         // Rebases then overlap with requests, entries and frames.
         siteNodes.forEach(
@@ -182,6 +181,8 @@ final class FaultInjector {
       case POWER_LOSS_AFTER_ACKNOWLEDGEMENT -> cutPowerAfterAcknowledgement(siteNodes);
       case DISK_LOSS_AFTER_ACKNOWLEDGEMENT -> loseDiskAfterAcknowledgement(siteNodes);
       case DISK_LOSS_IN_BARE_MAJORITY -> loseDiskInBareMajority();
+      case POWER_LOSS_AFTER_TRUNCATION -> siteNodes.forEach(this::cutPowerAfterTruncation);
+      case LAGGING_PEER -> reconnectLaggingPeer(node, siteNodes);
       case SUBSCRIPTION_CHANGE -> {
         if (!node.getSite().equals(Catalog.HEADQUARTERS)) {
           administrator.putSite(node.getSite(), random.nextBoolean());
@@ -198,6 +199,47 @@ final class FaultInjector {
     scheduleRepair(
         siteNodes.toString(), () -> nodes.forEach(node -> node.setBackgroundDelayMillis(0)));
     runAfterAcknowledgement(siteNodes, _ -> nodes.forEach(this::cutPower));
+  }
+
+  /** Whatever replaces a deleted log segment must have been durable before the deletion. */
+  private void cutPowerAfterTruncation(String name) {
+    SimulatedNode node = simulation.getNode(name);
+    node.getDisk().crashAfterDeletion(".log", random.nextInt(1, 6));
+    scheduleRepair(name, () -> repairNode(node));
+  }
+
+  /**
+   * A node misses commits, and then tentative writes that follow them. It gets both at once from
+   * its peers, and its slow disk delays the commits more.
+   */
+  private void reconnectLaggingPeer(SimulatedNode node, List<String> siteNodes) {
+    network.isolate(List.of(node.getName()));
+    scheduleUnlessStopped(
+        random.nextInt(500, 2500),
+        () -> {
+          isolateNodes(siteNodes);
+          scheduleUnlessStopped(
+              random.nextInt(100, 1000),
+              () -> {
+                slowDisk(node);
+                siteNodes.forEach(peer -> network.heal(node.getName(), peer));
+              });
+        });
+  }
+
+  private void slowDisk(SimulatedNode node) {
+    node.setBackgroundDelayMillis(random.nextInt(5, 300));
+    scheduleRepair(node.getName(), () -> node.setBackgroundDelayMillis(0));
+  }
+
+  private void scheduleUnlessStopped(long delayMillis, Runnable step) {
+    simulation.schedule(
+        delayMillis,
+        () -> {
+          if (!stopped) {
+            step.run();
+          }
+        });
   }
 
   /** No node reaches another, so only the disk that is lost can hold the write. */

@@ -93,7 +93,8 @@ final class RandomSettings {
         4 * liveWindowBytes,
         drawLimit(1000, defaults.backlogTotalBytes()),
         drawLimit(200, defaults.commandBytes()),
-        drawLimit(16 << 10, defaults.commandMemoryBytes()),
+        // The lower range splits single entries, while the site's next blocks are in flight.
+        drawLimit(random.nextBoolean() ? 2 << 10 : 16 << 10, defaults.commandMemoryBytes()),
         minPipelineBytes,
         16L * minPipelineBytes,
         defaults.targetLatencyMillis());

@@ -41,6 +41,7 @@ final class SimulatedScanner {
   private final String session;
   private final Caller caller;
   private final ContendedWorkload workload;
+  private final ExclusiveRecords exclusiveRecords;
   private final boolean roaming;
   private final int nodeSwitchPercent;
   private final int meanPauseMillis;
@@ -69,6 +70,7 @@ final class SimulatedScanner {
     this.roaming = roaming;
     caller = new Caller("user-" + session, "credential-" + session, Role.SCANNER, Caller.ANY_SITE);
     workload = new ContendedWorkload(random, session);
+    exclusiveRecords = new ExclusiveRecords(getOwnPartition(), workload.getExclusivePrefix());
     nodeSwitchPercent = random.nextBoolean() ? 2 : 40;
     meanPauseMillis = random.nextInt(20, 150);
     scheduleNextStep();
@@ -79,6 +81,14 @@ final class SimulatedScanner {
    */
   void stopIssuing() {
     issuing = false;
+  }
+
+  String getSite() {
+    return site;
+  }
+
+  ExclusiveRecords getExclusiveRecords() {
+    return exclusiveRecords;
   }
 
   boolean isFinished() {
@@ -170,6 +180,9 @@ final class SimulatedScanner {
           !exclusive && sequence > 1 && random.nextInt(8) == 0
               ? List.of(Math.max(1, sequence - random.nextLong(1, 6)))
               : List.of();
+      if (exclusive) {
+        exclusiveRecords.recordWrite(sequence, operation);
+      }
       writes.add(
           WriteRequest.createCall(session, sequence, operation.procedure(), operation.arguments())
               .withRequires(requires));
@@ -202,7 +215,10 @@ final class SimulatedScanner {
     String node = getNodeName();
     RequestContext context = createContext();
     this.<List<WriteResult>>sendRequest(
-        (service, responder) -> service.submitWrites(context, submissions, waitMillis, responder),
+        (service, responder) -> {
+          recordPossibleDeferral(context.token(), firstSequence, service.getStatus().csn());
+          service.submitWrites(context, submissions, waitMillis, responder);
+        },
         results -> {
           for (int index = 0; index < results.size(); index++) {
             switch (results.get(index)) {
@@ -215,6 +231,18 @@ final class SimulatedScanner {
           }
         },
         refusal -> handleWriteRefusal(node, firstSequence, refusal));
+  }
+
+  /**
+   * A node that lacks a committed predecessor defers the next write, if the token shows that
+   * verdict.
+   */
+  private void recordPossibleDeferral(SessionToken sentToken, long firstSequence, long nodeCsn) {
+    for (SessionToken.Mark mark : sentToken.marks()) {
+      if (nodeCsn < sentToken.csn() && mark.verdictSequence() >= firstSequence - 1) {
+        exclusiveRecords.recordPossibleDeferral(mark.verdictSequence() + 1);
+      }
+    }
   }
 
   private void handleAcknowledgement(WriteStatus status) {
@@ -291,6 +319,7 @@ final class SimulatedScanner {
 
   private void handleVerdict(WriteStatus status, boolean isRetryResponse) {
     recorder.recordVerdict(status, isRetryResponse);
+    exclusiveRecords.recordVerdict(status.sequence(), status.csn());
     seenCsn = Math.max(seenCsn, status.csn());
     if (status.sequence() == verdictSequence + 1) {
       verdictSequence++;

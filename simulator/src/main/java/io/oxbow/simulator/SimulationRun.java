@@ -103,6 +103,9 @@ public final class SimulationRun {
     }
 
     List<SimulatedScanner> scanners = createScanners();
+    SimulatedObserver observer =
+        new SimulatedObserver(
+            cluster, recorder, scanners.subList(0, scanners.size() - ROAMING_SCANNER_COUNT));
     FaultInjector faults = new FaultInjector(cluster, recorder, administrator, trace);
     simulation.runFor(FAULT_PHASE_MILLIS);
     trace.accept("all faults end");
@@ -115,6 +118,7 @@ public final class SimulationRun {
                 administrator.isIdle()
                     && scanners.stream().allMatch(SimulatedScanner::isFinished)
                     && hasConverged(recorder.getHighestVerdictCsn()));
+    observer.stop();
     if (converged) {
       simulation.getNodes().forEach(this::recordDigests);
       scanners.forEach(SimulatedScanner::fetchLastVerdictAnywhere);

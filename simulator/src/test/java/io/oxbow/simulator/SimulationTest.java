@@ -25,6 +25,7 @@ class SimulationTest {
         List.of(
             "verdicts",
             "exclusive_reads",
+            "observer_reads",
             "replica_digests",
             "disk_losses",
             "digest_matches",

@@ -31,6 +31,8 @@ public final class SimulatedDisk implements Disk {
   private Runnable crashListener = () -> {};
   private long capacityBytes = UNLIMITED_BYTES;
   private long operationsUntilCrash;
+  private @Nullable String deletionSuffix;
+  private long operationsAfterDeletion;
   private long syncCount;
   private boolean nextSyncFails;
   private boolean poweredOff;
@@ -58,6 +60,12 @@ public final class SimulatedDisk implements Disk {
     operationsUntilCrash = operationCount;
   }
 
+  /** Calls {@link #crashAfterOperations} once a file is deleted whose name has {@code suffix}. */
+  public void crashAfterDeletion(String suffix, long operationCount) {
+    deletionSuffix = suffix;
+    operationsAfterDeletion = operationCount;
+  }
+
   /** Makes the next sync of a file throw, and lose that file's unsynced writes. */
   public void failNextSync() {
     nextSyncFails = true;
@@ -71,6 +79,7 @@ public final class SimulatedDisk implements Disk {
   /** Cancels a pending crash, a pending sync failure and the capacity limit. */
   public void clearFaults() {
     operationsUntilCrash = 0;
+    deletionSuffix = null;
     nextSyncFails = false;
     capacityBytes = UNLIMITED_BYTES;
   }
@@ -179,6 +188,10 @@ public final class SimulatedDisk implements Disk {
     if (exists(path)) {
       countOperation();
       getDirectory(Disk.getParent(path)).changeEntries(entries -> entries.remove(getName(path)));
+      if (deletionSuffix != null && path.endsWith(deletionSuffix)) {
+        deletionSuffix = null;
+        crashAfterOperations(operationsAfterDeletion);
+      }
     }
   }
 

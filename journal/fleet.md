@@ -66,5 +66,5 @@ Run 7's own history cannot be examined again for the cause.
 - Live bytes in flight count against the backlog's budget, which stayed near its 1 MiB minimum because the pipeline's latency was above its 40 ms target. A slow group can therefore still starve backlog.
 - For some seconds after a new fleet's load starts, a few sites wait up to 23 s for verdicts. The JVMs are still compiling then, but the cause was not established.
 - An acknowledgement crosses the 3 ms network twice, on site machines that are half busy. How much of its p99 is the product's was not separated.
-- Rebuilding a commit member runs at 19 MB/s.
+- Rebuilding a commit member ran at 19 MB/s; [rebuild.md](rebuild.md) has what changed since.
 - The data-size runs used the build of run 4, before the key filter, which reads the store's keys in the background after a restart.

@@ -54,13 +54,17 @@ the changes below, those of [site-live-cost.md](site-live-cost.md), and one chan
 | Frames wait in proportion to the tail, and a batch writes each record once | The store thread: 0.82 s before, 0.55 to 0.67 s after, in one run |
 | Queued changes are flat bytes (`ChangeList`) | With the row above, collection pauses fell from 0.21-0.28 s to 0.13-0.21 s |
 
-Latency got worse in the two quiet rounds. Two changes were suspected and undone after `2d80783`; their effect on p99 has not been confirmed on a quiet machine.
+Latency got worse in the two quiet rounds. Two changes were suspected and undone after `2d80783`; that is not confirmed to help. Two alternating rounds
+of a five-site storm on 8 overloaded CPUs gave a p99 of 57 and 54 ms with them undone, and 44 and 49 ms before. A quiet machine has to decide.
 
 - The hedge delay grew under load ([site-live-cost.md](site-live-cost.md)).
 - The young generation started at 8 MB and was meant to grow under load. It saved a connected node 7 MB, but the collector's logs show that it did not grow during a drain.
   The heap reached 80 MB in place of 50, close to a full collection. It is fixed at 16 MB again.
 
-**What is left.** A cut node now uses about 12 µs per backlog write, live load included. A third of that is the optimizing compiler, which meets the drain's code for the
+**What is left.** A write that must be inserted out of order, as after a failover, waits for the running rebase, which takes seconds under a tail of millions. The flat
+changes let one rebase hold more commits than before, which may lengthen that wait.
+
+A cut node now uses about 12 µs per backlog write, live load included. A third of that is the optimizing compiler, which meets the drain's code for the
 first time: 350 methods and 1.4 s, once in a process's life.
 
 **Not built.** When a rebase commits most of the tail, building a new view from the rest is cheaper than removing writes one by one. It needs two

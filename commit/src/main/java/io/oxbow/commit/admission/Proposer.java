@@ -26,7 +26,7 @@ final class Proposer {
    * shares one exchange of Raft messages and one sync. At a fixed interval, a large fleet would
    * produce rounds faster than they execute, and their queue would use up the backlog's budget.
    */
-  private static final int ROUNDS_IN_FLIGHT = 6;
+  private static final int ROUNDS_IN_FLIGHT = 5;
 
   /** A round's commands have no site in common, so members speculate them in parallel. */
   private static final int COMMANDS_PER_LIVE_ROUND = 8;

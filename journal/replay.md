@@ -126,6 +126,40 @@ Failed attempts and wrong guesses, at 400,000:
 - SerialGC with a 16 MB young generation, as on a site, in place of ZGC: 2.9-4.2 against 3.3-4.2 s of staleness, six runs each on an idle machine.
 - Appends hardly gained, 5 µs against 6 to 8. The executor is 36% of one, and the insertion in the ordered index 32%.
 
+## Results of the second design
+
+At 8d3f3df with the defaults, on three CPUs of a busy machine, both shapes running at the same time. Ranges are of three runs, and textbook figures of
+one. Growth is of the medians. No run had a violation.
+
+| Shape | Tail | CPU s | Growth | Replays | Stale s | Textbook: CPU s | Stale s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Disjoint | 40,000 | 0.067-0.112 | | 0 | 0.003-0.009 | 0.36 | 0.66 |
+| Disjoint | 400,000 | 0.79-0.83 | 10.1 | 0 | 0.008-0.018 | 4.8 | 9.5 |
+| Disjoint | 4,000,000 | 8.4-9.1 | 11.1 | 0 | 0.02-0.28 | not run | |
+| Hot key | 40,000 | 0.34-0.52 | | 41,000-68,000 | 0.3-0.9 | 0.36 | 0.56 |
+| Hot key | 400,000 | 3.1-3.5 | 7.8 | 0.8-1.1 million | 4.0-5.2 | 3.4 | 7.2 |
+| Hot key | 4,000,000 | 34.8-34.9 | 10.1 | 9.8-10.8 million | 36-41 | not run | |
+
+- The first disjoint step is close to the limit: one of the three pairs grew 12.2 times, and cf0a7ec grew 9.8 to 14.5 times on an idle machine.
+- The hot key's CPU time is half of the drain's length, because the view now keeps up with the commits and spends the rest of its share on
+  replays. Its growth shows only that. Staleness is the figure that measures its cost.
+- With `--cpu-share 1`, the hot key at 400,000 was 2.0, 2.3 and 3.1 s stale.
+
+`bench long-tail`, single runs with all processes on three CPUs, so the times say little. The two builds also differ in the site and the commit group.
+
+| Build | Backlog | Site node, peak MB | Restart s | Heal s | Site's CPU s during healing |
+| --- | --- | --- | --- | --- | --- |
+| d8013a7 | 400,000 | 375 | 25 | 36 | 40 |
+| 8d3f3df | 400,000 | 353 | 27 | 31 | 33 |
+| 8d3f3df | 12,000,000 | 1,630 | 149 | 298 | 385 |
+
+- A restart shows no gain. It executes every write again, and its profile is flat: 56% execution with its reads, 31% recording it.
+- During the long drain the view took a third of a node's CPU time, and about half of that was page loads and evictions. Replays of shared records are
+  sparse, and unlinking an access dirties its treap neighbors far ahead in the tail. Smaller pages would suit both, and were not tried.
+- **That run failed `AlwaysWritable`**: four writes waited 15 to 16 s, partly while a profiler was attached to one node. It gave no wrong answer. Rebases
+  of 560,000 commits took about 12 s each. A session's writes wait while a rebase inserts one of its writes, which may be the cause; it was not
+  reproduced.
+
 ## The miss: staleness on a hot key
 
 A frame that arrives just after a pass has begun waits for that pass and its own. At half a core and c µs per replay, the first takes 0.8c seconds,

@@ -1,21 +1,27 @@
 # Planted bugs
 
 A simulator that passes proves little until it has been seen to fail. `simulator/planted-bugs/run.py` applies each substitution of
-`bugs.toml` to a temporary copy, and runs seeds from 1 until one fails. Ten of the fifteen bugs are caught. The seeds are those of the commit
-"Aim faults at acknowledgements and at bare majorities"; any later change to the nodes or the simulator changes them.
+`bugs.toml` to a temporary copy, and runs seeds from 1 until one fails. All fifteen bugs are caught. The seeds are those of the commit
+"Add a reader without a token, and two aimed faults, to the simulator", where they pass without the bug; any later change to the nodes or the
+simulator changes them. Seeds ran in parallel, so each is the first that reported, and not always the lowest.
 
 | Bug | Seed | First violation |
 | --- | --- | --- |
 | `acknowledge-before-sync` | 1 | `AcknowledgedWriteSurvives` |
 | `one-disk-counts-as-replicated` | 1 | `AcknowledgedWriteSurvives` |
-| `vote-from-old-disk` | 2 | A site's digest differed from a majority of the commit group |
-| `skip-duplicate-check` | 1 | `SessionGuarantees` |
-| `ignore-session-token` | 1 | `SessionGuarantees` |
-| `drop-deletion-from-snapshot` | 2 | `AtMostOnce`: a read returned a deleted record |
-| `reuse-origin-id` | 24 | `ExactlyOneVerdict` |
-| `miss-a-replay` | 2 | `ConsistentView` |
-| `keep-stale-speculative-execution` | 1 | `IdenticalPrefix` |
-| `ignore-requires` | 1 | `SerialExecution` |
+| `vote-from-old-disk` | 77 | `CommitIsDurable` |
+| `skip-duplicate-check` | 1 | `ConsistentView` |
+| `ignore-session-token` | 16 | `SessionGuarantees` |
+| `drop-deletion-from-snapshot` | 16 | A site's digest differed from a majority of the commit group |
+| `reuse-origin-id` | 124 | `ConsistentView`; seeds 1 to 120 miss it |
+| `miss-a-replay` | 16 | `ConsistentView` |
+| `keep-stale-speculative-execution` | 16 | `ConsistentView`, on a commit node |
+| `ignore-requires` | 76 | `SerialExecution` |
+| `truncate-commit-log-before-flush` | 76 | A node restarted behind a CSN that it had published |
+| `publish-verdicts-before-overlay` | 18 | `ConsistentView` |
+| `skip-peer-block-base-check` | 26 | `ConsistentView` |
+| `skip-upload-block-base-check` | 76 | `ConsistentView`, on a commit node |
+| `latest-read-without-read-index` | 16 | `CommitIsDurable` |
 
 ## What the misses taught
 
@@ -23,18 +29,22 @@ With faults at random times only, the first three bugs each passed 20 seeds. The
 injector now also cuts power, or empties a disk, at the moment of an acknowledgement, and empties one disk of a bare majority. All three then
 failed within two seeds.
 
-These are not caught yet, so `bugs.toml` marks them `known_miss`, and `run.py` plants them only by name. The reasons come from reading the code.
+The last five of the table then still passed 20 to 100 seeds. These additions were made for them. They went in together, so only the upload's
+was seen to be necessary by itself.
 
-| Bug | Seeds tried | Likely reason |
+| Bug | Why it was missed | Addition |
 | --- | --- | --- |
-| `truncate-commit-log-before-flush` | 100 | The flush is the next task of the same loop, so power must fail between the two. `CsnMonitor` was added for this bug, and has not seen it. |
-| `publish-verdicts-before-overlay` | 100 | A rebase takes almost no simulated time, and the checker models tentative reads only of records that one session writes. |
-| `skip-peer-block-base-check` | 24 | It needs a peer that lacks commits while it receives the entries that follow them. |
-| `skip-upload-block-base-check` | 20, before the aimed faults | `commit_skipped_blocks` was 0 in 60 seeds: the leader closes its upload links when its term ends, so no gap reached the check. |
-| `latest-read-without-read-index` | 24 | It needs a deposed or lagging member to answer just after another has reported a verdict. |
+| `truncate-commit-log-before-flush` | Power must fail between two tasks of one loop. | A power loss a few disk operations after a segment is deleted. |
+| `publish-verdicts-before-overlay` | A scanner's token makes a node wait until the faulty view has passed. | `SimulatedObserver` reads a session's own records without a token, from any node of its site. |
+| `skip-peer-block-base-check` | The same, and it needs a peer that lacks commits while it receives the entries that follow them. | The observer, and a fault that reconnects a lagging node with a slow disk to a site that is cut off. |
+| `skip-upload-block-base-check` | A gap arises only if a command's memory budget splits an entry while the next block is in flight. | Budgets from 2 KiB. With 16 KiB or more, 24 seeds missed it. |
+| `latest-read-without-read-index` | No client sent `latest` reads straight to a member that was cut off. | The observer does. |
 
-The second miss showed that requests almost never arrived during a rebase. A `SLOW_REPLAY` fault now stretches rebases over up to seconds. Whether
-that catches the planted bug was not established; its run timed out.
+The observer's check was wrong twice, and correct code failed it. A node that lags accepts a write on the token's word and defers it, so later writes
+run without it. The first correction exempted views below the token's CSN, and about 2% of seeds still failed: the gap lasts until the deferred
+write itself commits. The check now skips those views, and [guarantees.md](../docs/guarantees.md#not-promised) states the gap.
+
+`reuse-origin-id` is now the weakest catch. A fault that restarted an isolated node on an old disk did not catch it in 60 seeds, and was dropped.
 
 ## Fuzzing
 

@@ -61,6 +61,13 @@ final class Replica implements AutoCloseable {
   private @Nullable Pass pass;
   private boolean cleaning;
 
+  /**
+   * Whether the last rebase left its insertions to one of their own. A session cannot write while a
+   * rebase inserts its writes. Commits can keep a rebase of a long tail, and its cleanup, running
+   * for seconds, while insertions are usually near the tail's end.
+   */
+  private boolean insertionsDeferred;
+
   /** The entry that the node is accepting, which never outlives a task of the loop. */
   private final List<Write> openWrites = new ArrayList<>();
 
@@ -201,6 +208,17 @@ final class Replica implements AutoCloseable {
    */
   boolean step(int stepBudget, LongPredicate mayPublishCsn) {
     sessions.evictIdleSessions();
+    if (pass == null
+        && insertionsDeferred
+        && !publishedVector.dominates(tail.getReceivedVector())) {
+      // The rebase would start by finishing the cleanup, with its sessions already blocked.
+      if (cleaning) {
+        var _ = appendReceivedEntries(stepBudget);
+        cleaning = !view.stepCleanup(stepBudget);
+        return true;
+      }
+      beginRebase(null);
+    }
     // Commits go first, so that entries which they cover are not executed at all.
     FrameApplier.Batch batch = pass == null ? applier.takeBatches(mayPublishCsn) : null;
     if (batch != null) {
@@ -271,8 +289,11 @@ final class Replica implements AutoCloseable {
       runner.setCatalog(target.getCatalog());
     }
     List<Rebase.Insertion> insertions = new ArrayList<>();
-    VersionVector insertedVector = collectInsertions(target, insertions, removals);
+    boolean defersInsertions = batch != null && tail.getWriteCount() > maxInsertionCount;
+    VersionVector insertedVector =
+        defersInsertions ? VersionVector.EMPTY : collectInsertions(target, insertions, removals);
     if (batch != null || !insertedVector.isEmpty()) {
+      insertionsDeferred = defersInsertions;
       pass = new Pass(batch, insertedVector);
       view.beginRebase(
           new Rebase(

@@ -45,7 +45,9 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
     IDLE,
     /** The frames received so far are being applied, so that the store has one known position. */
     DRAINING,
-    TRANSFERRING
+    TRANSFERRING,
+    /** The store has the snapshot, and the commit log has yet to restart from it. */
+    INSTALLED
   }
 
   private record ViewRequest(long minimumCsn, CompletableFuture<StateView> future) {}
@@ -192,6 +194,7 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   @Override
   public void onInstalled(Position installed) {
+    state = State.INSTALLED;
     storeLoop.execute(
         () -> {
           CommittedPrefix prefix = CommittedPrefix.load(store.openView());
@@ -250,7 +253,7 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
   /** Leaves the source. An installation that has begun goes on. */
   private void stopReceiving() {
     sourceLink = null;
-    if (state == State.DRAINING || receiver.stopTransfer()) {
+    if (state == State.DRAINING || (state == State.TRANSFERRING && receiver.stopTransfer())) {
       endWithoutSnapshot();
     }
   }

@@ -18,9 +18,10 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The retained committed log. For each flushed generation it holds the coalesced chunks of every
- * changed partition, and a directory of them, so a subscriber reads only its own partitions. A
- * second, small log lists the generations, so opening does not scan the chunks.
+ * The retained committed log. For each flushed generation it holds the chunks of every changed
+ * partition, and a directory of them, so a subscriber reads only its own partitions. A key may
+ * recur in a later chunk, which then has the newer version. A second, small log lists the
+ * generations, so opening does not scan the chunks.
  *
  * <p>The flush loop changes it, and any thread may read it. Every call may block on the disk.
  */

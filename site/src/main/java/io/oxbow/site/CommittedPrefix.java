@@ -1,6 +1,7 @@
 package io.oxbow.site;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.PartitionSet;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
@@ -14,6 +15,7 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.service.CommittedReads;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,7 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
   private final Catalog catalog;
   private final VersionVector vector;
   private final RejectionIndex rejections;
+  private final Map<SessionKey, Long> verdictSequences = new HashMap<>();
 
   /** Some of the runs that the last frames brought. */
   private final Map<SessionKey, VerdictRun> recentRuns;
@@ -127,6 +130,23 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
 
   SetReader getSetReader() {
     return new SetReader(state, setRecords);
+  }
+
+  /** Returns whether this prefix holds a rejection of the write. Main loop only. */
+  boolean isRejected(SessionKey session, long sequence) {
+    if (!rejections.mayBeRejected(session, sequence)) {
+      return false;
+    }
+    // A seek past the session's last run skips every run that the store has gained since this
+    // prefix, so one for each write of a draining tail would take quadratic time.
+    if (verdictSequences.size() >= RejectionIndex.MAX_SESSION_COUNT) {
+      verdictSequences.clear();
+    }
+    if (sequence > verdictSequences.computeIfAbsent(session, this::readVerdictSequence)) {
+      return false;
+    }
+    Verdict verdict = getSetReader().findVerdict(session, sequence);
+    return verdict != null && verdict.outcome() == Outcome.CONFLICT;
   }
 
   long readVerdictSequence(SessionKey session) {

@@ -11,7 +11,6 @@ import io.oxbow.engine.WriteExecutor;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.replication.Dependencies;
-import io.oxbow.replication.Verdict;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.LinkedHashMap;
@@ -63,11 +62,7 @@ final class TentativeRunner implements WriteRunner {
     ByteReader input = new ByteReader(key.getKeyBytes());
     SessionKey session = SessionKey.wrap(input.readBytes());
     long sequence = input.readVarint();
-    if (!prefix.getRejections().mayBeRejected(session, sequence)) {
-      return null;
-    }
-    Verdict verdict = prefix.getSetReader().findVerdict(session, sequence);
-    return verdict != null && verdict.outcome() == Outcome.CONFLICT ? REJECTED : null;
+    return prefix.isRejected(session, sequence) ? REJECTED : null;
   }
 
   static Rebase.Change createRejectionChange(SessionKey session, long sequence) {

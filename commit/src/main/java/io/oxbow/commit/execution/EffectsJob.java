@@ -27,7 +27,7 @@ final class EffectsJob implements PreparedCommand {
   private final List<Effect> effects = new ArrayList<>();
   private final int[] localityHashes;
 
-  /** Whether the key filter had each key before. If not, the cache has no version of it. */
+  /** Whether the key filter had each key before. If not, no older version needs to be unlinked. */
   private final boolean[] mayBeCached;
 
   EffectsJob(CommitState state, CommandEffects message) {

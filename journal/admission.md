@@ -38,3 +38,12 @@ The best p99 seen was 246 ms, with the members short of CPU and a load average o
   Its gain on real processes was not measured by itself.
 - **Followers reported only after executing something.** When a storm began after an idle period their reports were stale, and the
   leader ignored them as silent. The test failed just as it did without the reports. They now report every 250 ms as well.
+
+## Shares and rounds
+
+Equal shares let the longest backlog finish alone, and one site's blocks execute on one core: the last 2 s of an 11.5 s drain ran at 170,000 writes a second.
+Deficit round robin with a larger quantum would have put that site's blocks next to each other, where they cannot overlap. Start-time fair queuing interleaves them.
+The weight is the backlog over the mean, from 1 to 4, so a short backlog keeps a weight of 1, and a site that overstates its backlog gains a bounded amount.
+
+Backlog used to be proposed whenever a command completed, so most commands had a Raft exchange and a sync of their own. It now leaves with the live lane's rounds.
+[commit-pipeline.md](commit-pipeline.md#second-round-the-leader-executes) has the figures, and those of the latency target. With it, `bench commit` shows a live p99 of 77-116 ms.

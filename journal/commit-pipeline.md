@@ -3,15 +3,15 @@
 ## Problem
 
 The goal is 1,000,000 verdicts/s, also with only three cores for each member. That allows about 3 µs of CPU per write for everything.
-**The goal is missed: a write costs each member 6.8 µs, so five members on 16 CPUs give about 425,000 verdicts/s.** The design, the
-measurements and the next steps follow.
+The second goal is twice PostgreSQL's rate on the same 16 CPUs. The first design cost each member 6.8 µs a write.
+[The second round](#second-round-the-leader-executes) brought that to 3.2 µs, averaged over the members, which is still short of both goals.
 
 ## Decisions
 
 | Decision | Why | Not chosen (argued, not built) |
 | --- | --- | --- |
 | A worker runs a whole command speculatively. The serial stage runs a write again only if a value that it read differs | One execution per write. In the standard workload 0.7-1.3% run again serially | Prefetch only, which executes everything twice. An execution costs about 1 µs, so the serial stage alone would cap the rate near the goal |
-| A command waits for earlier commands of its replica sets before it is speculated, unless its sections are under 2 KiB | One site's blocks share their hot keys, so overlap would be repeated serially | Speculating on top of uncommitted commands. It would lift the one-core limit per site |
+| A command waits for earlier commands of its replica sets before it is speculated, unless its sections are under 2 KiB | One site's blocks share their hot keys, so overlap would be repeated serially | Speculating on top of uncommitted commands, which the second round built |
 | A Bloom filter of all keys answers for new ids | It needs no assumption about their order, and its memory is fixed | Key ranges per partition, which fail for random ids and for decimal counters |
 | While that filter is loading or saturated, a cache miss counts as absent, and all misses are read after the pass | Most misses are new ids, so the guess is right and the reads are batched. The same repair as above fixes a wrong guess: 5-11% extra executions in the reservations, 100% when cold | A read at each miss |
 | The cache is a ring of byte arrays with a chained index | No object per record, eviction without index work, and validation from the bucket alone | A hash map per generation, where an absent key probes all of them |
@@ -115,7 +115,7 @@ At 3.2 µs, one worker would cap the rate at 310,000 a second.
 queued for a worker behind backlog commands, while the serial stage waited for it. Now small sections do not wait, and workers take the earliest
 command. The effect on live latency is not established: at this machine load p99 stayed at 305-1,040 ms, against a limit of 100.
 
-## Result
+## Result of the first round
 
 Single runs of the last version on 16 CPUs, at a load average of 20-45, with no violation. Each member used about 2.9 of its 3.2 CPUs.
 
@@ -126,7 +126,7 @@ Single runs of the last version on 16 CPUs, at a load average of 20-45, with no 
 
 Three workers and two flush threads, to match those CPUs, gave 300,000 reservations a second and a p99 of 196 ms, at a higher machine load.
 
-## Roofline
+## Roofline of the first round
 
 Reservations on a follower with a 2 GiB cache, from per-thread CPU time at a load average near 100. The workers' split is estimated from
 profiles. A limit is the inverse of a cost, so it is computed, not observed.
@@ -148,13 +148,87 @@ profiles. A limit is the inverse of a cost, so it is computed, not observed.
 Twice PostgreSQL on 16 CPUs needs at most 3.2-5.2 µs per member. PostgreSQL executes once and its standbys replay pages. Here five members each
 execute and store, and execution, storage and the serial stage alone take 5.6 µs.
 
-## Next steps, by expected gain
+## Second round: the leader executes
 
-1. **Share speculation.** If each member speculated a fifth of the commands and sent the reads and effects to the others, up to 2.6 of the
-   workers' 3.3 µs would go, less the cost of encoding and decoding them. It was not built.
-2. A rejection stores its whole message, and 39% of the reservations are rejected. Those bytes are copied five times and compressed three times.
-   A template id and the details would shrink the flush, the compaction and the cache's turnover together.
-3. The serial stage visits per-write objects that another core built. If the worker built the verdict runs, with CSNs relative to the command,
-   a command without a changed read would need only validation and installation.
-4. A store read costs about 30 µs, mostly in probes of level 0. The ring evicts stock records to make room for verdicts that nobody reads; a
-   separate ring for verdicts, or values supplied by the site, would avoid most of those reads.
+PostgreSQL 18 spends 32-41 µs of the 16 CPUs on a write, so twice its rate allows 16-20 µs for all five members and the driver. They took 38-40. Tuning every stage
+was estimated to reach 21. Sharing *speculation* was estimated to gain only 0.5 µs a member, because nearly every standard command has a conflict, so each write's reads
+would have to travel too. Sharing the *final* effects needs no validation at all, and it can be a pure optimization: a follower that gets nothing executes.
+
+Reservations on 16 CPUs of a machine whose other 16 were overloaded. These are single runs in order, and the rate of one build varied by up to a factor of two, so the CPU
+time is the better evidence.
+
+| Change | Verdicts/s | µs per write, mean of the members | What moved |
+| --- | --- | --- | --- |
+| Start | 366,000 | 7.9 | |
+| Followers install the leader's effects, and reuse its chunks for the feed and the log | 510,000-536,000 | 4.5-5.0 | A follower's workers 3.8 to 0.5, its sorting 1.2 to 0.8; the leader gains 0.6 for encoding |
+| Weighted shares; no link proxy; live load during the warm-up | 527,000 | 4.8 | Before, the site with the hottest keys finished alone, at 170,000/s for 2 s |
+| Both lanes in rounds; deferred compaction; flush threads at low priority | 567,000 | 4.3 | Compaction, 1.0 µs a member, leaves the run. Three CPUs were still idle |
+| Speculation on top of the site's uncommitted blocks | 736,000 | 3.7 | A trace showed commands waiting 7.5 ms for their predecessor and 11.5 ms for their turn |
+| A 1 GiB cache in place of 512 MiB | 760,000 | 3.5 | Store reads on the leader fell from 0.056 to 0.009 a write |
+| Table files through the C API; one hash for a key; a warm-up as long as the run | 868,000 | 2.9 | Sorting and table files 0.85 to 0.67; compilation about 0.4 to 0.2 |
+
+Three of these change the benchmark and not the product: the proxy, the live load and the longer warm-up.
+
+**Each switch by itself**, on a quiet machine, 16 CPUs, one run each. PostgreSQL gave 318,000, 506,000 and 484,000 between them.
+
+| Variant | Verdicts/s | µs | Live verdict p50, p99, ms |
+| --- | --- | --- | --- |
+| Defaults of that build, with a latency target of 40 ms | 838,000 | 3.4 | 54, 98 |
+| Every member executes (`pipeline.shared_command_bytes`) | 471,000 | 6.5 | 56, 168 |
+| No deferral of compaction; the host was contended in this run | 609,000 | 4.4 | 57, 125 |
+| A latency target of 25 ms | 868,000 | 3.2 | 36, 77 |
+| A target of 200 ms (earlier build, whose defaults gave 724,000 and 54, 214) | 735,000 | 3.9 | 157, 390 |
+| G1 with four threads | 842,000 | 3.1 | 55, 116 |
+| ZGC | 790,000 | 3.5 | 52, 97 |
+
+The target is now 30 ms: on the overloaded machine 25 ms cost a third of the rate, because Raft's own latency used up the budget. G1 stays.
+
+**Deferred compaction is postponed, not saved.** A run of 6,000,000 ends with about 50 files in level 0. PostgreSQL's run likewise ends before its first checkpoint.
+
+**What sharing costs.** On machines of their own it saves the followers' CPU but not the leader's, which does 0.6 µs more and sends each follower another 23-35 bytes a write.
+Followers no longer check the leader's arithmetic on large commands. And a follower's cache holds only what was written, so a new leader starts with more store reads.
+
+**Storage, under sustained load.** One run of 48,000,000 standard writes in 87 s on 12 CPUs, with a variant on each member. It is not the ten minutes that were planned, for lack of disk space,
+and the store stayed at about 2 GB, so it says nothing about deeper levels.
+
+| Follower | µs per write, all threads | Written, MB |
+| --- | --- | --- |
+| Ingestion, levelled (two members) | 2.5, 2.6 | 6,100 |
+| Ingestion, universal | 2.3 | 5,400 |
+| WriteBatch, levelled | 3.1 | 7,700 |
+
+Ingestion stays. So does levelled compaction: universal gains 0.2 µs here, and may need twice the store's size on disk.
+
+**Cold keys**, 4,000,000 of them with 64 MiB of caches: 45,000 verdicts/s, with 87 µs a write in the leader's workers. A quarter of that was waiting for one of two `malloc` arenas, and more
+went to scans between existing neighbours and to 92 deferred files. With 16 arenas, scans only after an absent key, and no deferral while reads are frequent: 78,000/s and 43 µs. A read still costs
+about 30 µs, half of it in the filters of level 0.
+
+**Values supplied by the site were not built.** They would remove those reads. But the site would have to read its own store again at upload, on a fraction of a core; a record would add to the 22 bytes of a write,
+against a limit of 40; and one wrong site could change committed state.
+
+| Failed | Result |
+| --- | --- |
+| Prefetching with unused opaque loads | No effect. Keeping a sum of the loaded values took a follower's serial stage from about 0.5 to 0.4 µs |
+| Touching each speculated write before the serial pass | 483-727 ns a write without, 519-746 with, alternated at random within one run |
+| Tier-4 thresholds twenty times higher | The compiler gains 0.15 µs, and links and Raft lose 0.35 |
+| Compaction threads at low priority | Not separable from noise; deferral was chosen instead |
+
+### Roofline now
+
+Reservations, µs per write, on the quiet machine.
+
+| Stage | Leader | Follower | Limit, writes a second |
+| --- | --- | --- | --- |
+| Decoding and speculation, or decoding the effects | 3.5 | 0.4 | 2,300,000 for eight workers |
+| Serial stage | 0.73 | 0.34 | **1,370,000** |
+| Encoding the effects | 0.66 | | 1,500,000 |
+| Sorting and table files | 0.8 | 0.7 | 2,500,000 for two threads |
+| Raft and links | 0.6 | 0.3 | |
+| Compilation, collection and the rest | 0.7 | 0.5 | |
+| All | 7.0 | 2.2 | **1,140,000 on the leader's 8 cores; 980,000 with five members and the driver on 16 CPUs** |
+
+### Next steps, by expected gain
+
+1. Share the table files too, which needs one generation boundary for all members: about 3 of the 16 µs.
+2. Store a rejection as a template id and its details. Its message is half of all bytes written: about 2 µs, and a new format.
+3. Blocks of 256 KiB halve the cost per command, at the price of latency.

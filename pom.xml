@@ -40,6 +40,8 @@
     <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</test.jvm.options>
     <!-- For every JVM of the system tests; see ClassArchive. It must match the nodes' object headers. -->
     <test.process.options>-XX:SharedArchiveFile=target/processes.jsa -XX:+UseCompactObjectHeaders -Xlog:cds=off,aot=off</test.process.options>
+    <!-- These override the nodes' own options. Short-lived JVMs then compile less, and touch less memory. -->
+    <test.process.overrides>-XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages -XX:MaxNewSize=32m</test.process.overrides>
     <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -XepOpt:NullAway:AnnotatedPackages=io.oxbow -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine -Xep:ArrayRecordComponent:OFF</errorprone.flags>
   </properties>
 
@@ -193,6 +195,7 @@
         <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
         <test.jvm.options />
         <test.process.options />
+        <test.process.overrides />
       </properties>
     </profile>
     <!-- Static checks. They run unless -Dquick is given, as the launcher does to build. -->

@@ -31,6 +31,7 @@
           <runOrder>alphabetical</runOrder>
           <environmentVariables>
             <JAVA_TOOL_OPTIONS>${test.process.options}</JAVA_TOOL_OPTIONS>
+            <_JAVA_OPTIONS>${test.process.overrides}</_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -87,7 +87,7 @@ final class Commands {
       String output = process.inputReader().readAllAsString();
       // The JVM announces the options that pom.xml puts in its environment.
       return new Result(
-          process.waitFor(), output.replaceFirst("\\APicked up JAVA_TOOL_OPTIONS:.*\n", ""), "");
+          process.waitFor(), output.replaceAll("Picked up \\w+_OPTIONS:.*\n", ""), "");
     } finally {
       process.destroy();
     }

@@ -21,10 +21,7 @@ class DemoTest {
   @ParameterizedTest
   @ValueSource(strings = {"demo", "demo --secure"})
   void demoPassesItsChecks(String command) throws Exception {
-    ProcessBuilder demo = createProcess(directory, command);
-    demo.environment()
-        .merge("JAVA_TOOL_OPTIONS", " " + TestClusters.QUICK_START_OPTION, String::concat);
-    Commands.Result result = runProcess(demo);
+    Commands.Result result = runProcess(createProcess(directory, command));
     assertThat(result.output())
         .contains("pallet_held", "merged", "All 7 checks passed")
         .doesNotContain("FAILED");

@@ -31,5 +31,5 @@ With four sessions the importing thread was the limit, at about 2 µs per row an
 every other thread below 25%. Hence the last version. Alternating it with the one before, on 1,500,000 rows at load average 93-146, gave 15.8, 23.5, 17.6 and 26.0 s against 23.0, 21.2, 21.6 and 25.9 s:
 no clear gain while the machine has no idle core.
 
-The goal is missed so far: the best run made 182,000 records/s. The check takes 5 to 8 s on one thread, and cannot overlap the upload without giving up
-"a refused file loads nothing". Parsing on several threads is the next step.
+Those versions missed the goal: the best run made 182,000 records/s. The check took 5 to 8 s on one thread, and cannot overlap the upload without giving up
+"a refused file loads nothing". [interfaces.md](interfaces.md) has the later version, which parses on several threads.

@@ -211,6 +211,7 @@ against a limit of 40; and one wrong site could change committed state.
 | Prefetching with unused opaque loads | No effect. Keeping a sum of the loaded values took a follower's serial stage from about 0.5 to 0.4 µs |
 | Touching each speculated write before the serial pass | 483-727 ns a write without, 519-746 with, alternated at random within one run |
 | Tier-4 thresholds twenty times higher | The compiler gains 0.15 µs, and links and Raft lose 0.35 |
+| Table blocks of 8 or 16 KiB; faster LZ4; no compression | At most 0.1 µs less on the flush threads. The last two made level 0 reach 512 MiB, which starts a compaction whatever the file count |
 | Compaction threads at low priority | Not separable from noise; deferral was chosen instead |
 
 ### Roofline now

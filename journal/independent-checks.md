@@ -1,0 +1,30 @@
+# Independent checks
+
+The simulator and the checker share assumptions with the product. So a separate tester, a model that had not read the source, listed the promises in the requirements and the
+manual, drove 14 real nodes through the HTTP API and the command line with TLS on, and checked the recorded history with its own freight model. Its harness is not in this repository.
+
+| Build | Acknowledged writes | Result |
+| --- | --- | --- |
+| Before 0.1.0, first check | 347,113 | Two defects, both fixed: see [bugs.md](bugs.md#found-on-real-processes) |
+| Before 0.1.0, second check | 85,469 | No lost write, changed verdict or divergence |
+| `b0313bc` | 1,060,613 | No violation |
+
+The last check had five runs, with 63 kills, 29 emptied disks, 29 cuts, 10 pauses and 10 throttled links, and 15 backlogs of 60,000 contended writes with a fault during the drain.
+
+| Promise | Evidence |
+| --- | --- |
+| `AlwaysWritable` | 3,199 probes of ready nodes, 900 of them during cuts. The slowest acknowledgement of a session that changed nodes took 5.1 s |
+| `AcknowledgedWriteSurvives`, `ExactlyOneVerdict` | Every acknowledged write got a verdict, and 7.2 million reports of them agree |
+| `AtMostOnce` | 1,139 writes were acknowledged more than once; 30,440 reads of counters |
+| `CommitIsDurable` | Unique CSNs; 1,438 linearizable reads; an old or empty disk formed no majority |
+| `SerialExecution` | 1,047,969 verdicts equal the model's |
+| `IdenticalPrefix` | 7,178 committed reads and 520 final scans agree in value and version |
+| `SessionGuarantees` | 22,639 checks of read-your-writes, 30,440 of monotonic reads, 121,250 of writes-follow-reads |
+| `ConsistentView` | 11,544 scans keep the invariants of stock and docks |
+| `Convergence` | Five runs of five |
+
+The check found all nine mutations that were planted in its histories. It replaced two probes of the second check, which had expected other than the manual says: a 403 for a release that
+touches a foreign partition, and no session token on a 413 for oversized headers.
+
+It did not cover power loss ([power-loss.md](power-loss.md)), damaged disks, clock jumps, backups, the client libraries, or more than three sites.
+On the same build, simulator seeds 800,001 to 810,080 passed, with 19.7 million verdicts, 209,000 snapshots, 23,000 leader changes and 2.0 million writes on a lone node.

@@ -15,7 +15,7 @@ so small differences mean nothing. The original suite has no valid time: other w
 | One static class-data archive for the system tests' JVMs, trained on the first cluster | One start of eight nodes: 20.2 to 10.8 s. The system tests: 447 to 407 s |
 | Without huge pages, with a young generation of 32 MB and C1 in every JVM of the system tests | Nine test classes: 468 to 418 s, of which 29 s in the storm test, whose nodes had used C2 |
 
-The whole suite took 11 min 41 s after the second change. With two more test classes and a larger default cache it then took 15 min 35 s, before the third change.
+The whole suite took 11 min 41 s after the second change. With two more test classes and a larger default cache it then took 15 min 35 s, before the third change. With it, a fresh clone of `b0313bc` passed in 12 min 41 s.
 
 A cluster's start is flat: class loading, C1, page faults. Raising the compile thresholds fivefold made commit nodes slower.
 No system test runs a node with the optimizing compiler now. `-Dtest.process.overrides=` restores the nodes' own options, and `oxbow torture` and the benchmarks use them.

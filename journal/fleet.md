@@ -1,6 +1,6 @@
 # The whole fleet
 
-905 processes on 80 machines; [docs/capacity.md](../docs/capacity.md) has the setup and the final figures. The machines are 8-core virtual machines, 3 ms apart, with traffic tunnelled in software.
+905 processes on 80 machines; [docs/performance.md](../docs/performance.md) has the setup and the final figures. The machines are 8-core virtual machines, 3 ms apart, with traffic tunnelled in software.
 Their speed differs, and the commit group moved to the less contended ones after run 3. Each run is single, and most contain several changes, so few gains are isolated.
 
 ## Every run
@@ -18,7 +18,7 @@ Their speed differs, and the commit group moved to the less contended ones after
 | 7 | 300, 120 over 60 s | About `9700c9c`, a 2 GiB cache; leader's power loss, a destroyed machine, 72 snapshots | Worst site 117 s; all healed at 162 s | **23** |
 | 8 | 300, 30 flapping | `bc2a5d4`; 210 s at 40,000 writes/s | Verdict p50 110 ms, p99 231 ms | 0 |
 
-No run held the foreground limits. **Not run:** ten minutes of steady load (run 8 is three and a half); a spread storm without faults; an at-once storm with faults, or with the 2 GiB cache.
+No run held the foreground limits. **Not run at this size:** ten minutes of steady load (run 8 is three and a half); a spread storm without faults; an at-once storm with faults; any build after `bc2a5d4`.
 In runs 5 and 6 `wire_bytes_per_write` is too low, because the proxies stop counting when the load ends.
 
 ## What only showed at scale
@@ -60,11 +60,37 @@ The first fix was incomplete. In a rehearsal on five small machines, a replaced 
 as its cause. Since `e5070dc` the audit closes a node's idle connections after a failure. In run 11 below, it had one reset at each of ten nodes of the replaced machine, and every repeated request returned the verdicts.
 Run 7's own history cannot be examined again for the cause.
 
+## Forty sites, after tuning
+
+The machine time that was left did not allow 905 processes again. These runs have 125, at `e5070dc`, with TLS and default settings: five 8-core commit machines, seven 8-core machines with 17 or 18 site nodes each,
+and one 6-core machine for 1,200 sessions at 5,333 writes/s. Each is a single run on a new fleet.
+
+| # | Scenario | Result | Writes checked | Violations |
+| --- | --- | --- | --- | --- |
+| 9 | 16 cut, at once | 10.2 to 17.8 s; 360,000 verdicts/s. The outage was too short for the last 1% of the backlog, which has 6,349,349 writes | 6,973,787 | 0 |
+| 10 | 16 cut, over 60 s | 4.3 to 6.9 s | 7,281,109 | **15** |
+| 11 | 16 cut, at once, with faults | 43 to 88 s | 7,385,415 | **82** |
+| 12 | 4 flapping, for 600 s | Verdict p99 128 ms, acknowledgement p99 37 ms | 3,536,943 | 0 |
+| 13 | Only the warm-up, with 6 load threads in place of 2 | The same stall | 268,053 | **8** |
+
+**A cold fleet stalls when its load starts.** All 105 violations are `AlwaysWritable`: a session waited 15 to 17 s for an acknowledgement, against a limit of 15. In runs 10 and 11 each of these waits began in the first second of
+the warm-up, 75 s before the links returned and before any fault. Runs 9 and 12 had the same stall, and stayed just under the limit. No write was lost and no verdict was wrong.
+The load goes from nothing to its peak on JVMs that have compiled little, and the site machines are over 90% busy. A request times out after 200 ms, and its session fails over and opens new TLS connections, which adds to the load:
+run 13 had 10,839 failovers. The driver itself lagged by 1 to 2 s. In run 11 all nine affected sites were on one of its two event loops, so the first guess was that those loops were the limit. Run 13 refuted that as the whole cause:
+with six loops the driver's machine was 96% busy and the stall was as long. How much is the nodes' and how much the driver's was not separated. The limit and the warm-up were left as they are, and the runs were not repeated.
+
+**The site machines bound the storm.** In run 9 the leader's machine was at most 74% busy and the followers' about 40%, while the site machines were 80 to 95% busy. That, and not the commit group, is why acknowledgement p99 reached 745 ms in one second.
+The same machines were half busy with the live load alone, half of it in the kernel.
+
+**A small snapshot cost a long time.** In run 11 the commit nodes kept 30 s of log, so all 16 sites returned by snapshot. The leader lost power 4 s after the links returned, and a successor led about 1 s later. A machine with 17 site nodes was destroyed at 7 s,
+and its empty replacement started at 48 s; the seven cut sites with a node on it healed at 77 to 88 s. But the other nine took 43 to 84 s, although a snapshot had 20 to 100 KB and one site's logs show it installed within a second. For 30 s no site's tail shrank.
+A node of this build replays its whole tail after any snapshot, which is the suspected cause; it was not profiled. The five slowest of the nine each had a node on the same machine.
+
 ## Open
 
-- The drain is bound by the members' processors, at 18 µs per write in run 6. In run 5's profile of a follower, workers took 43%, compaction 29%, and the serial stage and sorting 7% each.
+- At 300 sites, the drain was bound by the members' processors, at 18 µs per write in run 6. In run 5's profile of a follower, workers took 43%, compaction 29%, and the serial stage and sorting 7% each.
 - Live bytes in flight count against the backlog's budget, which stayed near its 1 MiB minimum because the pipeline's latency was above its 40 ms target. A slow group can therefore still starve backlog.
-- For some seconds after a new fleet's load starts, a few sites wait up to 23 s for verdicts. The JVMs are still compiling then, but the cause was not established.
+- The stall when a cold fleet's load starts, above. At 300 sites it showed as waits of up to 23 s for verdicts.
 - An acknowledgement crosses the 3 ms network twice, on site machines that are half busy. How much of its p99 is the product's was not separated.
 - Rebuilding a commit member ran at 19 MB/s; [rebuild.md](rebuild.md) has what changed since.
 - The data-size runs used the build of run 4, before the key filter, which reads the store's keys in the background after a restart.

@@ -33,3 +33,16 @@ Each run checked 2.1 to 2.2 million writes and found no violation. None held the
 | Largest commit node | 1.6-1.8 GB | 1.1-1.3 GB |
 
 At the baseline the 15 nodes of the cut sites used 54% of the nodes' CPU time, or 40 to 51 µs per backlog write on each node.
+
+## After tuning
+
+The same comparison with `b0313bc`. No run had a violation or held the foreground limits. The median heal time is 6.86 s against 17.15 s, which is 2.5 times as fast.
+
+| Round | Version | CPU wait | Heal | Verdicts/s | Ack p50, p99 | Read p99 | Live verdict p99 | Node CPU while healing |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `baseline` | 113 s | 20.59 s | 98,579 | 8.4, 51 ms | 38 ms | 573 ms | 524 s |
+| 1 | `b0313bc` | 7 s | 7.55 s | 266,309 | 3.8, 25 ms | 20 ms | 200 ms | 158 s |
+| 2 | `baseline` | 8 s | 17.15 s | 118,058 | 6.7, 37 ms | 27 ms | 492 ms | 461 s |
+| 2 | `b0313bc` | 3 s | 6.86 s | 293,017 | 3.9, 25 ms | 18 ms | 201 ms | 152 s |
+| 3 | `baseline` | 3 s | 16.16 s | 125,195 | 6.6, 44 ms | 30 ms | 696 ms | 448 s |
+| 3 | `b0313bc` | 2 s | 6.40 s | 313,881 | 3.7, 52 ms | 34 ms | 261 ms | 143 s |

@@ -86,6 +86,8 @@ The same machines were half busy with the live load alone, half of it in the ker
 and its empty replacement started at 48 s; the seven cut sites with a node on it healed at 77 to 88 s. But the other nine took 43 to 84 s, although a snapshot had 20 to 100 KB and one site's logs show it installed within a second. For 30 s no site's tail shrank.
 A node of this build replays its whole tail after any snapshot, which is the suspected cause; it was not profiled. The five slowest of the nine each had a node on the same machine.
 
+A storm with truncation on one machine later showed quadratic seeks in the rebase after a snapshot. Removing them took it from 24.7 to 13.1 s; run 11 was not repeated.
+
 ## Open
 
 - At 300 sites, the drain was bound by the members' processors, at 18 µs per write in run 6. In run 5's profile of a follower, workers took 43%, compaction 29%, and the serial stage and sorting 7% each.

@@ -40,7 +40,23 @@ with a 2 GiB cache 419,000. Both cost 6.8 µs per write and member, with a live 
 | --- | --- | --- | --- |
 | `d8013a7` | 105338734317121 | 5, shared with builds | **Failed.** A commit member that was wiped at 1,403 s was not ready 120 s later |
 | `b6a1617` | The same | 3, saturated by other work | **Failed** in the same way after a wipe at 917 s, and was stopped at 1,420 s |
+| `67a5fe6` | 264307864796017 | 8 of its own | **Passed.** 1,054 faults, 790,377 writes, no violation. 465 snapshots, 46,694 duplicates, 92,336 lone-node writes and 82 leader changes |
 
 An empty member executed the whole retained Raft log, so its recovery grew with the group's age. In the first run, the next fault came 28, 41, 50, 103 and 100 s after the wipes at 120, 261, 473, 805 and 1,099 s.
-A three-minute run cannot show this. `b6a1617` fetched a checkpoint only from 16,384 entries behind, which the second run had probably not reached; `4a2d864` lowered that to 1,024.
+A three-minute run cannot show this. `b6a1617` fetched a checkpoint only from 16,384 entries behind, which the second run had probably not reached; `4a2d864` lowered that to 1,024. In the third run, the next fault came 6 to 15 s after each of 16 wipes, with no trend.
 The first run's history has 790,786 writes. It ends without the final audit, so 34 acknowledged writes have no verdict in it; the checker found nothing else.
+
+## After tuning
+
+Single runs, with no violation in any that finished. The `replay` figures are of `8d3f3df` and the `snapshot` figures of `519fb97`; see [replay.md](replay.md) and [snapshots.md](snapshots.md).
+
+| Benchmark | Build | Result |
+| --- | --- | --- |
+| `commit`, standard, 120 × 400,000 | `67a5fe6` | 46.74 s; 1,027,026 verdicts/s; 3.5 µs per write and member; 3.97 GB |
+| The same without admission control | `67a5fe6` | 130.33 s; 368,285 verdicts/s; 6.7 µs; 4.01 GB. Members executed 48.9 million writes on average, in place of 9.7 million |
+| `steady`, 12 sites | `67a5fe6` | The peak held the foreground limits. Its capacity figures were lost with the end of the output |
+| `steady --sites 1 --parts capacity` | `b0313bc` | 16,760 single and 64,291 batched writes/s |
+| `storm`, 24 sites, 10 cut | `b0313bc` | 23.45 s, and 21.09 s without admission control. Twice the sites take over three times as long as 5 of 12, and 3.3 times the CPU; the cause was not examined |
+| `long-tail` | `b0313bc` | **Not finished.** The backlog was complete at 269 s and the restart took 76.5 s. A 420 s timeout on the command ended it 74 s into the drain, before the check |
+
+Not measured on these builds: `storm --kill-leader`, and TLS against plaintext.

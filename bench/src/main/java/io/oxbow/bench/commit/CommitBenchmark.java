@@ -10,10 +10,11 @@ import io.oxbow.bench.report.Figure;
 import io.oxbow.bench.scenario.DirectoryTrees;
 import io.oxbow.bench.scenario.LocalSetup;
 import io.oxbow.bench.workload.WorkloadShape;
+import io.oxbow.client.ClientOptions;
 import io.oxbow.cluster.ClusterNames;
-import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
+import io.oxbow.cluster.fleet.KeyDirectory;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.PartitionSet;
 import io.oxbow.engine.RecordKey;
@@ -21,7 +22,9 @@ import io.oxbow.engine.SiteRecord;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.server.config.Topology;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,8 +39,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
 
 /**
  * Drains prepared backlogs into a commit group of real processes. The time runs from the first
@@ -53,7 +56,7 @@ public final class CommitBenchmark {
   private final WriteSources sources;
   private final List<PreparedSite> prepared;
   private final List<RunningSite> sites = new ArrayList<>();
-  private final Histogram liveLatencyMicros = new ConcurrentHistogram(3);
+  private final Recorder liveLatencyMicros = new Recorder(3);
 
   private record PreparedSite(
       int index,
@@ -77,6 +80,7 @@ public final class CommitBenchmark {
     prepared = prepareSites();
   }
 
+  /** Starts a commit group on this machine, and measures it. */
   public static BenchmarkReport runBenchmark(
       CommitPlan plan, LocalSetup setup, List<String> jvmOptions)
       throws IOException, InterruptedException {
@@ -96,19 +100,44 @@ public final class CommitBenchmark {
           option.substring(separatorIndex + 1));
     }
     try (LocalCluster cluster = LocalCluster.start(options)) {
-      SiteEnvironments environments = new SiteEnvironments(cluster);
-      try {
-        benchmark.runLoad(cluster, environments);
-      } finally {
-        environments.stop();
-      }
+      KeyDirectory keys =
+          cluster.getCaCertificateFile().map(Path::getParent).map(KeyDirectory::new).orElse(null);
+      benchmark.runLoad(
+          new CommitGroup(
+              cluster.getTopology(),
+              keys,
+              cluster.getHttpClient(),
+              cluster.getProcessIds().values()),
+          directory);
     }
-    ProgressLog.printMessage("checking every verdict and record");
     benchmark.checkAnswers();
     if (benchmark.report.getViolationCount() == 0 && !setup.isEverythingKept()) {
-      DirectoryTrees.deleteTree(directory);
+      DirectoryTrees.deleteTree(
+          setup.outputDirectory() == null ? directory : directory.resolve("cluster"));
     }
     return benchmark.report;
+  }
+
+  /**
+   * Measures the running group of {@code topology}. It must have the freight procedures and the
+   * sites of a local cluster, and no site node may ever have run.
+   */
+  public static BenchmarkReport runOnGroup(
+      CommitPlan plan, Topology topology, KeyDirectory keys, Path directory)
+      throws IOException, InterruptedException {
+    for (int index = 0; index < plan.getTotalSiteCount(); index++) {
+      String site = WorkloadShape.getSiteName(index);
+      if (topology.listReplicaSetNodes(site).isEmpty()) {
+        throw new LoadException("the topology has no node in replica set " + site);
+      }
+    }
+    try (HttpClient httpClient = ClientOptions.createHttpClient(keys.getCaCertificateFile())) {
+      ProgressLog.printMessage("building the backlogs with seed " + plan.seed());
+      CommitBenchmark benchmark = new CommitBenchmark(plan);
+      benchmark.runLoad(new CommitGroup(topology, keys, httpClient, List.of()), directory);
+      benchmark.checkAnswers();
+      return benchmark.report;
+    }
   }
 
   private List<PreparedSite> prepareSites() {
@@ -155,8 +184,23 @@ public final class CommitBenchmark {
     return new SiteRecord(name, name, partitions, partitions, 0);
   }
 
-  private void runLoad(LocalCluster cluster, SiteEnvironments environments) {
-    startSites(cluster, environments);
+  private void runLoad(CommitGroup group, Path directory) throws IOException, InterruptedException {
+    SiteEnvironments environments = new SiteEnvironments(group);
+    try {
+      startSites(group.listMemberNames(), environments);
+      drainBacklogs(group, directory.resolve("timeline.csv"));
+    } finally {
+      environments.stop();
+    }
+    // The check needs the memory.
+    for (RunningSite running : sites) {
+      running.site().discardBlocks();
+      running.prepared().initialBlocks().clear();
+      running.prepared().backlogBlocks().clear();
+    }
+  }
+
+  private void drainBacklogs(CommitGroup group, Path timelineFile) throws IOException {
     ProgressLog.printMessage("creating the records");
     List<RunningSite> liveSites = sites.subList(plan.siteCount(), sites.size());
     uploadAndWait(liveSites, PreparedSite::initialBlocks);
@@ -167,15 +211,19 @@ public final class CommitBenchmark {
     ProgressLog.printMessage("draining the backlogs");
     Map<Long, String> roles = new HashMap<>();
     roles.put(ProcessHandle.current().pid(), DRIVER_ROLE);
-    cluster.getProcessIds().values().forEach(processId -> roles.put(processId, COMMIT_ROLE));
-    MemberCounters countersBefore = MemberCounters.fetchCounters(cluster);
+    group.processIds().forEach(processId -> roles.put(processId, COMMIT_ROLE));
+    MemberCounters countersBefore = MemberCounters.fetchCounters(group);
     long feedBytesBefore = countFeedBytes();
     try (ResourceSampler resources = new ResourceSampler(() -> roles)) {
       resources.resetCpuTime();
       long startNanos = System.nanoTime();
-      liveLatencyMicros.reset();
-      uploadAndWait(backlogSites, PreparedSite::backlogBlocks);
-      double seconds = (System.nanoTime() - startNanos) / 1e9;
+      DrainTimeline timeline =
+          new DrainTimeline(timelineFile, this::findHighestCsn, liveLatencyMicros);
+      double seconds;
+      try (timeline) {
+        uploadAndWait(backlogSites, PreparedSite::backlogBlocks);
+        seconds = (System.nanoTime() - startNanos) / 1e9;
+      }
       Map<String, ResourceUse> use = resources.measureUse();
       Map<RunningSite, Long> lastTimestamps = new HashMap<>();
       for (RunningSite running : liveSites) {
@@ -185,16 +233,15 @@ public final class CommitBenchmark {
       waitUntil(
           sites,
           each -> each.site().getCommittedTimestamp() >= lastTimestamps.getOrDefault(each, 0L));
-      long finalCsn = sites.stream().mapToLong(each -> each.site().getCsn()).max().orElseThrow();
+      long finalCsn = findHighestCsn();
       waitUntil(sites, each -> each.site().getCsn() >= finalCsn);
-      reportFigures(seconds, use, countFeedBytes() - feedBytesBefore);
-      MemberCounters.fetchCounters(cluster).reportSince(countersBefore, report);
+      reportFigures(
+          seconds, timeline.getTotalLatencyMicros(), use, countFeedBytes() - feedBytesBefore);
+      MemberCounters.fetchCounters(group).reportSince(countersBefore, report);
     }
   }
 
-  private void startSites(LocalCluster cluster, SiteEnvironments environments) {
-    List<String> members =
-        cluster.getNodes(ClusterNames.HEADQUARTERS).stream().map(ClusterNode::name).toList();
+  private void startSites(List<String> members, SiteEnvironments environments) {
     List<String> keptPartitions = new ArrayList<>();
     for (PreparedSite site : prepared) {
       List<String> kept =
@@ -250,18 +297,22 @@ public final class CommitBenchmark {
     }
   }
 
+  private long findHighestCsn() {
+    return sites.stream().mapToLong(each -> each.site().getCsn()).max().orElseThrow();
+  }
+
   private long countFeedBytes() {
     return sites.stream().mapToLong(running -> running.site().getReceivedBytes()).sum();
   }
 
-  private void reportFigures(double seconds, Map<String, ResourceUse> use, long feedBytes) {
+  private void reportFigures(
+      double seconds, Histogram latencyMicros, Map<String, ResourceUse> use, long feedBytes) {
     double writeCount = prepared.stream().mapToLong(PreparedSite::backlogCount).sum();
     long wireBytes =
         prepared.stream()
             .flatMap(site -> site.backlogBlocks().stream())
             .mapToLong(each -> each.block().getSerializedSize())
             .sum();
-    ResourceUse members = Objects.requireNonNull(use.get(COMMIT_ROLE));
     report.putField("workload", plan.workload().name().toLowerCase(Locale.ROOT));
     report.putField("seed", plan.seed());
     report.putField("sites", plan.siteCount());
@@ -269,20 +320,23 @@ public final class CommitBenchmark {
     report.putField("processor_count", Runtime.getRuntime().availableProcessors());
     report.putFigure(Figure.HEAL_SECONDS, seconds);
     report.putFigure(Figure.VERDICTS_PER_SECOND, writeCount / seconds);
-    if (liveLatencyMicros.getTotalCount() > 0) {
-      report.putField("live_verdict_p50_ms", liveLatencyMicros.getValueAtPercentile(50) / 1e3);
-      report.putFigure(
-          Figure.LIVE_VERDICT_P99_MS, liveLatencyMicros.getValueAtPercentile(99) / 1e3);
+    if (latencyMicros.getTotalCount() > 0) {
+      report.putField("live_verdict_p50_ms", latencyMicros.getValueAtPercentile(50) / 1e3);
+      report.putFigure(Figure.LIVE_VERDICT_P99_MS, latencyMicros.getValueAtPercentile(99) / 1e3);
     }
     report.putFigure(Figure.WIRE_BYTES_PER_WRITE, wireBytes / writeCount);
     report.putField("feed_bytes_per_write", feedBytes / writeCount);
-    report.putFigure(Figure.CPU_SECONDS, members.cpuSeconds());
     report.putField(
         "driver_cpu_seconds", Objects.requireNonNull(use.get(DRIVER_ROLE)).cpuSeconds());
-    report.putFigure(Figure.MAX_RSS_BYTES, members.maxRssBytes());
+    ResourceUse members = use.get(COMMIT_ROLE);
+    if (members != null) {
+      report.putFigure(Figure.CPU_SECONDS, members.cpuSeconds());
+      report.putFigure(Figure.MAX_RSS_BYTES, members.maxRssBytes());
+    }
   }
 
   private void checkAnswers() {
+    ProgressLog.printMessage("checking every verdict and record");
     AnswerCheck check = new AnswerCheck(report);
     for (RunningSite running : sites) {
       PreparedSite site = running.prepared();

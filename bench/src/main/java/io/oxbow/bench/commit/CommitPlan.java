@@ -6,6 +6,7 @@ package io.oxbow.bench.commit;
  * @param siteCount sites that upload a backlog
  * @param writeCount the writes of all backlogs together
  * @param keyCount the stock records of the workloads other than {@code STANDARD}
+ * @param skuBytes their SKUs are padded to this length with incompressible characters
  * @param liveSiteCount further sites without a backlog, whose verdict latency is measured
  * @param liveWritesPerSecond the rate of each live site
  */
@@ -15,8 +16,10 @@ public record CommitPlan(
     int siteCount,
     int writeCount,
     int keyCount,
+    int skuBytes,
     int liveSiteCount,
     int liveWritesPerSecond) {
+  private static final int MAX_SKU_BYTES = 128;
 
   /** What the backlogs consist of. */
   public enum Workload {
@@ -33,6 +36,10 @@ public record CommitPlan(
       throw new IllegalArgumentException(
           "siteCount %d must be positive, and at most writeCount %d and keyCount %d"
               .formatted(siteCount, writeCount, keyCount));
+    }
+    if (skuBytes < 0 || skuBytes > MAX_SKU_BYTES) {
+      throw new IllegalArgumentException(
+          "skuBytes is %d, expected 0 to %d".formatted(skuBytes, MAX_SKU_BYTES));
     }
     if (liveSiteCount < 0 || liveWritesPerSecond < 1) {
       throw new IllegalArgumentException(

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
 
 /**
  * Uploads one site's writes at a fixed rate, and times each from its scheduled send to its verdict.
@@ -18,20 +18,19 @@ final class LiveLoad {
   private final StandInSite site;
   private final BlockSource source;
   private final long intervalNanos;
-  private final Histogram latencyMicros;
+  private final Recorder latencyMicros;
   private final Queue<SentWrite> pending = new ArrayDeque<>();
   private long nextSendNanos;
   private long lastTimestamp;
   private int writeCount;
   private boolean stopped;
 
-  /** {@code latencyMicros} must be thread-safe. */
   LiveLoad(
       EventLoop loop,
       StandInSite site,
       BlockSource source,
       int writesPerSecond,
-      Histogram latencyMicros) {
+      Recorder latencyMicros) {
     this.loop = loop;
     this.site = site;
     this.source = source;

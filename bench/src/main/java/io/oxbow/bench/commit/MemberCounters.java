@@ -3,9 +3,7 @@ package io.oxbow.bench.commit;
 import io.oxbow.bench.load.LoadException;
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.report.Figure;
-import io.oxbow.cluster.ClusterNames;
-import io.oxbow.cluster.ClusterNode;
-import io.oxbow.cluster.LocalCluster;
+import io.oxbow.server.config.Topology;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.HashMap;
@@ -19,15 +17,15 @@ record MemberCounters(Map<String, Double> values) {
   private static final Pattern SAMPLE =
       Pattern.compile("^oxbow_commit_(\\w+?)(?:_total)?(?:\\{.*})? (\\S+)$", Pattern.MULTILINE);
 
-  static MemberCounters fetchCounters(LocalCluster cluster) {
+  static MemberCounters fetchCounters(CommitGroup group) {
     Map<String, Double> values = new HashMap<>();
-    List<ClusterNode> members = cluster.getNodes(ClusterNames.HEADQUARTERS);
-    for (ClusterNode member : members) {
+    List<Topology.Node> members = group.topology().listCommitNodes();
+    for (Topology.Node member : members) {
       HttpResponse<String> response =
-          cluster
-              .getHttpClient()
+          group
+              .httpClient()
               .sendAsync(
-                  HttpRequest.newBuilder(member.url().resolve("/metrics")).build(),
+                  HttpRequest.newBuilder(group.createMetricsUrl(member)).build(),
                   HttpResponse.BodyHandlers.ofString())
               .join();
       if (response.statusCode() != 200) {

@@ -1,12 +1,9 @@
 package io.oxbow.bench.commit;
 
 import io.oxbow.bench.load.LoadException;
-import io.oxbow.cluster.ClusterNode;
-import io.oxbow.cluster.LocalCluster;
+import io.oxbow.cluster.fleet.KeyDirectory;
 import io.oxbow.runtime.Environment;
-import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.ServerSettings;
-import io.oxbow.server.config.TlsFiles;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.process.NodeMetrics;
 import io.oxbow.server.process.NodeThreads;
@@ -23,27 +20,26 @@ final class SiteEnvironments {
   private static final int LOOP_COUNT = 2;
   private static final long STOP_TIMEOUT_MILLIS = 10_000;
 
-  private final LocalCluster cluster;
+  private final CommitGroup group;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final List<NodeThreads> threads =
       Stream.generate(() -> new NodeThreads(failure::set)).limit(LOOP_COUNT).toList();
   private final NodeMetrics metrics = new NodeMetrics();
   private int createdCount;
 
-  SiteEnvironments(LocalCluster cluster) {
-    this.cluster = cluster;
+  SiteEnvironments(CommitGroup group) {
+    this.group = group;
   }
 
   Environment createEnvironment(String site) {
-    ClusterNode node = cluster.getNodes(site).getFirst();
-    Topology.Node self = cluster.getTopology().getNode(node.name());
-    TlsFiles files = NodeConfiguration.read(node.configurationFile()).tls();
-    TlsContexts tls = files == null ? null : TlsContexts.load(files, self);
+    Topology.Node self = group.topology().listReplicaSetNodes(site).getFirst();
+    KeyDirectory keys = group.keys();
+    TlsContexts tls = keys == null ? null : TlsContexts.load(keys.getTlsFiles(self.name()), self);
     NodeThreads shared = threads.get(createdCount++ % LOOP_COUNT);
     SocketNetwork.Options options =
         new SocketNetwork.Options(
             self,
-            cluster::getTopology,
+            group::topology,
             tls == null ? null : () -> tls,
             null,
             _ -> false,

@@ -95,6 +95,11 @@ final class StandInSite {
     return chunksByPartition;
   }
 
+  /** Frees the uploaded blocks. Call it once the loop has stopped. */
+  void discardBlocks() {
+    blocks.clear();
+  }
+
   /** Calls {@code listener} with each new committed timestamp. */
   void setCommitListener(LongConsumer listener) {
     onCommitted = listener;

@@ -5,6 +5,7 @@ import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.bench.workload.ZipfSampler;
 import io.oxbow.checker.history.Operation;
+import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -84,9 +85,12 @@ final class WriteSources {
           }
           int backlogIndex = index - initialCount;
           return backlogIndex < 0
-              ? createReceipt(partition, "S" + (firstSku + skuCount + backlogIndex))
+              ? createReceipt(partition, formatSku(firstSku + skuCount + backlogIndex))
               : createReservation(
-                  partition, "S" + skus[backlogIndex], Integer.toString(backlogIndex + 1), random);
+                  partition,
+                  formatSku(skus[backlogIndex]),
+                  Integer.toString(backlogIndex + 1),
+                  random);
         };
     Iterator<WorkloadWrite> writes =
         IntStream.range(0, initialCount + skus.length)
@@ -99,6 +103,17 @@ final class WriteSources {
                 })
             .iterator();
     return new Source(initialCount, skus.length, writes);
+  }
+
+  private String formatSku(int skuIndex) {
+    String sku = "S" + skuIndex;
+    if (sku.length() >= plan.skuBytes()) {
+      return sku;
+    }
+    byte[] padding = new byte[plan.skuBytes()];
+    new SplittableRandom(skuIndex).nextBytes(padding);
+    return (sku + "-" + Base64.getUrlEncoder().encodeToString(padding))
+        .substring(0, plan.skuBytes());
   }
 
   private static Operation createReceipt(String partition, String sku) {

@@ -3,13 +3,18 @@ package io.oxbow.cli.bench;
 import io.oxbow.bench.commit.CommitBenchmark;
 import io.oxbow.bench.commit.CommitPlan;
 import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.bench.scenario.LocalSetup;
 import io.oxbow.cli.CommandException;
+import io.oxbow.cluster.fleet.KeyDirectory;
+import io.oxbow.server.config.Topology;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +48,13 @@ final class CommitCommand extends ReportCommand {
   @Nullable Integer keyCount;
 
   @Option(
+      names = "--sku-bytes",
+      paramLabel = "N",
+      description =
+          "Pads the stock records' SKUs to this length, up to 128, for more data per key.")
+  int skuBytes;
+
+  @Option(
       names = "--live-sites",
       paramLabel = "N",
       description = "Further sites whose verdict latency is measured. Default: ${DEFAULT-VALUE}.")
@@ -67,6 +79,26 @@ final class CommitCommand extends ReportCommand {
 
   @Mixin LocalOptions localOptions = new LocalOptions();
 
+  @ArgGroup(exclusive = false)
+  @Nullable RunningGroup runningGroup;
+
+  /** A commit group on other machines, which has its own settings and JVM options. */
+  static final class RunningGroup {
+    @Option(
+        names = "--topology",
+        paramLabel = "FILE",
+        required = true,
+        description = "Measures this new, running commit group, and starts none.")
+    Path topologyFile = Path.of("");
+
+    @Option(
+        names = "--key-directory",
+        paramLabel = "DIR",
+        required = true,
+        description = "The keys of that topology's site nodes, which must not run.")
+    Path keyDirectory = Path.of("");
+  }
+
   @Override
   BenchmarkReport createReport() throws IOException {
     boolean isCold = workload == CommitPlan.Workload.COLD;
@@ -79,6 +111,7 @@ final class CommitCommand extends ReportCommand {
               siteCount,
               writeCount,
               keyCount != null ? keyCount : isCold ? 10_000_000 : 1_000_000,
+              skuBytes,
               liveSiteCount,
               liveWritesPerSecond);
     } catch (IllegalArgumentException e) {
@@ -90,7 +123,14 @@ final class CommitCommand extends ReportCommand {
             ? Map.of("pipeline.cache_bytes", "33554432", "pipeline.store_memory_bytes", "33554432")
             : Map.of();
     try {
-      return CommitBenchmark.runBenchmark(plan, localOptions.createSetup(settings), jvmOptions);
+      LocalSetup setup = localOptions.createSetup(settings);
+      return runningGroup == null
+          ? CommitBenchmark.runBenchmark(plan, setup, jvmOptions)
+          : CommitBenchmark.runOnGroup(
+              plan,
+              Topology.read(runningGroup.topologyFile),
+              new KeyDirectory(runningGroup.keyDirectory),
+              setup.createDirectory("commit"));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CommandException("interrupted", e);

@@ -1,0 +1,30 @@
+package io.oxbow.bench.commit;
+
+import io.oxbow.cluster.fleet.KeyDirectory;
+import io.oxbow.server.config.Topology;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The running commit group under test.
+ *
+ * @param keys the identities of the site nodes, or null for plaintext
+ * @param processIds those of the members, or none if they run on other machines
+ */
+record CommitGroup(
+    Topology topology,
+    @Nullable KeyDirectory keys,
+    HttpClient httpClient,
+    Collection<Long> processIds) {
+
+  List<String> listMemberNames() {
+    return topology.listCommitNodes().stream().map(Topology.Node::name).toList();
+  }
+
+  URI createMetricsUrl(Topology.Node member) {
+    return URI.create(member.formatUrl(keys != null) + "/metrics");
+  }
+}

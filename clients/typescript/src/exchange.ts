@@ -1,7 +1,7 @@
 import { Backoff, Notifier } from "./concurrency.js";
 import { RefusedError, UnavailableError } from "./errors.js";
 import { parseJson } from "./json.js";
-import type { NodePool } from "./node-pool.js";
+import type { NodePool, OpenAttempt } from "./node-pool.js";
 import type { Problem } from "./protocol.js";
 import type { NodeRequest } from "./request.js";
 import { SESSION_TOKEN_HEADER, type TokenSnapshot } from "./session-tokens.js";
@@ -23,13 +23,14 @@ interface Answer {
  * its attempt stays open while the next node is asked too, and the first answer counts.
  */
 export class Exchange {
-  readonly #openAttempts = new Map<number, AbortController>();
+  readonly #openAttempts = new Map<number, OpenAttempt>();
   readonly #exhaustedNodes = new Set<number>();
   readonly #completions = new Notifier();
   readonly #backoff = new Backoff();
   readonly #firstIndex: number;
   #attemptCount = 0;
   #nextAttemptMillis = 0;
+  #deadlineMillis = 0;
   #unansweredAttempt = false;
   #answer: Answer | undefined;
   #lastProblem: Problem | undefined;
@@ -49,7 +50,8 @@ export class Exchange {
       return this.#acceptAnswer(await this.#runAttempts(await this.pool.createHeaders(sent)), sent);
     } finally {
       this.#unansweredAttempt = this.hasUnansweredAttempt();
-      this.#openAttempts.forEach((attempt) => attempt.abort());
+      const remainingMillis = this.#answer ? this.#deadlineMillis - performance.now() : 0;
+      this.#openAttempts.forEach((attempt) => this.pool.addLateAttempt(attempt, remainingMillis));
     }
   }
 
@@ -61,17 +63,18 @@ export class Exchange {
   async #runAttempts(headers: Record<string, string>): Promise<Answer> {
     const { body, signal, serviceTimeMillis = 0 } = this.request;
     let nowMillis = performance.now();
-    const deadlineMillis = nowMillis + this.pool.requestTimeoutMillis + serviceTimeMillis;
+    this.#deadlineMillis = nowMillis + this.pool.requestTimeoutMillis + serviceTimeMillis;
     while (
       this.#exhaustedNodes.size < this.pool.origins.length &&
-      nowMillis < deadlineMillis &&
+      nowMillis < this.#deadlineMillis &&
       !signal?.aborted
     ) {
       if (this.#nextAttemptMillis <= nowMillis) {
-        this.#nextAttemptMillis = nowMillis + this.pool.failoverTimeoutMillis + serviceTimeMillis;
+        this.#nextAttemptMillis =
+          nowMillis + this.pool.failoverTimeout.getTimeoutMillis(nowMillis) + serviceTimeMillis;
         this.#startAttempt(headers);
       }
-      const waitMillis = Math.min(this.#nextAttemptMillis, deadlineMillis) - nowMillis;
+      const waitMillis = Math.min(this.#nextAttemptMillis, this.#deadlineMillis) - nowMillis;
       await this.#completions.wait(signal, Math.ceil(waitMillis));
       if (this.#answer) {
         return this.#answer;
@@ -89,22 +92,22 @@ export class Exchange {
     for (let skippedCount = 0; skippedCount < nodeCount; skippedCount++) {
       const nodeIndex = (this.#firstIndex + this.#attemptCount++) % nodeCount;
       if (!this.#openAttempts.has(nodeIndex) && !this.#exhaustedNodes.has(nodeIndex)) {
-        void this.#runAttempt(nodeIndex, headers);
+        const controller = new AbortController();
+        const completion = this.#runAttempt(nodeIndex, headers, controller.signal);
+        this.#openAttempts.set(nodeIndex, { nodeIndex, controller, completion });
         return;
       }
     }
   }
 
-  async #runAttempt(nodeIndex: number, headers: Record<string, string>): Promise<void> {
-    const attempt = new AbortController();
-    this.#openAttempts.set(nodeIndex, attempt);
+  async #runAttempt(
+    nodeIndex: number,
+    headers: Record<string, string>,
+    signal: AbortSignal,
+  ): Promise<void> {
+    const startMillis = performance.now();
     try {
-      const response = await this.pool.sendRequest(
-        nodeIndex,
-        this.request,
-        headers,
-        attempt.signal,
-      );
+      const response = await this.pool.sendRequest(nodeIndex, this.request, headers, signal);
       const text = await response.text();
       const answer = { nodeIndex, response, text, problem: parseProblem(response, text) };
       if (response.status >= 500 || response.status === 429) {
@@ -113,6 +116,7 @@ export class Exchange {
         this.#unansweredAttempt = true;
       } else {
         this.#answer = answer;
+        this.#recordLatency(startMillis);
       }
     } catch (error) {
       // A browser gives no cause, so there a refused connection counts as unanswered too.
@@ -122,6 +126,18 @@ export class Exchange {
     }
     this.#openAttempts.delete(nodeIndex);
     this.#completions.notify();
+  }
+
+  /** A read may wait for the commit group, so only a write shows how slow the site is. */
+  #recordLatency(startMillis: number): void {
+    const { body, serviceTimeMillis = 0 } = this.request;
+    if (body !== undefined) {
+      const nowMillis = performance.now();
+      this.pool.failoverTimeout.recordLatency(
+        nowMillis - startMillis - serviceTimeMillis,
+        nowMillis,
+      );
+    }
   }
 
   #acceptAnswer<Reply>({ nodeIndex, response, text, problem }: Answer, sent: TokenSnapshot): Reply {

@@ -1,17 +1,29 @@
+import { FailoverTimeout } from "./failover-timeout.js";
 import type { NodeRequest } from "./request.js";
 import { SESSION_TOKEN_HEADER, SessionTokens, type TokenSnapshot } from "./session-tokens.js";
 
 const PROBE_INTERVAL_MILLIS = 5000;
+const MAX_LATE_ATTEMPTS_PER_NODE = 2;
 
 export interface ClientOptions {
   /** Give all clients of a site the same order: they prefer the first node. */
   nodeUrls: string[];
   /** A function is called for each request, so that the token can be renewed. */
   bearerToken: string | (() => string | Promise<string>);
-  /** How long a node may stay silent before the next one is asked too. Default 200. */
+  /**
+   * How long a node may stay silent before the next one is asked too. Default 200. It grows up to
+   * tenfold while acknowledgements are slow.
+   */
   failoverTimeoutMillis?: number;
   /** How long a call tries all nodes before it fails. Default 10,000. */
   requestTimeoutMillis?: number;
+}
+
+export interface OpenAttempt {
+  nodeIndex: number;
+  controller: AbortController;
+  /** Resolves when the attempt has ended in any way. */
+  completion: Promise<void>;
 }
 
 /**
@@ -20,12 +32,13 @@ export interface ClientOptions {
  */
 export class NodePool {
   readonly origins: string[];
-  readonly failoverTimeoutMillis: number;
+  readonly failoverTimeout: FailoverTimeout;
   readonly requestTimeoutMillis: number;
   readonly sessionTokens = new SessionTokens();
   /** Called when `currentIndex` has changed. */
   readonly switchListeners = new Set<() => void>();
   readonly #bearerToken: ClientOptions["bearerToken"];
+  readonly #lateAttempts = new Set<OpenAttempt>();
   #currentIndex = 0;
   #lastProbeMillis = 0;
 
@@ -34,7 +47,7 @@ export class NodePool {
       throw new RangeError("nodeUrls is empty");
     }
     this.origins = options.nodeUrls.map(parseOrigin);
-    this.failoverTimeoutMillis = getTimeout(options, "failoverTimeoutMillis", 200);
+    this.failoverTimeout = new FailoverTimeout(getTimeout(options, "failoverTimeoutMillis", 200));
     this.requestTimeoutMillis = getTimeout(options, "requestTimeoutMillis", 10_000);
     this.#bearerToken = options.bearerToken;
   }
@@ -65,7 +78,7 @@ export class NodePool {
     };
   }
 
-  sendRequest(
+  async sendRequest(
     nodeIndex: number,
     { target, body }: NodeRequest,
     headers: Record<string, string>,
@@ -80,6 +93,24 @@ export class NodePool {
     });
   }
 
+  /**
+   * Lets an attempt run for `timeoutMillis` more although another node has answered. Aborting it
+   * closes its connection, and the slow node would pay for a new TLS handshake.
+   */
+  addLateAttempt(attempt: OpenAttempt, timeoutMillis: number): void {
+    const others = [...this.#lateAttempts].filter((late) => late.nodeIndex === attempt.nodeIndex);
+    if (timeoutMillis <= 0 || others.length >= MAX_LATE_ATTEMPTS_PER_NODE) {
+      attempt.controller.abort();
+      return;
+    }
+    this.#lateAttempts.add(attempt);
+    const timer = setTimeout(() => attempt.controller.abort(), timeoutMillis);
+    void attempt.completion.then(() => {
+      clearTimeout(timer);
+      this.#lateAttempts.delete(attempt);
+    });
+  }
+
   probePreferredNodes(): void {
     if (performance.now() - this.#lastProbeMillis >= PROBE_INTERVAL_MILLIS) {
       this.#lastProbeMillis = performance.now();
@@ -91,7 +122,7 @@ export class NodePool {
   }
 
   async #probeNode(nodeIndex: number): Promise<void> {
-    const signal = AbortSignal.timeout(this.failoverTimeoutMillis);
+    const signal = AbortSignal.timeout(this.failoverTimeout.minimumMillis);
     const response = await this.sendRequest(nodeIndex, { target: "/health/ready" }, {}, signal);
     await response.text();
     if (response.ok) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClientOptions {
   private final List<URI> nodeUrls;
   private final Supplier<String> bearerToken;
-  private Duration failoverTimeout = Duration.ofMillis(200);
+  private Duration failoverTimeout = FailoverTimeout.DEFAULT_MINIMUM;
   private Duration requestTimeout = Duration.ofSeconds(10);
   private @Nullable HttpClient httpClient;
 
@@ -48,7 +48,10 @@ public final class ClientOptions {
     return this;
   }
 
-  /** Sets how long a node may stay silent before the next one is asked too. Default 200 ms. */
+  /**
+   * Sets how long a node may stay silent before the next one is asked too. Default 200 ms. It grows
+   * up to tenfold while acknowledgements are slow.
+   */
   public ClientOptions setFailoverTimeout(Duration failoverTimeout) {
     this.failoverTimeout = failoverTimeout;
     return this;

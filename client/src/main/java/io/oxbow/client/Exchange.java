@@ -46,11 +46,14 @@ final class Exchange {
           });
 
   private record Completion(
-      int nodeIndex, @Nullable HttpResponse<byte[]> response, @Nullable Throwable failure) {}
+      int nodeIndex,
+      long latencyNanos,
+      @Nullable HttpResponse<byte[]> response,
+      @Nullable Throwable failure) {}
 
   private final NodePool pool;
   private final Request request;
-  private final long failoverNanos;
+  private final FailoverTimeout failoverTimeout;
   private final long deadlineNanos;
   private final int firstIndex;
   private final Map<Integer, Future<?>> openAttempts = new HashMap<>();
@@ -66,10 +69,11 @@ final class Exchange {
   private @Nullable Problem lastProblem;
   private String lastFailure = "timeout";
 
-  Exchange(NodePool pool, Request request, Duration failoverTimeout, Duration requestTimeout) {
+  Exchange(
+      NodePool pool, Request request, FailoverTimeout failoverTimeout, Duration requestTimeout) {
     this.pool = pool;
     this.request = request;
-    this.failoverNanos = failoverTimeout.plus(request.serviceTime()).toNanos();
+    this.failoverTimeout = failoverTimeout;
     this.deadlineNanos = System.nanoTime() + requestTimeout.plus(request.serviceTime()).toNanos();
     this.firstIndex = pool.getCurrentIndex();
   }
@@ -81,7 +85,10 @@ final class Exchange {
         return Json.decodeReply(runAttempts(pool.getSessionTokens().takeSnapshot()), replyType);
       } finally {
         pool.getRequestPermits().release();
-        openAttempts.values().forEach(attempt -> attempt.cancel(true));
+        long remainingNanos = deadlineNanos - System.nanoTime();
+        openAttempts.forEach(
+            (nodeIndex, attempt) ->
+                pool.getLateAttempts(nodeIndex).addAttempt(attempt, remainingNanos));
       }
     } catch (InterruptedException e) {
       throw UnavailableException.fromInterrupt();
@@ -100,7 +107,8 @@ final class Exchange {
         break;
       }
       if (nextAttemptNanos - nowNanos <= 0) {
-        nextAttemptNanos = nowNanos + failoverNanos;
+        nextAttemptNanos =
+            nowNanos + failoverTimeout.getTimeoutNanos(nowNanos) + request.serviceTime().toNanos();
         if (request.idempotent() || openAttempts.isEmpty()) {
           startAttempt(sent);
         }
@@ -115,6 +123,7 @@ final class Exchange {
         } else if (response.statusCode() >= 500 || response.statusCode() == 429) {
           recordNodeRefusal(completion.nodeIndex(), response);
         } else {
+          recordLatency(completion);
           return acceptResponse(completion.nodeIndex(), response, sent);
         }
       }
@@ -139,11 +148,21 @@ final class Exchange {
   }
 
   private Completion sendAttempt(int nodeIndex, HttpRequest attempt) throws InterruptedException {
+    long startNanos = System.nanoTime();
     try {
-      return new Completion(
-          nodeIndex, pool.getHttpClient().send(attempt, BodyHandlers.ofByteArray()), null);
+      HttpResponse<byte[]> response =
+          pool.getHttpClient().send(attempt, BodyHandlers.ofByteArray());
+      return new Completion(nodeIndex, System.nanoTime() - startNanos, response, null);
     } catch (IOException | RuntimeException e) {
-      return new Completion(nodeIndex, null, e);
+      return new Completion(nodeIndex, System.nanoTime() - startNanos, null, e);
+    }
+  }
+
+  /** A read may wait for the commit group, so only a write shows how slow the site is. */
+  private void recordLatency(Completion completion) {
+    if (request.method().equals("POST") && request.idempotent()) {
+      failoverTimeout.recordLatency(
+          completion.latencyNanos() - request.serviceTime().toNanos(), System.nanoTime());
     }
   }
 

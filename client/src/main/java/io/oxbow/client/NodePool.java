@@ -23,7 +23,9 @@ final class NodePool {
 
   private final List<URI> nodeUrls;
   private final Supplier<String> bearerToken;
-  private final Duration failoverTimeout;
+  private final Duration probeTimeout;
+  private final FailoverTimeout failoverTimeout;
+  private final List<LateAttempts> lateAttempts;
   private final Duration requestTimeout;
   private final HttpClient httpClient;
   private final SessionTokens sessionTokens = new SessionTokens();
@@ -34,7 +36,9 @@ final class NodePool {
   NodePool(ClientOptions options) {
     nodeUrls = options.getNodeUrls();
     bearerToken = options.getBearerToken();
-    failoverTimeout = options.getFailoverTimeout();
+    probeTimeout = options.getFailoverTimeout();
+    failoverTimeout = new FailoverTimeout(options.getFailoverTimeout());
+    lateAttempts = nodeUrls.stream().map(url -> new LateAttempts()).toList();
     requestTimeout = options.getRequestTimeout();
     httpClient = options.getOrCreateHttpClient();
   }
@@ -83,6 +87,10 @@ final class NodePool {
     }
   }
 
+  LateAttempts getLateAttempts(int nodeIndex) {
+    return lateAttempts.get(nodeIndex);
+  }
+
   HttpClient getHttpClient() {
     return httpClient;
   }
@@ -114,7 +122,7 @@ final class NodePool {
       HttpRequest probe =
           HttpRequest.newBuilder(getNodeUrl(index).resolve("/health/ready"))
               .version(HttpClient.Version.HTTP_1_1)
-              .timeout(failoverTimeout)
+              .timeout(probeTimeout)
               .build();
       var unused =
           httpClient

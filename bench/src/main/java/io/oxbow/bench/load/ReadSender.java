@@ -13,6 +13,7 @@ import io.oxbow.checker.history.HistoryEvent.SessionContext;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 
 /** Sends one session's reads, and records what they return. Owned by the site's loop. */
 final class ReadSender {
@@ -91,11 +92,8 @@ final class ReadSender {
     long minimumCsn = route.getCoveredCsn();
     long writtenSequence = outbox.getAcknowledgedSequence();
     long startMicros = WallClock.getMicros();
-    route.sendRequest(
-        path,
-        null,
-        isTentative ? route.getTimeoutMillis(failureCount) : COMMITTED_TIMEOUT_MILLIS,
-        reply -> {
+    BiConsumer<Integer, HttpReply> onReply =
+        (answeringIndex, reply) -> {
           SessionContext context =
               new SessionContext(
                   session,
@@ -105,14 +103,32 @@ final class ReadSender {
                   request.read().isExclusive(),
                   startMicros,
                   WallClock.getMicros());
-          boolean isAnswered = recordReply(request, nodeIndex, reply, context);
+          boolean isAnswered = recordReply(request, answeringIndex, reply, context);
           if (isAnswered || !isTentative || failureCount + 1 == MAX_TENTATIVE_ATTEMPTS) {
             finishRequest(request, isAnswered);
           } else {
-            route.reportFailure(nodeIndex);
+            route.reportFailure(answeringIndex);
             route.scheduleRetry(failureCount + 1, () -> sendRequest(request, failureCount + 1));
           }
-        });
+        };
+    if (isTentative) {
+      route.sendHedgedRequest(
+          path,
+          null,
+          failure -> checkFailure(request, failure.nodeIndex(), failure.reply()),
+          attempt -> onReply.accept(attempt.nodeIndex(), attempt.reply()));
+    } else {
+      route.sendRequest(
+          path, null, COMMITTED_TIMEOUT_MILLIS, reply -> onReply.accept(nodeIndex, reply));
+    }
+  }
+
+  /** Ends the run unless {@code reply} is a failure that a healthy fleet may have. */
+  private void checkFailure(Request request, int nodeIndex, HttpReply reply) {
+    if (reply.status() != 0 && reply.status() != 429 && reply.status() != 503) {
+      String node = site.nodes().get(nodeIndex).name();
+      throw new LoadException(node + " answered " + request + " with " + reply.getBodyText());
+    }
   }
 
   /** Returns whether {@code reply} answers the read. */
@@ -127,10 +143,9 @@ final class ReadSender {
     } else if (reply.isSuccess()) {
       List<JsonObject> objects = read.isScan() ? body.getObjects("records") : List.of(body);
       records = objects.stream().map(ApiMessages::toRecord).toList();
-    } else if (reply.status() == 0 || reply.status() == 429 || reply.status() == 503) {
-      return false;
     } else {
-      throw new LoadException(node + " answered " + request + " with " + reply.getBodyText());
+      checkFailure(request, nodeIndex, reply);
+      return false;
     }
     Extent scanExtent = body.hasField("next") ? Extent.PAGE : Extent.PREFIX;
     long csn = body.getInteger("csn");

@@ -1,8 +1,11 @@
 package io.oxbow.bench.load;
 
+import io.oxbow.bench.http.HedgedRequest;
+import io.oxbow.bench.http.HedgedRequest.Attempt;
 import io.oxbow.bench.http.HttpEndpoint;
 import io.oxbow.bench.http.HttpReply;
 import io.oxbow.bench.measure.LoadCounter;
+import io.oxbow.client.FailoverTimeout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,14 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A session's current node, and the tokens that it sends there. Owned by the site's loop. */
 final class SessionRoute {
-  /** The silence after which a scanner tries the next node. It doubles with each full rotation. */
-  private static final long FAILOVER_TIMEOUT_MILLIS = 200;
-
-  private static final int MAX_TIMEOUT_DOUBLINGS = 5;
   private static final long RETRY_DELAY_MICROS = 50_000;
 
   private final SiteContext site;
   private final Runnable onNodeChange;
+  private final FailoverTimeout failoverTimeout =
+      new FailoverTimeout(FailoverTimeout.DEFAULT_MINIMUM);
   private List<String> tokens = List.of();
   private int nodeIndex;
   private long coveredCsn;
@@ -74,9 +75,34 @@ final class SessionRoute {
             });
   }
 
-  long getTimeoutMillis(int failureCount) {
-    return FAILOVER_TIMEOUT_MILLIS
-        << Math.min(failureCount / SiteClient.NODES_PER_SITE, MAX_TIMEOUT_DOUBLINGS);
+  /**
+   * Like {@link #sendRequest}, but asks the next nodes too while the session's node is silent, and
+   * moves to the one that answers first. See {@link HedgedRequest} for the callbacks.
+   */
+  void sendHedgedRequest(
+      String path,
+      byte @Nullable [] body,
+      Consumer<Attempt> onRetriedFailure,
+      Consumer<Attempt> onEnd) {
+    List<String> sentTokens = tokens;
+    int firstIndex = nodeIndex;
+    new HedgedRequest(
+            site.worker().loop(),
+            site.endpoints(),
+            new HedgedRequest.Content(path, body, sentTokens),
+            failoverTimeout.getTimeoutNanos(System.nanoTime()),
+            onRetriedFailure,
+            attempt -> {
+              replaceTokens(sentTokens, attempt.reply().sessionToken());
+              if (attempt.isAnswered()) {
+                if (body != null) {
+                  failoverTimeout.recordLatency(attempt.latencyNanos(), System.nanoTime());
+                }
+                switchNode(firstIndex, attempt.nodeIndex());
+              }
+              onEnd.accept(attempt);
+            })
+        .sendRequest(firstIndex);
   }
 
   /** Retries at once while a node of the site is untried, and after a delay otherwise. */
@@ -87,9 +113,13 @@ final class SessionRoute {
 
   /** Moves on to the next node, unless a concurrent request already did. */
   void reportFailure(int failedNodeIndex) {
-    if (nodeIndex == failedNodeIndex) {
+    switchNode(failedNodeIndex, (failedNodeIndex + 1) % site.nodes().size());
+  }
+
+  private void switchNode(int failedNodeIndex, int newNodeIndex) {
+    if (nodeIndex == failedNodeIndex && failedNodeIndex != newNodeIndex) {
       site.worker().incrementCount(LoadCounter.FAILOVERS);
-      selectNode((nodeIndex + 1) % site.nodes().size());
+      selectNode(newNodeIndex);
     }
   }
 

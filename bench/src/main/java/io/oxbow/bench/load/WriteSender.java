@@ -97,12 +97,14 @@ final class WriteSender {
       isSending = false;
       return;
     }
-    int nodeIndex = route.getNodeIndex();
-    route.sendRequest(
+    route.sendHedgedRequest(
         ApiMessages.getWritePath(writes.size()),
         ApiMessages.encodeWrites(writes, _ -> outbox.getVerdictSequence()),
-        route.getTimeoutMillis(failureCount),
-        reply -> handleReply(nodeIndex, writes, reply));
+        failure -> {
+          JsonObject result = ApiMessages.decodeResults(failure.reply(), writes.size()).getFirst();
+          recordRefusal(site, failure.nodeIndex(), writes.getFirst(), result.getObject("error"));
+        },
+        attempt -> handleReply(attempt.nodeIndex(), writes, attempt.reply()));
   }
 
   private void handleReply(int nodeIndex, List<WorkloadWrite> writes, HttpReply reply) {

@@ -1,0 +1,46 @@
+package io.oxbow.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class FailoverTimeoutTest {
+  private static final long MILLISECOND_NANOS = 1_000_000;
+
+  /** The monotonic clock may be negative. */
+  private static final long START_NANOS = -5_000 * MILLISECOND_NANOS;
+
+  private final FailoverTimeout timeout = new FailoverTimeout(Duration.ofMillis(200));
+
+  @Test
+  void fastAcknowledgementsLeaveTheMinimum() {
+    recordLatency(99, 0);
+    assertThat(getTimeoutMillis(0)).isEqualTo(200);
+  }
+
+  @Test
+  void slowAcknowledgementRaisesTimeoutUntilItDecays() {
+    recordLatency(800, 0);
+    recordLatency(5, 0);
+    assertThat(getTimeoutMillis(0)).isEqualTo(1600);
+    assertThat(getTimeoutMillis(2000)).isEqualTo(800);
+    assertThat(getTimeoutMillis(60_000)).isEqualTo(200);
+  }
+
+  @Test
+  void timeoutIsAtMostTenTimesTheMinimum() {
+    recordLatency(9000, 0);
+    assertThat(getTimeoutMillis(0)).isEqualTo(2000);
+  }
+
+  private void recordLatency(long latencyMillis, long timeMillis) {
+    timeout.recordLatency(
+        latencyMillis * MILLISECOND_NANOS, START_NANOS + timeMillis * MILLISECOND_NANOS);
+  }
+
+  private long getTimeoutMillis(long timeMillis) {
+    return timeout.getTimeoutNanos(START_NANOS + timeMillis * MILLISECOND_NANOS)
+        / MILLISECOND_NANOS;
+  }
+}

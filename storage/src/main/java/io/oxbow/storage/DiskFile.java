@@ -20,6 +20,12 @@ public interface DiskFile extends AutoCloseable {
     write(position, source, 0, source.length);
   }
 
+  /**
+   * Writes at {@code position}, and makes those bytes and the size that they need durable. Other
+   * writes stay unsynced. After a failure the content is unknown.
+   */
+  void writeDurably(long position, byte[] source, int offset, int length);
+
   /** Shortens the file, if it is longer than {@code sizeBytes}. */
   void truncate(long sizeBytes);
 

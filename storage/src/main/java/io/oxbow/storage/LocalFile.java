@@ -4,8 +4,11 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /** A file of a {@link LocalDisk}. */
 final class LocalFile implements DiskFile {
@@ -14,6 +17,9 @@ final class LocalFile implements DiskFile {
 
   private final Path path;
   private final FileChannel channel;
+
+  /** Opened with O_DSYNC on demand. A sync closes it, so a finished file has one descriptor. */
+  private @Nullable FileChannel durableChannel;
 
   LocalFile(Path path, FileChannel channel) {
     this.path = path;
@@ -48,11 +54,22 @@ final class LocalFile implements DiskFile {
   @Override
   public void write(long position, byte[] source, int offset, int length) {
     try {
-      int doneBytes = 0;
-      while (doneBytes < length) {
-        doneBytes +=
-            channel.write(wrapPart(source, offset, length, doneBytes), position + doneBytes);
+      writeFully(channel, position, source, offset, length);
+    } catch (IOException e) {
+      throw createError("write", e);
+    }
+  }
+
+  @Override
+  public synchronized void writeDurably(long position, byte[] source, int offset, int length) {
+    try {
+      if (!channel.isOpen()) {
+        throw new ClosedChannelException();
       }
+      if (durableChannel == null) {
+        durableChannel = FileChannel.open(path, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
+      }
+      writeFully(durableChannel, position, source, offset, length);
     } catch (IOException e) {
       throw createError("write", e);
     }
@@ -71,6 +88,7 @@ final class LocalFile implements DiskFile {
   public void sync() {
     try {
       channel.force(false);
+      closeDurableChannel();
     } catch (IOException e) {
       throw createError("sync", e);
     }
@@ -80,8 +98,24 @@ final class LocalFile implements DiskFile {
   public void close() {
     try {
       channel.close();
+      closeDurableChannel();
     } catch (IOException e) {
       throw createError("close", e);
+    }
+  }
+
+  private synchronized void closeDurableChannel() throws IOException {
+    if (durableChannel != null) {
+      durableChannel.close();
+      durableChannel = null;
+    }
+  }
+
+  private static void writeFully(
+      FileChannel target, long position, byte[] source, int offset, int length) throws IOException {
+    int doneBytes = 0;
+    while (doneBytes < length) {
+      doneBytes += target.write(wrapPart(source, offset, length, doneBytes), position + doneBytes);
     }
   }
 

@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The header holds a sync mark, which is written after each sync and so never exceeds what is
  * durable. An invalid record below the mark is damage, and one at or above it is a torn write. The
- * mark alternates between two slots, so that tearing one leaves the other.
+ * mark moves to the other of two slots once it is durable, so that tearing one leaves the other.
+ *
+ * <p>Most groups of records are synced without the header's page, which would be a third disk
+ * request beside the records' page and the cache flush.
  */
 final class Segment implements AutoCloseable {
   static final int FORMAT_VERSION = 1;
@@ -24,12 +27,17 @@ final class Segment implements AutoCloseable {
   private static final int HEADER_BYTES = IDENTITY_BYTES + 2 * MARK_BYTES;
   private static final int MIN_PREWRITE_BYTES = 16 << 10;
 
+  /** Bounds the groups whose mark a power loss can drop. */
+  private static final int MAX_UNMARKED_GROUPS = 16;
+
   private final String path;
   private final DiskFile file;
   private final long startPosition;
   private volatile long endPosition;
   private long fileBytes;
   private int nextMarkSlot;
+  private int unsyncedMarkCount;
+  private boolean hasUnsyncedRecords;
 
   private Segment(String path, DiskFile file, long startPosition) {
     this.path = path;
@@ -85,7 +93,7 @@ final class Segment implements AutoCloseable {
       int length = (int) Math.min(readAheadBytes, position - start);
       file.write(getOffset(start), file.read(getOffset(start), length));
     }
-    file.sync();
+    syncFile();
     truncate(position);
   }
 
@@ -113,19 +121,25 @@ final class Segment implements AutoCloseable {
   /** Writes records from {@link #encodeRecord} at the end, without syncing. */
   void write(ByteWriter records) {
     file.write(getOffset(endPosition), records.getBuffer(), 0, records.getLength());
-    long newEndPosition = endPosition + records.getLength();
-    fileBytes = Math.max(fileBytes, getOffset(newEndPosition));
-    endPosition = newEndPosition;
+    hasUnsyncedRecords = true;
+    advanceEnd(records.getLength());
   }
 
-  void sync() {
-    file.sync();
+  /** Like {@link #write}, and then makes all records durable. */
+  void writeAndSync(ByteWriter records) {
+    if (hasUnsyncedRecords || unsyncedMarkCount >= MAX_UNMARKED_GROUPS) {
+      write(records);
+      syncFile();
+    } else {
+      file.writeDurably(getOffset(endPosition), records.getBuffer(), 0, records.getLength());
+      advanceEnd(records.getLength());
+    }
     writeMark(endPosition);
   }
 
   /** Makes the records, and then both copies of the mark, durable. */
   void seal() {
-    file.sync();
+    syncFile();
     syncMarks(endPosition);
   }
 
@@ -138,7 +152,7 @@ final class Segment implements AutoCloseable {
     endPosition = position;
     fileBytes = getOffset(position);
     file.truncate(fileBytes);
-    file.sync();
+    syncFile();
   }
 
   /**
@@ -150,7 +164,7 @@ final class Segment implements AutoCloseable {
     if (fileBytes - getOffset(endPosition) < stepBytes / 4) {
       file.write(fileBytes, new byte[(int) stepBytes]);
       fileBytes += stepBytes;
-      file.sync();
+      syncFile();
     }
   }
 
@@ -204,13 +218,28 @@ final class Segment implements AutoCloseable {
   private void syncMarks(long position) {
     for (int slot = 0; slot < 2; slot++) {
       writeMark(position);
-      file.sync();
+      syncFile();
     }
   }
 
   private void writeMark(long position) {
     file.write(getMarkOffset(nextMarkSlot), encodeMark(position));
-    nextMarkSlot ^= 1;
+    unsyncedMarkCount++;
+  }
+
+  private void syncFile() {
+    file.sync();
+    hasUnsyncedRecords = false;
+    if (unsyncedMarkCount > 0) {
+      unsyncedMarkCount = 0;
+      nextMarkSlot ^= 1;
+    }
+  }
+
+  private void advanceEnd(int lengthBytes) {
+    long newEndPosition = endPosition + lengthBytes;
+    fileBytes = Math.max(fileBytes, getOffset(newEndPosition));
+    endPosition = newEndPosition;
   }
 
   private static byte[] encodeMark(long position) {

@@ -257,8 +257,7 @@ public final class SegmentLog implements AutoCloseable {
       queuedBytes = endPosition - durablePosition;
     }
     if (!records.isEmpty()) {
-      writeRecords(records, queuedBytes);
-      getLastSegment().sync();
+      writeAndSyncRecords(records, queuedBytes);
       synchronized (queue) {
         durablePosition = getLastSegment().getEndPosition();
         queue.headMap(durablePosition).clear();
@@ -267,7 +266,7 @@ public final class SegmentLog implements AutoCloseable {
     return queuedBytes;
   }
 
-  private void writeRecords(List<byte[]> records, long totalBytes) {
+  private void writeAndSyncRecords(List<byte[]> records, long totalBytes) {
     ByteWriter output = new ByteWriter((int) Math.min(totalBytes, WRITE_BUFFER_BYTES));
     Segment segment = getLastSegment();
     long position = durablePosition;
@@ -284,7 +283,7 @@ public final class SegmentLog implements AutoCloseable {
       Segment.encodeRecord(position, record, output);
       position = getNextPosition(position, record);
     }
-    segment.write(output);
+    segment.writeAndSync(output);
   }
 
   /** Seals the last segment first, so that only the last one can ever be torn. */

@@ -41,6 +41,13 @@ final class FileContent {
     unsyncedChanges.clear();
   }
 
+  /** Syncs the last change alone. Earlier unsynced changes must not overlap it. */
+  void syncLastChange() {
+    if (!scratch) {
+      unsyncedChanges.removeLast().accept(durable);
+    }
+  }
+
   /** Linux marks pages clean after a failed sync: reads see them, but no later sync saves them. */
   void failSync() {
     unsyncedChanges.clear();

@@ -369,6 +369,15 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public void writeDurably(long position, byte[] source, int offset, int length) {
+      write(position, source, offset, length);
+      beginSync();
+      if (length > 0) {
+        content.syncLastChange();
+      }
+    }
+
+    @Override
     public void truncate(long sizeBytes) {
       if (sizeBytes < getSizeBytes()) {
         countOperation();
@@ -378,6 +387,11 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public void sync() {
+      beginSync();
+      content.sync();
+    }
+
+    private void beginSync() {
       checkOpen();
       countOperation();
       syncCount++;
@@ -386,7 +400,6 @@ public final class SimulatedDisk implements Disk {
         content.failSync();
         throw createError("cannot sync " + path + ": Input/output error");
       }
-      content.sync();
     }
 
     @Override

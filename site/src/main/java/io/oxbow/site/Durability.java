@@ -34,6 +34,8 @@ final class Durability {
   /** In order of what they wait for, because the published view only grows. */
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
+  private long releasedCount;
+
   Durability(Replica replica, List<PeerState> peers, Clock clock, long timeoutMillis) {
     this.replica = replica;
     this.sitePeers = peers.stream().filter(PeerState::isSameSite).toList();
@@ -52,6 +54,11 @@ final class Durability {
 
   int getWaiterCount() {
     return waiters.size();
+  }
+
+  /** Returns how many waits have ended since the start. */
+  long getReleasedCount() {
+    return releasedCount;
   }
 
   /** Returns whether the commits through {@code csn}, which are durable here, may be exposed. */
@@ -101,6 +108,7 @@ final class Durability {
         return;
       }
       waiters.removeFirst();
+      releasedCount++;
       waiter.listener().onLevel(level);
     }
   }

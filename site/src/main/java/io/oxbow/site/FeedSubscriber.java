@@ -8,6 +8,7 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.Subscribe;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the commit feed from any member of the commit group. Owned by the main loop. */
@@ -28,6 +29,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   private final SnapshotHandoff handoff;
   private final ReconnectingLink connection;
   private final Runnable onEvent;
+  private final FramePacer pacer;
 
   /** The position of the link's subscription; null if it has none. */
   private @Nullable Position subscribedPosition;
@@ -49,6 +51,7 @@ final class FeedSubscriber implements MessageLink.Handler {
     this.replica = replica;
     this.handoff = handoff;
     this.onEvent = onEvent;
+    pacer = new FramePacer(environment, onEvent);
     connection =
         new ReconnectingLink(
             environment,
@@ -90,6 +93,14 @@ final class FeedSubscriber implements MessageLink.Handler {
     }
   }
 
+  /** Appends the received frames to the commit log, at most once in {@code intervalMillis}. */
+  void appendDueFrames(long intervalMillis) {
+    MessageLink link = connection.getOpenLink();
+    if (link != null && !appendFrames(pacer.takeDueFrames(intervalMillis))) {
+      link.close();
+    }
+  }
+
   /** Subscribes once no snapshot is in progress, and acknowledges what has been received. */
   void sendRequests() {
     MessageLink link = connection.getOpenLink();
@@ -127,7 +138,9 @@ final class FeedSubscriber implements MessageLink.Handler {
     answered = true;
     stalledMillis = 0;
     if (message.hasFrame()) {
-      handleFrame(link, message.getFrame());
+      pacer.addFrame(message.getFrame());
+    } else if (!appendFrames(pacer.takeAllFrames())) {
+      link.close();
     } else {
       if (message.hasSnapshotRequired()) {
         clearSubscription();
@@ -141,6 +154,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   public void onClose(MessageLink link) {
     answered = false;
     stalledMillis = 0;
+    var _ = appendFrames(pacer.takeAllFrames());
     clearSubscription();
     if (handoff.isSource(link)) {
       // That member keeps its pinned view for a while, which saves a further round.
@@ -150,19 +164,22 @@ final class FeedSubscriber implements MessageLink.Handler {
     onEvent.run();
   }
 
-  private void handleFrame(MessageLink link, Frame frame) {
+  /** Returns false at the first frame that does not continue the commit log. */
+  private boolean appendFrames(List<Frame> frames) {
     CommitLog commitLog = replica.getCommitLog();
-    if (subscribedPosition == null
-        || handoff.isReceiving()
-        || !Replica.isSameLineage(subscribedPosition, commitLog.getPosition())
-        || !commitLog.appendFrame(frame)) {
-      link.close();
-      return;
+    for (Frame frame : frames) {
+      if (subscribedPosition == null
+          || handoff.isReceiving()
+          || !Replica.isSameLineage(subscribedPosition, commitLog.getPosition())
+          || !commitLog.appendFrame(frame)) {
+        return false;
+      }
+      receivedCsn = frame.getToCsn();
+      unacknowledgedBytes += frame.getSerializedSize();
+      acknowledgementDue |= unacknowledgedBytes >= ACKNOWLEDGEMENT_BYTES;
+      commitGroupCsn = frame.getSenderCsn();
     }
-    receivedCsn = frame.getToCsn();
-    unacknowledgedBytes += frame.getSerializedSize();
-    acknowledgementDue |= unacknowledgedBytes >= ACKNOWLEDGEMENT_BYTES;
-    commitGroupCsn = frame.getSenderCsn();
+    return true;
   }
 
   private void clearSubscription() {

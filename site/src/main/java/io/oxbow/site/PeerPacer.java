@@ -13,9 +13,15 @@ import org.jspecify.annotations.Nullable;
  * that has no clients gets batches, which spares both ends most of their messages and syncs. If a
  * reply waits for longer than the hedge delay, all peers get everything; while that is common, they
  * get each write at once.
+ *
+ * <p>The hedge delay counts from when this node's own sync is usually over. While every disk is
+ * slow, as when they share a device, more syncs would only make them slower.
  */
 final class PeerPacer {
-  private static final long BATCH_INTERVAL_MILLIS = 50;
+  private static final long BATCH_INTERVAL_MILLIS = 100;
+
+  /** Most syncs end within this multiple of their mean latency. */
+  private static final double SYNC_LATENCY_FACTOR = 2;
 
   /** Above this share of late replies, the machines are busy, and the faster peer must count. */
   private static final double MAX_LATE_RATIO = 0.1;
@@ -36,10 +42,15 @@ final class PeerPacer {
   private final Clock clock;
   private final List<PeerState> peers;
   private final Durability durability;
+  private final TentativeLog tail;
   private final long hedgeDelayMillis;
   private final Runnable onHedgeDue;
 
   private EventLoop.@Nullable Timer hedgeTimer;
+
+  /** How many replies had been released when the hedge timer started for the oldest other one. */
+  private long releasedCountAtTimer;
+
   private boolean hedgeDue;
   private boolean relayRequested;
   private double lateRatio;
@@ -50,12 +61,14 @@ final class PeerPacer {
       Environment environment,
       List<PeerState> peers,
       Durability durability,
+      TentativeLog tail,
       long hedgeDelayMillis,
       Runnable onHedgeDue) {
     this.mainLoop = environment.getMainLoop();
     this.clock = environment.getClock();
     this.peers = peers;
     this.durability = durability;
+    this.tail = tail;
     this.hedgeDelayMillis = hedgeDelayMillis;
     this.onHedgeDue = onHedgeDue;
     nextBatchMillis = clock.getMonotonicMillis();
@@ -87,12 +100,15 @@ final class PeerPacer {
     if (batchedMode != Mode.NOTHING) {
       nextBatchMillis = nowMillis + BATCH_INTERVAL_MILLIS;
     }
-    if (replyWaiting && hedgeTimer == null && hedgeDelayMillis > 0) {
-      hedgeTimer = mainLoop.schedule(hedgeDelayMillis, this::handleHedgeTimeout);
-    } else if (!replyWaiting && hedgeTimer != null) {
+    if (hedgeTimer != null && durability.getReleasedCount() != releasedCountAtTimer) {
       hedgeTimer.cancel();
       hedgeTimer = null;
       lateRatio -= LATE_RATIO_WEIGHT * lateRatio;
+    }
+    if (replyWaiting && hedgeTimer == null && hedgeDelayMillis > 0) {
+      releasedCountAtTimer = durability.getReleasedCount();
+      long syncMillis = (long) (SYNC_LATENCY_FACTOR * tail.getSyncMillis());
+      hedgeTimer = mainLoop.schedule(syncMillis + hedgeDelayMillis, this::handleHedgeTimeout);
     }
   }
 

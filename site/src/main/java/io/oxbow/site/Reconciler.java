@@ -87,6 +87,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
         new TentativeLog(
             storage.getTailSegments(),
             prefix.getVector().merge(storage.getDiscardedVector()),
+            clock,
             environment.createLoop("tentative-log"),
             mainLoop,
             this::requestRound);
@@ -116,7 +117,12 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     peerLinks = new PeerLinks(peers, replica, handoff, settings, this::requestRound);
     peerPacer =
         new PeerPacer(
-            environment, peers, durability, settings.siteHedgeDelayMillis(), this::requestRound);
+            environment,
+            peers,
+            durability,
+            tail,
+            settings.siteHedgeDelayMillis(),
+            this::requestRound);
     uplink =
         new Uplink(environment, identity, peers, replica, handoff, settings, this::requestRound);
     queries = new CommitQueries(environment, identity, uplink::isSiteConnected);
@@ -248,6 +254,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     durability.releaseWaiters();
     peerLinks.consumeBlocks();
     replica.getTail().requestSync();
+    uplink.appendFrames(isViewAwaited());
     scheduler.applyFrames();
     handoff.advance();
     ready = ready || checkReady();

@@ -7,6 +7,7 @@ import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.storage.GroupCommit;
@@ -32,7 +33,14 @@ final class TentativeLog {
   private static final int POSITION = 1;
   private static final int WRITES_BEFORE = 2;
 
+  /** The weight of one sync in the moving mean of their latency. */
+  private static final double SYNC_LATENCY_WEIGHT = 1.0 / 16;
+
+  /** Bounds one sample, so that a single stall does not outlast itself in the mean. */
+  private static final double MAX_SYNC_SAMPLE_MILLIS = 30;
+
   private final SegmentLog log;
+  private final Clock clock;
   private final GroupCommit groupCommit;
   private final Runnable onDurable;
   private final Map<Long, Origin> origins = new TreeMap<>();
@@ -43,6 +51,7 @@ final class TentativeLog {
   private long markedPosition;
   private long lastTimestamp;
   private long writeCount;
+  private double syncMillis;
   private @Nullable Entry lastReadEntry;
   private List<Write> lastReadWrites = List.of();
 
@@ -57,16 +66,18 @@ final class TentativeLog {
   }
 
   /** The vector that is durable once the log is, up to {@code position}. */
-  private record SyncMark(long position, VersionVector vector) {}
+  private record SyncMark(long position, VersionVector vector, long requestNanos) {}
 
   /** Indexes the entries of {@code log} that {@code committed} does not cover. */
   TentativeLog(
       SegmentLog log,
       VersionVector committed,
+      Clock clock,
       Executor syncLoop,
       EventLoop mainLoop,
       Runnable onDurable) {
     this.log = log;
+    this.clock = clock;
     this.onDurable = onDurable;
     this.groupCommit = new GroupCommit(log, syncLoop, mainLoop, this::handleDurable);
     for (SegmentLog.Cursor cursor = log.scan(log.getStartPosition()); cursor.hasNext(); ) {
@@ -102,6 +113,11 @@ final class TentativeLog {
     return log.getEndPosition() - getFirstPosition();
   }
 
+  /** Returns the recent mean time from {@link #requestSync} until the loop learns of the sync. */
+  double getSyncMillis() {
+    return syncMillis;
+  }
+
   long getUnsyncedBytes() {
     return log.getUnsyncedBytes();
   }
@@ -123,7 +139,7 @@ final class TentativeLog {
   void requestSync() {
     if (markedPosition < log.getEndPosition()) {
       markedPosition = log.getEndPosition();
-      syncMarks.add(new SyncMark(markedPosition, receivedVector));
+      syncMarks.add(new SyncMark(markedPosition, receivedVector, clock.getMonotonicNanos()));
       groupCommit.requestSync();
     }
   }
@@ -250,7 +266,11 @@ final class TentativeLog {
 
   private void handleDurable(long position) {
     while (!syncMarks.isEmpty() && syncMarks.getFirst().position() <= position) {
-      durableVector = syncMarks.removeFirst().vector();
+      SyncMark mark = syncMarks.removeFirst();
+      durableVector = mark.vector();
+      double sampleMillis = (clock.getMonotonicNanos() - mark.requestNanos()) / 1e6;
+      syncMillis +=
+          SYNC_LATENCY_WEIGHT * (Math.min(sampleMillis, MAX_SYNC_SAMPLE_MILLIS) - syncMillis);
     }
     onDurable.run();
   }

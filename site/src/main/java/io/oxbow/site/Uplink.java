@@ -72,6 +72,15 @@ final class Uplink {
     uploader.reconnect();
   }
 
+  /** Appends the feed's frames to the commit log if they are due, or if {@code isViewAwaited}. */
+  void appendFrames(boolean isViewAwaited) {
+    feed.appendDueFrames(
+        isViewAwaited
+            ? 0
+            : FramePacer.computeIntervalMillis(
+                replica.getTail().getSyncMillis(), uploader.getUnsentWriteCount()));
+  }
+
   /** Opens or closes the links as the peers' state requires, and sends what is due. */
   void exchange() {
     boolean enabled = shouldConnect();

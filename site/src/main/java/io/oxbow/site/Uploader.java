@@ -44,6 +44,7 @@ final class Uploader implements MessageLink.Handler {
   private VersionVector sentVector = VersionVector.EMPTY;
   private long sentBytes;
   private long limitBytes;
+  private long unsentWriteCount;
   private long blockIntervalMillis = MIN_BLOCK_INTERVAL_MILLIS;
   private boolean paused;
 
@@ -82,6 +83,11 @@ final class Uploader implements MessageLink.Handler {
     return leaderVector != null;
   }
 
+  /** Returns how many writes the last block left behind. */
+  long getUnsentWriteCount() {
+    return unsentWriteCount;
+  }
+
   /** Sends one block if there is credit, and comes back for the next after other work has run. */
   void sendNextBlock() {
     MessageLink link = connection.getOpenLink();
@@ -102,7 +108,7 @@ final class Uploader implements MessageLink.Handler {
     tail.fillBlock(builder, sentVector, settings.siteBlockBytes());
     sentVector = sentVector.merge(builder.getEnd());
     Block block = builder.build(/* allowCompression= */ true);
-    long unsentWriteCount = tail.countWritesAfter(sentVector);
+    unsentWriteCount = tail.countWritesAfter(sentVector);
     link.send(
         Envelope.newBuilder()
             .setUpload(Upload.newBuilder().setBlock(block).setUnsentWriteCount(unsentWriteCount)));
@@ -147,6 +153,7 @@ final class Uploader implements MessageLink.Handler {
     sentVector = VersionVector.EMPTY;
     sentBytes = 0;
     limitBytes = 0;
+    unsentWriteCount = 0;
     onEvent.run();
   }
 

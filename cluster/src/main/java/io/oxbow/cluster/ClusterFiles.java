@@ -36,11 +36,6 @@ record ClusterFiles(Path directory) {
     return directory.resolve("proxy.log");
   }
 
-  /** Exists only while it suits the site nodes; see {@link ClusterStartup}. */
-  Path getSiteAotCacheFile() {
-    return directory.resolve("site.aot");
-  }
-
   KeyDirectory getKeys() {
     return new KeyDirectory(directory.resolve("keys"));
   }

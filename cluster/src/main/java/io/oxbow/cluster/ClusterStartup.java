@@ -29,9 +29,6 @@ final class ClusterStartup {
   /** More JVMs than this loading classes at once would starve the running nodes' heartbeats. */
   private static final int MAX_STARTING_NODES = 2 * Runtime.getRuntime().availableProcessors();
 
-  /** From here on, a training run costs less than it saves. See journal/jvm-options.md. */
-  private static final int MIN_SITES_FOR_AOT_CACHE = 30;
-
   private final LocalCluster cluster;
   private final ClusterFiles files;
   private final ProcessGroup processes;
@@ -59,11 +56,7 @@ final class ClusterStartup {
       catalogCsn = registerCatalog();
       manifest.withPhase(Phase.COMPLETE).writeTo(files.directory());
     }
-    Files.deleteIfExists(files.getSiteAotCacheFile());
     if (options.areSitesStarted()) {
-      if (options.getSiteCount() >= MIN_SITES_FOR_AOT_CACHE) {
-        createSiteAotCache();
-      }
       startNodes(cluster.getNodes(ClusterOptions.ALL_SITES));
     }
     waitUntilReady(
@@ -96,11 +89,7 @@ final class ClusterStartup {
     return proxy;
   }
 
-  private void startNodes(List<ClusterNode> candidates) {
-    List<ClusterNode> nodes =
-        candidates.stream()
-            .filter(node -> !processesByLogFile.containsKey(node.logFile()))
-            .toList();
+  private void startNodes(List<ClusterNode> nodes) {
     for (int index = 0; index < nodes.size(); index++) {
       if (index >= MAX_STARTING_NODES) {
         ClusterNode earlier = nodes.get(index - MAX_STARTING_NODES);
@@ -108,21 +97,6 @@ final class ClusterStartup {
       }
       processesByLogFile.put(nodes.get(index).logFile(), cluster.launchNode(nodes.get(index)));
     }
-  }
-
-  /** A JVM writes the cache when it exits. If it cannot, the nodes start without one. */
-  private void createSiteAotCache() {
-    List<ClusterNode> site = cluster.getNodes(cluster.getSiteNames().getFirst());
-    ClusterNode node = site.getFirst();
-    // A node with an empty disk is ready only once it has heard from its peers.
-    startNodes(site.subList(1, site.size()));
-    Process training =
-        cluster.launchNode(node, List.of("-XX:AOTCacheOutput=" + files.getSiteAotCacheFile()));
-    processesByLogFile.put(node.logFile(), training);
-    waitUntilReady(List.of(node), 0);
-    processesByLogFile.remove(node.logFile());
-    training.destroy();
-    waitUntil("the AOT cache", () -> !training.isAlive());
   }
 
   private long registerCatalog() {

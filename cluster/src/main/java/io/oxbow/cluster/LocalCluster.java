@@ -28,7 +28,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -314,13 +313,7 @@ public final class LocalCluster implements AutoCloseable {
     return requests;
   }
 
-  Process launchNode(ClusterNode node) {
-    Path aotCache = files.getSiteAotCacheFile();
-    boolean cached = !node.isCommitNode() && Files.exists(aotCache);
-    return launchNode(node, cached ? List.of("-XX:AOTCache=" + aotCache) : List.of());
-  }
-
-  synchronized Process launchNode(ClusterNode node, List<String> addedJvmOptions) {
+  synchronized Process launchNode(ClusterNode node) {
     if (shuttingDown) {
       throw new ClusterException("the cluster is shutting down");
     }
@@ -331,8 +324,7 @@ public final class LocalCluster implements AutoCloseable {
               entry,
               node.configurationFile(),
               manifest.findCpuList(entry),
-              Stream.concat(manifest.listJvmOptions(entry).stream(), addedJvmOptions.stream())
-                  .toList())
+              manifest.listJvmOptions(entry))
           .redirectOutput(Redirect.appendTo(node.logFile().toFile()))
           .start();
     } catch (IOException e) {

@@ -6,6 +6,7 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.process.HeapLimiter;
+import io.oxbow.server.process.ThreadPriority;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteNode;
 import io.oxbow.site.SiteSettings;
@@ -35,6 +36,7 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
       return new NodeServer.RunningRole(node, node::runAdminCommand);
     }
     HeapLimiter.start();
+    ThreadPriority.lowerOptimizingCompiler();
     Topology current = topology.get();
     List<SiteIdentity.Peer> peers =
         current.listReplicaSetNodes(current.getSite(self.site()).replicaSet()).stream()

@@ -7,6 +7,7 @@ import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.workload.SiteWorkload;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryWriter;
+import io.oxbow.server.process.ThreadPriority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,8 @@ public final class LoadDriver implements AutoCloseable {
   public LoadDriver(Fleet fleet, int threadCount, long seed, long roundTripMicros, Path historyFile)
       throws IOException {
     Consumer<Throwable> failureHandler = failure -> firstFailure.compareAndSet(null, failure);
+    // A delay of the driver would count as latency.
+    ThreadPriority.lowerOptimizingCompiler();
     this.fleet = fleet;
     this.history = new HistoryWriter(Files.newOutputStream(historyFile));
     this.scriptRecorder = history.createRecorder();

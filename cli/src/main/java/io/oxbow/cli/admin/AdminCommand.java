@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       GroupCommands.OverrideRestartRule.class,
       GroupCommands.Backup.class,
       GroupCommands.Restore.class,
+      AotCacheCommand.class,
       StatusCommand.class
     })
 public final class AdminCommand {}

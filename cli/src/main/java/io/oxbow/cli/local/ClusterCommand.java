@@ -3,12 +3,17 @@ package io.oxbow.cli.local;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.oxbow.bench.load.LoadException;
+import io.oxbow.bench.scenario.AotTraining;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
+import io.oxbow.cluster.ClusterException;
 import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.cluster.NodeStatus;
+import io.oxbow.cluster.fleet.AotCache;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +38,9 @@ public final class ClusterCommand {
       name = "start",
       description = "Starts a new cluster, or a stopped one with its data, and waits until ready.")
   static final class Start implements Runnable {
+    /** From here on, a training run costs less than it saves. See journal/cold-start.md. */
+    private static final int MIN_SITES_FOR_AOT_CACHE = 30;
+
     @Mixin private DirectoryOption directory;
     @Mixin private Output output;
 
@@ -91,8 +99,19 @@ public final class ClusterCommand {
         }
         options.addJvmOption(parts[0], parts[1]);
       }
+      if (getSiteCount() >= MIN_SITES_FOR_AOT_CACHE) {
+        AotCache.forInstallation().filter(cache -> !cache.exists()).ifPresent(Start::trainCache);
+      }
       try (LocalCluster cluster = LocalCluster.start(options)) {
         printStatus(cluster, output);
+      }
+    }
+
+    private static void trainCache(AotCache cache) {
+      try {
+        AotTraining.createCache(cache);
+      } catch (IOException | ClusterException | LoadException e) {
+        System.err.println("oxbow: the nodes start without an AOT cache: " + e.getMessage());
       }
     }
 

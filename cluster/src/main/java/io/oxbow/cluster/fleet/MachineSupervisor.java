@@ -75,7 +75,7 @@ public final class MachineSupervisor {
       Files.createDirectories(machine.directory());
     }
     this.machine = machine;
-    this.processes = new ProcessGroup(machine.directory());
+    this.processes = ProcessGroup.createInCurrentSession(machine.directory());
     this.log = log;
   }
 

@@ -4,7 +4,9 @@ import io.oxbow.server.NodeMain;
 import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.Topology;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the command that runs a node with the JVM options of its role. */
@@ -21,7 +23,7 @@ public final class NodeLauncher {
         node.isCommitNode()
             ? JvmOptions.forCommitNode(
                 NodeConfiguration.read(configurationFile).settings(), extraJvmOptions)
-            : JvmOptions.forSiteNode(extraJvmOptions);
+            : JvmOptions.forSiteNode(addCacheOptions(extraJvmOptions));
     ProcessBuilder builder =
         processes.createCommand(
             node.name(),
@@ -33,5 +35,15 @@ public final class NodeLauncher {
     // only two, a commit node's parallel reads wait for one another.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", node.isCommitNode() ? "16" : "2");
     return builder.redirectErrorStream(true);
+  }
+
+  private static List<String> addCacheOptions(List<String> overrides) {
+    List<String> givenOptions = new ArrayList<>(overrides);
+    Stream.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS")
+        .forEach(variable -> givenOptions.add(System.getenv().getOrDefault(variable, "")));
+    List<String> options = new ArrayList<>();
+    AotCache.forInstallation().ifPresent(cache -> options.addAll(cache.listOptions(givenOptions)));
+    options.addAll(overrides);
+    return options;
   }
 }

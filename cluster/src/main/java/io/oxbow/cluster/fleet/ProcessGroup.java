@@ -29,16 +29,29 @@ public final class ProcessGroup {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final String tagPrefix;
+  private final boolean createsSessions;
 
+  /** Each new process gets a session, so that no signal to the launcher's group reaches it. */
   public ProcessGroup(Path directory) throws IOException {
+    this(directory, Files.isExecutable(SETSID));
+  }
+
+  private ProcessGroup(Path directory, boolean createsSessions) throws IOException {
+    this.createsSessions = createsSessions;
     byte[] realPath = directory.toRealPath().toString().getBytes(StandardCharsets.UTF_8);
     tagPrefix = "-Doxbow.process=" + UUID.nameUUIDFromBytes(realPath) + "/";
   }
 
   /**
-   * Returns a command that runs {@code mainClass} with this JVM and class path. It gets a session
-   * of its own, so that a signal to the launcher's process group does not reach it.
+   * Returns a group whose processes stay in the launcher's session. Linux's autogroup scheduling
+   * gives each session the same share, so a busy node could otherwise not outrank an idle one's
+   * compiler.
    */
+  public static ProcessGroup createInCurrentSession(Path directory) throws IOException {
+    return new ProcessGroup(directory, false);
+  }
+
+  /** Returns a command that runs {@code mainClass} with this JVM and class path. */
   public ProcessBuilder createCommand(
       String name,
       @Nullable String cpuList,
@@ -46,7 +59,7 @@ public final class ProcessGroup {
       Class<?> mainClass,
       List<String> arguments) {
     List<String> command = new ArrayList<>();
-    if (Files.isExecutable(SETSID)) {
+    if (createsSessions) {
       command.add(SETSID.toString());
     }
     if (cpuList != null) {

@@ -1,12 +1,16 @@
 package io.oxbow.server.process;
 
+import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** Scheduling priority, which the JVM's own thread priorities do not set on Linux by default. */
-final class ThreadPriority {
+public final class ThreadPriority {
   /** Gives a thread about a tenth of the share of a normal one. */
   private static final int BACKGROUND_NICE_VALUE = 10;
 
@@ -16,15 +20,48 @@ final class ThreadPriority {
   /** Elsewhere the call would apply to the whole process. */
   private static final boolean IS_PER_THREAD = System.getProperty("os.name").equals("Linux");
 
+  private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
+  private static final String OPTIMIZING_COMPILER_NAME = "C2 Compiler";
+
   private static final MethodHandle SET_PRIORITY = linkSetPriority();
 
   private ThreadPriority() {}
 
-  /** A failure leaves the priority as it was, which costs only latency. */
   static void lowerCurrentThread() {
+    lowerThread(CALLING_THREAD);
+  }
+
+  /**
+   * Lets requests go before the optimizing compiler, which otherwise takes a third of a busy
+   * machine from new processes. The JVM's own option would lower the first compiler too, and
+   * requests depend on that one. See journal/cold-start.md.
+   */
+  public static void lowerOptimizingCompiler() {
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
+      for (Path thread : threads) {
+        if (readThreadName(thread).startsWith(OPTIMIZING_COMPILER_NAME)) {
+          lowerThread(Integer.parseInt(thread.getFileName().toString()));
+        }
+      }
+    } catch (IOException _) {
+      // The system has no /proc.
+    }
+  }
+
+  private static String readThreadName(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm"));
+    } catch (IOException _) {
+      // The thread has ended.
+      return "";
+    }
+  }
+
+  /** A failure leaves the priority as it was, which costs only latency. */
+  private static void lowerThread(int threadId) {
     if (IS_PER_THREAD) {
       try {
-        var _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, CALLING_THREAD, BACKGROUND_NICE_VALUE);
+        var _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, BACKGROUND_NICE_VALUE);
       } catch (Throwable e) {
         throw new IllegalStateException("cannot call setpriority", e);
       }

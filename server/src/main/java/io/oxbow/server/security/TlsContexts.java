@@ -10,13 +10,10 @@ import io.oxbow.server.config.Topology;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
+import java.security.GeneralSecurityException;
 
 /**
  * A node's TLS contexts. Netty chooses BoringSSL where its native library loads, else the JDK.
@@ -28,7 +25,9 @@ import java.security.cert.X509Certificate;
 public record TlsContexts(
     NodeIdentity identity, SslContext httpServer, SslContext linkServer, SslContext linkClient) {
   private static final String LINK_PROTOCOL = "TLSv1.3";
-  private static final String CERTIFICATE_HEADER = "-----BEGIN CERTIFICATE-----";
+
+  /** The key store stays in memory. The default type would derive a key, in 10,000 rounds. */
+  private static final String KEY_STORE_TYPE = "JKS";
 
   /** Loads {@code files}, which must hold the certificate of {@code node}. */
   public static TlsContexts load(TlsFiles files, Topology.Node node) {
@@ -36,7 +35,8 @@ public record TlsContexts(
     byte[] pem = ConfigurationFiles.readBytes(files.identity());
     try {
       checkPrivate(files.identity());
-      NodeIdentity identity = NodeIdentity.fromCertificate(parseFirstCertificate(pem));
+      IdentityFile own = IdentityFile.parsePem(pem);
+      NodeIdentity identity = NodeIdentity.fromCertificate(own.chain().getFirst());
       if (!identity.name().equals(node.name()) || !identity.site().equals(node.site())) {
         throw new ConfigurationException(
             "%s is the certificate of node %s at site %s, expected node %s at site %s"
@@ -45,21 +45,24 @@ public record TlsContexts(
       }
       return new TlsContexts(
           identity,
-          SslContextBuilder.forServer(toStream(pem), toStream(pem))
+          SslContextBuilder.forServer(own.key(), own.chain())
+              .keyStoreType(KEY_STORE_TYPE)
               .protocols(LINK_PROTOCOL, "TLSv1.2")
               .build(),
-          SslContextBuilder.forServer(toStream(pem), toStream(pem))
+          SslContextBuilder.forServer(own.key(), own.chain())
+              .keyStoreType(KEY_STORE_TYPE)
               .protocols(LINK_PROTOCOL)
               .trustManager(toStream(authority))
               .clientAuth(ClientAuth.REQUIRE)
               .build(),
           SslContextBuilder.forClient()
               .protocols(LINK_PROTOCOL)
-              .keyManager(toStream(pem), toStream(pem))
+              .keyManager(own.key(), own.chain())
+              .keyStoreType(KEY_STORE_TYPE)
               .trustManager(toStream(authority))
               .endpointIdentificationAlgorithm(null)
               .build());
-    } catch (IOException | CertificateException | IllegalArgumentException e) {
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       throw new ConfigurationException(
           "cannot load %s with %s: %s"
               .formatted(files.identity(), files.caCertificate(), e.getMessage()),
@@ -72,16 +75,6 @@ public record TlsContexts(
       throw new ConfigurationException(
           file + " holds a private key and every user can read it; run chmod 600 on it");
     }
-  }
-
-  private static X509Certificate parseFirstCertificate(byte[] pem) throws CertificateException {
-    int start = new String(pem, StandardCharsets.ISO_8859_1).indexOf(CERTIFICATE_HEADER);
-    if (start < 0) {
-      throw new CertificateException("no PEM certificate found");
-    }
-    return (X509Certificate)
-        CertificateFactory.getInstance("X.509")
-            .generateCertificate(new ByteArrayInputStream(pem, start, pem.length - start));
   }
 
   private static InputStream toStream(byte[] bytes) {

@@ -322,6 +322,7 @@ public final class LocalCluster implements AutoCloseable {
       return NodeLauncher.createCommand(
               processes,
               entry,
+              topology.nodes(),
               node.configurationFile(),
               manifest.findCpuList(entry),
               manifest.listJvmOptions(entry))

@@ -92,7 +92,7 @@ public final class CommitNode implements NodeService {
     state = new CommitState(disk, settings.pipeline());
     AppliedState recovered = state.getApplied();
     feedLog = new FeedLog(disk, settings.log(), recovered.csn());
-    StateMachine stateMachine = new StateMachine(disk);
+    StateMachine stateMachine = new StateMachine(disk, nodeName);
     DeferredLoop listenerLoop = new DeferredLoop(executorLoop);
     log =
         RaftGroup.open(
@@ -321,9 +321,12 @@ public final class CommitNode implements NodeService {
   /** Receives the log's calls on the executor loop, and passes on what concerns the main loop. */
   private final class StateMachine implements LogListener, CheckpointStore {
     private final Disk disk;
+    private final String nodeName;
+    private boolean isLeader;
 
-    StateMachine(Disk disk) {
+    StateMachine(Disk disk, String nodeName) {
       this.disk = disk;
+      this.nodeName = nodeName;
     }
 
     @Override
@@ -333,6 +336,7 @@ public final class CommitNode implements NodeService {
 
     @Override
     public void onLeaderChanged(long term, @Nullable String leader) {
+      isLeader = nodeName.equals(leader);
       pipeline.onLeaderChanged(leader);
       environment
           .getMainLoop()
@@ -377,14 +381,16 @@ public final class CommitNode implements NodeService {
     }
 
     void reportResult(CommandResult result) {
-      environment
-          .getMainLoop()
-          .execute(
-              () -> {
-                admission.onApplied(result);
-                forwarder.onApplied(result);
-                progress.onApplied();
-              });
+      progress.onApplied();
+      if (isLeader || !result.directResults().isEmpty()) {
+        environment
+            .getMainLoop()
+            .execute(
+                () -> {
+                  admission.onApplied(result);
+                  forwarder.onApplied(result);
+                });
+      }
     }
   }
 }

@@ -54,12 +54,14 @@ final class MemberHost implements ReplicatedLog {
   }
 
   @Override
-  public void propose(long term, byte[] command) {
-    if (command.length == 0 || command.length > MAX_COMMAND_BYTES) {
-      throw new IllegalArgumentException(
-          "command has " + command.length + " bytes, expected 1 to " + MAX_COMMAND_BYTES);
+  public void propose(long term, List<byte[]> commands) {
+    for (byte[] command : commands) {
+      if (command.length == 0 || command.length > MAX_COMMAND_BYTES) {
+        throw new IllegalArgumentException(
+            "command has " + command.length + " bytes, expected 1 to " + MAX_COMMAND_BYTES);
+      }
     }
-    submitEvent(current -> current.propose(term, command));
+    submitEvent(current -> commands.forEach(command -> current.propose(term, command)));
   }
 
   @Override

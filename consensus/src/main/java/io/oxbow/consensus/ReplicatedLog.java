@@ -1,5 +1,6 @@
 package io.oxbow.consensus;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,14 +15,14 @@ public interface ReplicatedLog {
   int MAX_COMMAND_BYTES = 16 << 20;
 
   /**
-   * Appends {@code command}, which must not be modified afterwards, if this member still leads
+   * Appends {@code commands}, which must not be modified afterwards, if this member still leads
    * {@code term}. The commands that one thread proposes in one term commit as a prefix, in call
    * order: one is lost only together with all later ones, and {@link LogListener#onLeaderChanged}
    * then follows. The caller bounds the bytes that it has proposed and not yet been delivered.
    *
    * @param term the argument of the last {@link LogListener#onLeaderReady}
    */
-  void propose(long term, byte[] command);
+  void propose(long term, List<byte[]> commands);
 
   /**
    * Reports that the entries through {@code index} no longer occupy the state machine's queue.

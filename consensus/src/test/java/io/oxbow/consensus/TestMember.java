@@ -105,7 +105,7 @@ final class TestMember implements LogListener, CheckpointStore {
     byte[] padding = new byte[paddingBytes];
     node.getEnvironment().getRandom().nextBytes(padding);
     command.writeRaw(padding);
-    log.propose(leaderTerm, command.toByteArray());
+    log.propose(leaderTerm, List.of(command.toByteArray()));
   }
 
   /** Requests a read index, and stops the node if the answer omits a committed entry. */

@@ -70,6 +70,11 @@ public final class Execution {
     return outcome == Outcome.CONFLICT ? resultOrReason : null;
   }
 
+  /** Returns the reason of a conflict, and otherwise the result. */
+  public byte @Nullable [] getDetail() {
+    return resultOrReason;
+  }
+
   /** Returns whether the reason is {@link #FORBIDDEN}, which at accept time is a refusal. */
   public boolean isForbidden() {
     byte[] reason = getReason();

@@ -7,8 +7,6 @@ import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.expression.RecordAccess;
 import io.oxbow.engine.procedure.PartitionNames;
 import io.oxbow.engine.value.Encoding;
-import io.oxbow.engine.value.ValueValidator;
-import io.oxbow.runtime.MalformedDataException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -162,16 +160,27 @@ final class Transaction implements RecordAccess {
 
   /** Tests a valid value against the depth limit of records. */
   static boolean isNestedTooDeeply(byte[] buffer, int start, int end) {
+    return exceedsDepth(buffer, start, end, ExecutionLimits.MAX_RECORD_DEPTH);
+  }
+
+  private static boolean exceedsDepth(byte[] buffer, int start, int end, int maxDepth) {
     // Each level takes two bytes or more, so a short value needs no scan.
-    if (end - start <= 2 * ExecutionLimits.MAX_RECORD_DEPTH) {
+    if (end - start <= 2 * maxDepth
+        || (buffer[start] != Encoding.LIST && buffer[start] != Encoding.MAP)) {
       return false;
     }
-    try {
-      ValueValidator.validate(buffer, start, end, ExecutionLimits.MAX_RECORD_DEPTH);
-      return false;
-    } catch (MalformedDataException e) {
+    if (maxDepth == 0) {
       return true;
     }
+    for (int element = Encoding.getContentStart(buffer, start), next;
+        element < end;
+        element = next) {
+      next = Encoding.getEnd(buffer, element);
+      if (exceedsDepth(buffer, element, next, maxDepth - 1)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void checkAccess(int partition, boolean isWrite) {

@@ -20,6 +20,11 @@ public record Verdict(
     return known == null || other.csn < known.csn ? other : known;
   }
 
+  /** Returns about how many bytes {@link #writeTo} takes for a verdict with {@code detail}. */
+  public static int estimateBytes(byte @Nullable [] detail) {
+    return Long.BYTES + 5 + (detail == null ? 0 : detail.length);
+  }
+
   /** Writes everything but the sequence, with the CSN as its distance from {@code baseCsn}. */
   public void writeTo(ByteWriter output, long baseCsn) {
     output.writeLong(contentHash);

@@ -53,11 +53,17 @@ public record VerdictRun(
 
   /** Encodes a run. Without any verdict added, it encodes an expired one. */
   public static final class Builder {
-    private final ByteWriter output = new ByteWriter(128);
+    private final ByteWriter output;
     private long nextSequence;
     private long lastCsn;
 
     public Builder(long firstSequence, long commitTimeMillis) {
+      this(firstSequence, commitTimeMillis, 0);
+    }
+
+    /** {@code expectedBytes} sizes the buffer; see {@link Verdict#estimateBytes}. */
+    public Builder(long firstSequence, long commitTimeMillis, int expectedBytes) {
+      output = new ByteWriter(expectedBytes + 64);
       output.writeByte(FORMAT_VERSION);
       output.writeVarint(firstSequence);
       output.writeVarint(commitTimeMillis);

@@ -78,7 +78,8 @@ public final class ByteWriter {
     writeBytes(text.getBytes(StandardCharsets.UTF_8));
   }
 
-  private void reserveCapacity(int count) {
+  /** Makes {@link #getBuffer} at least {@code count} bytes longer than the content. */
+  public void reserveCapacity(int count) {
     if (count > buffer.length - length) {
       buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(length, count), buffer.length * 2));
     }

@@ -73,9 +73,8 @@ final class CommitCommand extends ReportCommand {
       names = "--jvm-options",
       split = " ",
       paramLabel = "OPTIONS",
-      description =
-          "Of the members, or of one as in hq-2=-Xmn1g. By default they touch a 3 GiB heap at start, as a member that has run for a while has.")
-  List<String> jvmOptions = new ArrayList<>(List.of("-Xms3g", "-XX:+AlwaysPreTouch"));
+      description = "Of the members, or of one as in hq-2=-Xmn1g.")
+  List<String> jvmOptions = new ArrayList<>();
 
   @Mixin LocalOptions localOptions = new LocalOptions();
 

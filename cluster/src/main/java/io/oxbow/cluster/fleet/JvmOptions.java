@@ -8,7 +8,9 @@ import java.util.regex.Pattern;
 /** The JVM options of every kind of process. See journal/jvm-options.md for the measurements. */
 public final class JvmOptions {
   private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
+  private static final Pattern HEAP_SIZE = Pattern.compile("^-Xm[sx]|^-XX:\\w+HeapSize=");
   private static final long MIN_COMMIT_HEAP_MEGABYTES = 3072;
+  private static final long MIN_MEMORY_PER_RESIDENT_HEAP = 4;
 
   private static final List<String> COMMON =
       List.of(
@@ -52,11 +54,20 @@ public final class JvmOptions {
       List.of(
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=20",
-          "-Xms512m",
+          // Pauses are short, and more threads only wait for one another on a busy machine.
+          "-XX:ParallelGCThreads=4",
+          // The cache fills half of the heap. G1's own threshold is lower, so it would always mark.
+          "-XX:-G1UseAdaptiveIHOP",
+          "-XX:InitiatingHeapOccupancyPercent=65",
           "-XX:+UseTransparentHugePages",
           // Less inlining halves the recompilation when a backlog arrives, and runs as fast.
           "-XX:InlineSmallCode=800",
-          "-XX:FreqInlineSize=120");
+          "-XX:FreqInlineSize=120",
+          // Code that runs once a command would otherwise still be profiled when a storm ends.
+          "-XX:Tier4InvocationThreshold=1250",
+          "-XX:Tier4MinInvocationThreshold=150",
+          "-XX:Tier4CompileThreshold=3750",
+          "-XX:Tier4BackEdgeThreshold=10000");
 
   /** Its buffers are off the heap, so young collections stay short. */
   private static final List<String> PROXY =
@@ -74,12 +85,25 @@ public final class JvmOptions {
     return combineOptions(SITE, overrides);
   }
 
-  /** The heap limit follows the write-back cache, which {@code settings} may enlarge. */
-  public static List<String> forCommitNode(Map<String, String> settings, List<String> overrides) {
+  /**
+   * The heap limit follows the write-back cache, which {@code settings} may enlarge. If {@code
+   * memoryShareBytes}, this node's share of its machine, is ample, the heap is resident from the
+   * start: growing it during a storm puts page faults into the collector's pauses.
+   */
+  public static List<String> forCommitNode(
+      Map<String, String> settings, long memoryShareBytes, List<String> overrides) {
     String cacheBytes = settings.getOrDefault("pipeline.cache_bytes", "");
     long cacheMegabytes = cacheBytes.matches("\\d{1,15}") ? Long.parseLong(cacheBytes) >> 20 : 0;
     List<String> options = new ArrayList<>(COMMIT);
-    options.add("-Xmx" + Math.max(MIN_COMMIT_HEAP_MEGABYTES, 2 * cacheMegabytes + 1024) + "m");
+    long heapMegabytes = Math.max(MIN_COMMIT_HEAP_MEGABYTES, 2 * cacheMegabytes + 1024);
+    options.add("-Xmx" + heapMegabytes + "m");
+    boolean isResident =
+        memoryShareBytes >> 20 >= MIN_MEMORY_PER_RESIDENT_HEAP * heapMegabytes
+            && overrides.stream().noneMatch(HEAP_SIZE.asPredicate());
+    options.addAll(
+        isResident
+            ? List.of("-Xms" + heapMegabytes + "m", "-XX:+AlwaysPreTouch")
+            : List.of("-Xms512m"));
     return combineOptions(options, overrides);
   }
 

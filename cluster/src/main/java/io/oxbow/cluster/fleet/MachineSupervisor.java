@@ -165,8 +165,10 @@ public final class MachineSupervisor {
       checkKeyFiles(node);
       List<String> jvmOptions =
           node.isCommitNode() ? machine.commitJvmOptions() : machine.siteJvmOptions();
+      List<Topology.Node> nodes = children.values().stream().map(each -> each.node).toList();
       Process process =
-          NodeLauncher.createCommand(processes, node, writeConfiguration(node), null, jvmOptions)
+          NodeLauncher.createCommand(
+                  processes, node, nodes, writeConfiguration(node), null, jvmOptions)
               .redirectOutput(Redirect.INHERIT)
               .start();
       child.process = process.toHandle();

@@ -1,8 +1,10 @@
 package io.oxbow.cluster.fleet;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.oxbow.server.NodeMain;
 import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.Topology;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,13 +18,16 @@ public final class NodeLauncher {
   public static ProcessBuilder createCommand(
       ProcessGroup processes,
       Topology.Node node,
+      List<Topology.Node> machineNodes,
       Path configurationFile,
       @Nullable String cpuList,
       List<String> extraJvmOptions) {
     List<String> jvmOptions =
         node.isCommitNode()
             ? JvmOptions.forCommitNode(
-                NodeConfiguration.read(configurationFile).settings(), extraJvmOptions)
+                NodeConfiguration.read(configurationFile).settings(),
+                computeMemoryShareBytes(machineNodes),
+                extraJvmOptions)
             : JvmOptions.forSiteNode(addCacheOptions(extraJvmOptions));
     ProcessBuilder builder =
         processes.createCommand(
@@ -45,5 +50,12 @@ public final class NodeLauncher {
     AotCache.forInstallation().ifPresent(cache -> options.addAll(cache.listOptions(givenOptions)));
     options.addAll(overrides);
     return options;
+  }
+
+  /** Divides this machine's memory, or its container's, among the commit nodes on it. */
+  private static long computeMemoryShareBytes(List<Topology.Node> machineNodes) {
+    long nodeCount = machineNodes.stream().filter(Topology.Node::isCommitNode).count();
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        / Math.max(1, nodeCount);
   }
 }

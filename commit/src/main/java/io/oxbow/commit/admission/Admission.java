@@ -106,7 +106,7 @@ public final class Admission {
             settings,
             components.maxCommandCount(),
             () -> components.isStorageLagging().getAsBoolean() || followers.areFollowersLagging(),
-            command -> components.log().propose(term, command));
+            commands -> components.log().propose(term, commands));
     leadership = new Leadership(term, settings, proposer);
   }
 

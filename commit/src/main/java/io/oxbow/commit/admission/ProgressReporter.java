@@ -7,6 +7,8 @@ import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the leader's {@link FollowerProgress} how far this member has executed. Main loop. */
@@ -23,7 +25,7 @@ public final class ProgressReporter implements MessageLink.Handler {
   private final Readiness readiness;
   private @Nullable MessageLink link;
   private @Nullable String leaderName;
-  private boolean reportScheduled;
+  private final AtomicBoolean reportScheduled = new AtomicBoolean();
 
   public ProgressReporter(
       Environment environment,
@@ -48,17 +50,16 @@ public final class ProgressReporter implements MessageLink.Handler {
     connect();
   }
 
+  /** Any thread may call this. It wakes the main loop only for the first command of a report. */
   public void onApplied() {
-    if (link != null && !reportScheduled) {
-      reportScheduled = true;
-      environment
-          .getMainLoop()
-          .schedule(
-              REPORT_MILLIS,
-              () -> {
-                reportScheduled = false;
-                sendReport();
-              });
+    if (!reportScheduled.getAndSet(true)) {
+      EventLoop loop = environment.getMainLoop();
+      Runnable report =
+          () -> {
+            reportScheduled.set(false);
+            sendReport();
+          };
+      loop.execute(() -> loop.schedule(REPORT_MILLIS, report));
     }
   }
 

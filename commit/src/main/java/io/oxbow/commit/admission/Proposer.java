@@ -50,7 +50,7 @@ final class Proposer {
   private final int maxCommandCount;
 
   private final BooleanSupplier isLaterStageLagging;
-  private final Consumer<byte[]> propose;
+  private final Consumer<List<byte[]>> propose;
   private final PipelineBudget budget;
   private final Queue<SubmissionQueue> liveLane = new ArrayDeque<>();
   private final Queue<SubmissionQueue> backlogLane =
@@ -58,6 +58,7 @@ final class Proposer {
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private List<Command.Section> sections = new ArrayList<>();
   private long sectionBytes;
+  private final List<byte[]> roundCommands = new ArrayList<>();
 
   /** The virtual time at which the last backlog submission started. */
   private long virtualTime;
@@ -73,7 +74,7 @@ final class Proposer {
       AdmissionSettings settings,
       int maxCommandCount,
       BooleanSupplier isLaterStageLagging,
-      Consumer<byte[]> propose) {
+      Consumer<List<byte[]>> propose) {
     this.clock = clock;
     this.loop = loop;
     this.settings = settings;
@@ -154,16 +155,17 @@ final class Proposer {
       } while (!queue.isEmpty() && isLive(queue) && hasLiveCapacity());
       reenterLane(queue);
       if (sectionBytes >= commandBytes) {
-        proposeSections();
+        closeCommand();
       }
     }
-    proposeSections();
+    closeCommand();
   }
 
   private boolean hasLiveCapacity() {
     return proposals.size() < maxCommandCount && (budget.hasLiveCapacity() || !settings.enabled());
   }
 
+  /** Adds backlog to the round, and proposes the round. */
   private void dispatchBacklog() {
     while (!backlogLane.isEmpty()
         && proposals.size() < maxCommandCount
@@ -179,7 +181,11 @@ final class Proposer {
       takeSubmission(queue);
       reenterLane(queue);
     }
-    proposeSections();
+    closeCommand();
+    if (!roundCommands.isEmpty()) {
+      propose.accept(List.copyOf(roundCommands));
+      roundCommands.clear();
+    }
     if (!liveLane.isEmpty() && hasLiveCapacity()) {
       scheduleDispatch();
     }
@@ -191,7 +197,7 @@ final class Proposer {
     sectionBytes += submission.getCostBytes();
     budget.recordProposal(submission.getCostBytes());
     if (sectionBytes >= settings.commandBytes()) {
-      proposeSections();
+      closeCommand();
     }
   }
 
@@ -210,10 +216,10 @@ final class Proposer {
     return queue.getFirst().live() || !settings.enabled();
   }
 
-  private void proposeSections() {
+  private void closeCommand() {
     if (!sections.isEmpty()) {
       proposals.add(new Proposal(sectionBytes, clock.getMonotonicMillis()));
-      propose.accept(
+      roundCommands.add(
           new Command(clock.getWallClockMillis(), settings.commandMemoryBytes(), sections)
               .encode());
       sections = new ArrayList<>();

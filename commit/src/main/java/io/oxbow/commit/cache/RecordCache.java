@@ -34,9 +34,9 @@ public final class RecordCache {
 
   /**
    * Unlinking a key's previous version costs a cache miss. A key that is written less often than
-   * once in this many segments leaves too few versions in its chain for that to pay.
+   * once in this many addresses leaves too few versions in its chain for that to pay.
    */
-  private static final int UNLINK_DISTANCE_SEGMENTS = 8;
+  private static final long UNLINK_DISTANCE = 8L * CacheWindow.MAX_SEGMENT_BYTES;
 
   private static final VarHandle BUCKET = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -119,8 +119,18 @@ public final class RecordCache {
   }
 
   /** Prepares puts of the keys with these {@link RecordKey#getLocalityHash}es. */
-  public void prefetchBuckets(int[] localityHashes) {
+  public void prefetchPuts(int[] localityHashes) {
     Prefetching.loadElements(buckets, localityHashes);
+    CacheWindow current = window;
+    long minAddress = Math.max(current.getStartAddress(), tailSegmentAddress - UNLINK_DISTANCE);
+    long sum = 0;
+    for (int localityHash : localityHashes) {
+      long head = buckets[localityHash & (buckets.length - 1)] >>> FILTER_BITS;
+      if (head >= minAddress) {
+        sum += current.getLink(head);
+      }
+    }
+    Prefetching.sink = sum;
   }
 
   /**
@@ -145,9 +155,7 @@ public final class RecordCache {
     CacheWindow.writeEntry(tailSegment, tailOffset, head, version, encodedKey, value);
     tailOffset += entryBytes;
     BUCKET.setRelease(buckets, bucketIndex, address << FILTER_BITS | filter | getFilterBit(hash));
-    if (mayBeCached
-        && (filter & getFilterBit(hash)) != 0
-        && address - head < (long) UNLINK_DISTANCE_SEGMENTS << CacheWindow.OFFSET_BITS) {
+    if (mayBeCached && (filter & getFilterBit(hash)) != 0 && address - head < UNLINK_DISTANCE) {
       unlinkOlderEntry(current, address, encodedKey);
     }
     return address;

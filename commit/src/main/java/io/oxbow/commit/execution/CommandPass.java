@@ -218,6 +218,7 @@ final class CommandPass {
         pending.sequence, pending.acknowledgedSequence, execution.getOutcome() == Outcome.CONFLICT);
     pending.session.lastCsn = csn;
     if (verdicts == null) {
+      pending.session.expectedVerdictBytes += Verdict.estimateBytes(execution.getDetail());
       return null;
     }
     Verdict verdict = verdicts.addVerdict(source, pending, record, execution, csn);

@@ -24,7 +24,9 @@ import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -65,6 +67,9 @@ public final class ExecutionPipeline {
   private final EffectSubscriber subscriber;
   private final ExecutionMetrics metrics;
   private SpeculationQueue queue;
+
+  /** The log counts deliveries by the batch, so only a batch's end is worth waking its loop. */
+  private final Queue<Long> batchEndIndexes = new ArrayDeque<>();
 
   /** The unflushed generations, oldest first. The last one is open. */
   private List<Generation> generations = List.of(new Generation());
@@ -135,6 +140,7 @@ public final class ExecutionPipeline {
   }
 
   public void addEntries(List<CommittedEntry> entries) {
+    batchEndIndexes.add(entries.getLast().index());
     entries.forEach(queue::add);
   }
 
@@ -250,7 +256,9 @@ public final class ExecutionPipeline {
               summary.duplicateCount()));
     }
     queue.removeApplied();
-    components.log().acknowledgeDelivery(queued.index);
+    while (!batchEndIndexes.isEmpty() && batchEndIndexes.peek() <= queued.index) {
+      components.log().acknowledgeDelivery(batchEndIndexes.remove());
+    }
     generationReadCount += summary.storeReadCount();
     metrics.storeReads().add(summary.storeReadCount());
     metrics.verdicts().add(summary.verdictCount());

@@ -184,14 +184,15 @@ final class GenerationFlusher {
   private void preparePart(Part part, AppliedState end, boolean ingest) {
     CacheWindow window = end.window();
     EffectRuns run = ingest ? new EffectRuns(state.getStore()) : null;
-    EffectBatch batch = new EffectBatch(ingest ? RUN_BATCH_BYTES : Math.toIntExact(part.sizeBytes));
+    EffectBatch batch =
+        new EffectBatch(ingest ? 2 * RUN_BATCH_BYTES : Math.toIntExact(part.sizeBytes));
     for (PartitionChanges changes : part.partitions) {
       long[] sorted = EntrySorter.sortLatest(window, changes.copyAddresses(0, end.endAddress()));
       for (long address : sorted) {
         window.copyTo(address, batch);
-        if (run != null && batch.getSizeBytes() >= RUN_BATCH_BYTES / 8 * 7) {
+        if (run != null && batch.getSizeBytes() >= RUN_BATCH_BYTES) {
           run.addBatch(batch);
-          batch = new EffectBatch(RUN_BATCH_BYTES);
+          batch.clear();
         }
       }
       String partition = changes.getPartition();

@@ -18,6 +18,9 @@ final class SessionProgress {
   /** The CSN of the session's last executed write in the current pass; 0 without one. */
   long lastCsn;
 
+  /** What speculation expects the session's verdicts to take. */
+  long expectedVerdictBytes;
+
   /** The runs that the final pass has started, oldest first. */
   final List<VerdictWriter.OpenRun> runs = new ArrayList<>(1);
 

@@ -188,12 +188,15 @@ final class SpeculationQueue {
         && (startedWeight < maxStartedWeight
             || startable.first().index == commands.element().index)) {
       QueuedCommand queued = startable.removeFirst();
-      if (queued.effects == null) {
-        queued.executor =
-            idleExecutors.isEmpty() ? WriteExecutor.createForCommitGroup() : idleExecutors.pop();
-        queued.predecessorRecords = listPredecessorRecords(queued);
-      }
       startedWeight += queued.weight;
+      if (queued.effects != null) {
+        EffectsJob job = new EffectsJob(state, queued.effects);
+        loop.execute(() -> finishPreparation(queued, job));
+        continue;
+      }
+      queued.executor =
+          idleExecutors.isEmpty() ? WriteExecutor.createForCommitGroup() : idleExecutors.pop();
+      queued.predecessorRecords = listPredecessorRecords(queued);
       awaitingWorker.add(queued);
       workers.execute(this::prepareEarliestCommand);
     }
@@ -217,8 +220,7 @@ final class SpeculationQueue {
   /** Runs on a worker. */
   private void prepareEarliestCommand() {
     QueuedCommand queued = awaitingWorker.remove();
-    PreparedCommand job =
-        queued.effects == null ? speculateCommand(queued) : new EffectsJob(state, queued.effects);
+    PreparedCommand job = speculateCommand(queued);
     loop.execute(() -> finishPreparation(queued, job));
   }
 

@@ -4,7 +4,6 @@ import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.SetReader;
@@ -20,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class VerdictWriter {
   /** Bounds what a look-up of one verdict decodes. */
   private static final int MAX_RUN_VERDICTS = 256;
+
+  private static final int MAX_PRESIZED_BYTES = 64 << 10;
 
   private final CommitState state;
   private final WorkingSet records;
@@ -40,7 +41,11 @@ final class VerdictWriter {
         Source source, SessionProgress session, long sequence, boolean expired, long timeMillis) {
       this.source = source;
       this.session = session;
-      this.builder = new VerdictRun.Builder(sequence, timeMillis);
+      int expectedBytes =
+          session.runs.isEmpty()
+              ? Math.clamp(session.expectedVerdictBytes, 0, MAX_PRESIZED_BYTES)
+              : 0;
+      this.builder = new VerdictRun.Builder(sequence, timeMillis, expectedBytes);
       this.firstSequence = sequence;
       this.expired = expired;
     }
@@ -121,9 +126,8 @@ final class VerdictWriter {
   }
 
   private static Verdict createVerdict(PendingWrite pending, Execution execution, long csn) {
-    Outcome outcome = execution.getOutcome();
-    byte[] detail = outcome == Outcome.CONFLICT ? execution.getReason() : execution.getResult();
-    return new Verdict(pending.sequence, csn, outcome, detail, pending.contentHash);
+    return new Verdict(
+        pending.sequence, csn, execution.getOutcome(), execution.getDetail(), pending.contentHash);
   }
 
   private OpenRun extendRun(Source source, PendingWrite pending, boolean expired, long csn) {

@@ -194,8 +194,8 @@ final class WorkingSet {
       slots.forEach(slot -> slot.source = Source.UNREAD);
       return;
     }
+    cache.prefetchPuts(localityHashes);
     if (cache.getEndAddress() == startAddress) {
-      cache.prefetchBuckets(localityHashes);
       return;
     }
     for (int index = 0; index < localityHashes.length; index++) {

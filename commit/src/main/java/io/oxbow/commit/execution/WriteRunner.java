@@ -61,12 +61,7 @@ final class WriteRunner implements RecordReader {
       records.write(accessedSlots[effectIndex], csn, accessedValues[effectIndex]);
       records.chargeWrite(accessedSlots[effectIndex], accessedValues[effectIndex]);
     }
-    records
-        .getBudget()
-        .chargeAccess(
-            execution.getOutcome() == Outcome.CONFLICT
-                ? execution.getReason()
-                : execution.getResult());
+    records.getBudget().chargeAccess(execution.getDetail());
     return execution;
   }
 

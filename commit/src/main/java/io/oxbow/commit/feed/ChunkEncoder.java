@@ -5,6 +5,7 @@ import io.oxbow.commit.cache.EntrySorter;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.PartitionChanges.EncodedRange;
 import io.oxbow.replication.state.EffectChunks;
+import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,10 @@ import java.util.List;
 public final class ChunkEncoder {
   /** Larger chunks compress no better, and the receiver decodes a chunk whole. */
   private static final int MAX_RAW_CHUNK_BYTES = 256 << 10;
+
+  /** Growing a new buffer for each chunk would be a quarter of a leader's allocation. */
+  private static final ThreadLocal<ByteWriter> BODY =
+      ThreadLocal.withInitial(() -> new ByteWriter(256));
 
   private ChunkEncoder() {}
 
@@ -39,7 +44,7 @@ public final class ChunkEncoder {
 
   public static List<byte[]> encodeChunks(String partition, CacheWindow window, long[] addresses) {
     List<byte[]> chunks = new ArrayList<>(1);
-    EffectChunks.Builder builder = new EffectChunks.Builder(partition);
+    EffectChunks.Builder builder = new EffectChunks.Builder(partition, BODY.get());
     for (long address : addresses) {
       window.copyTo(address, builder);
       if (builder.getRawBytes() >= MAX_RAW_CHUNK_BYTES) {

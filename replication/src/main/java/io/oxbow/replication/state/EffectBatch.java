@@ -1,13 +1,12 @@
 package io.oxbow.replication.state;
 
-import io.oxbow.runtime.Invariants;
 import io.oxbow.storage.StoreBatch;
 import java.util.NavigableMap;
 
 /** Effects in their stored form, for one call to a {@link CommittedStore}. One thread fills it. */
 public final class EffectBatch implements EffectSink {
   private final StoreBatch records;
-  private final TombstoneIndex tombstoneIndex = new TombstoneIndex();
+  private TombstoneIndex tombstoneIndex = new TombstoneIndex();
 
   public EffectBatch(int initialCapacityBytes) {
     records = new StoreBatch(initialCapacityBytes);
@@ -22,12 +21,19 @@ public final class EffectBatch implements EffectSink {
       byte[] valueBuffer,
       int valueOffset,
       int valueLength) {
-    Invariants.check(keyBuffer[keyOffset] != 0, "a record has an empty partition name");
+    if (keyBuffer[keyOffset] == 0) {
+      throw new IllegalArgumentException("a record has an empty partition name");
+    }
     StoredRecords.putRecord(
         records, keyBuffer, keyOffset, keyLength, version, valueBuffer, valueOffset, valueLength);
     if (valueLength == DELETION) {
       tombstoneIndex.addKey(keyBuffer, keyOffset, keyLength, version);
     }
+  }
+
+  public void clear() {
+    records.clear();
+    tombstoneIndex = new TombstoneIndex();
   }
 
   public boolean isEmpty() {

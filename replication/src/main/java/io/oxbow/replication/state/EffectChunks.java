@@ -147,10 +147,17 @@ public final class EffectChunks {
   /** Builds the chunks of one partition, one after another. One thread at a time uses it. */
   public static final class Builder implements EffectSink {
     private final byte[] partition;
-    private final ByteWriter body = new ByteWriter(256);
+    private final ByteWriter body;
     private long previousVersion;
 
     public Builder(String partition) {
+      this(partition, new ByteWriter(256));
+    }
+
+    /** Collects effects in {@code body}, which the caller may reuse once it is done. */
+    public Builder(String partition, ByteWriter body) {
+      body.truncate(0);
+      this.body = body;
       this.partition = partition.getBytes(StandardCharsets.UTF_8);
       if (!isValidPartition(this.partition)) {
         throw new IllegalArgumentException("partition '" + partition + "' is not a valid name");
@@ -200,31 +207,32 @@ public final class EffectChunks {
         throw new IllegalStateException(
             "effects of " + rawBytes + " bytes exceed the chunk limit of " + MAX_RAW_BYTES);
       }
-      byte[] payload = body.getBuffer();
+      int payloadOffset = 0;
       int payloadBytes = rawBytes;
       if (rawBytes >= MIN_COMPRESSIBLE_BYTES) {
-        byte[] compressed = new byte[(int) Zstd.compressBound(rawBytes)];
+        // The compressed form follows the raw one in the same buffer.
+        int maxBytes = (int) Zstd.compressBound(rawBytes);
+        body.reserveCapacity(maxBytes);
+        byte[] buffer = body.getBuffer();
         int compressedBytes =
-            COMPRESSOR
-                .get()
-                .compressByteArray(compressed, 0, compressed.length, payload, 0, rawBytes);
+            COMPRESSOR.get().compressByteArray(buffer, rawBytes, maxBytes, buffer, 0, rawBytes);
         if (compressedBytes < rawBytes
             && rawBytes <= (long) compressedBytes * MAX_COMPRESSION_RATIO) {
-          payload = compressed;
+          payloadOffset = rawBytes;
           payloadBytes = compressedBytes;
         }
       }
-      ByteWriter output = new ByteWriter(partition.length + payloadBytes + 32);
-      output.writeByte(FORMAT_VERSION);
-      output.writeBytes(partition);
-      output.writeVarint(payloadBytes < rawBytes ? rawBytes : UNCOMPRESSED);
-      output.writeRaw(payload, 0, payloadBytes);
+      ByteWriter header = new ByteWriter(partition.length + 32);
+      header.writeByte(FORMAT_VERSION);
+      header.writeBytes(partition);
+      header.writeVarint(payloadBytes < rawBytes ? rawBytes : UNCOMPRESSED);
+      ByteBuffer chunk =
+          ByteBuffer.allocate(header.getLength() + payloadBytes + Integer.BYTES)
+              .put(header.getBuffer(), 0, header.getLength())
+              .put(body.getBuffer(), payloadOffset, payloadBytes);
       body.truncate(0);
       previousVersion = 0;
-      return ByteBuffer.allocate(output.getLength() + Integer.BYTES)
-          .put(output.getBuffer(), 0, output.getLength())
-          .putInt(computeChecksum(output.getBuffer(), output.getLength()))
-          .array();
+      return chunk.putInt(computeChecksum(chunk.array(), chunk.position())).array();
     }
   }
 }

@@ -31,7 +31,7 @@ public final class EffectRuns implements AutoCloseable {
     addBatch(CommittedStore.createBatch(effects));
   }
 
-  /** Like {@link #addEffects}. The batch cannot be used again. */
+  /** Like {@link #addEffects}. The batch must be cleared before it is used again. */
   public void addBatch(EffectBatch batch) {
     if (batch.isEmpty()) {
       return;

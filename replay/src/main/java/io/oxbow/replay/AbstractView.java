@@ -57,6 +57,10 @@ abstract class AbstractView implements TentativeView {
     return publishedBase;
   }
 
+  final Stamp getGreatestStamp() {
+    return greatestStamp;
+  }
+
   final Execution runWrite(Write write, RecordReader reader, boolean isReplay) {
     executionCount++;
     if (isReplay) {

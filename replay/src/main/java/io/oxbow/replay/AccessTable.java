@@ -164,6 +164,11 @@ final class AccessTable {
     return writers.getLast(keyNode) != NULL || readers.getLast(keyNode) != NULL;
   }
 
+  /** Returns whether {@code node} is its key's first writer or first reader. */
+  boolean isFirstOfChain(int node) {
+    return (isWriter(node) ? writers : readers).getPrevious(node) == NULL;
+  }
+
   int getFirstOfKey(int keyNode) {
     return chooseEarlier(writers.getFirst(keyNode), readers.getFirst(keyNode));
   }

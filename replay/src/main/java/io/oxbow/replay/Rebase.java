@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param base the new committed prefix, which may be the current one
  * @param changes every key whose committed value may differ from the current base, where a key's
- *     last change wins; or null if anything may have changed, which replays the whole tail
+ *     last change wins; or null if they are unknown, which reads each key of the tail from {@code
+ *     base}
+ * @param isFullReplay whether every write must run again, because something other than records has
+ *     changed
  * @param committedVector the writes that it covers leave the tail
  * @param removals further writes that leave the tail, in any order, possibly among {@code
  *     insertions}; unknown stamps are ignored
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record Rebase(
     RecordReader base,
     @Nullable List<Change> changes,
+    boolean isFullReplay,
     VersionVector committedVector,
     List<Stamp> removals,
     List<Insertion> insertions) {

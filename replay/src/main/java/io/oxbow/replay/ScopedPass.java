@@ -41,6 +41,7 @@ final class ScopedPass {
   private final KeyTable keys;
   private final Rebase rebase;
   private final CommitRemoval commitRemoval;
+  private final TailTables tables;
   private final boolean isFullReplay;
   private Phase phase = Phase.REMOVING_COMMITS;
 
@@ -50,6 +51,7 @@ final class ScopedPass {
   /** One bit for each change of the batch whose key may be in the tail. */
   private long candidateMask;
 
+  private @Nullable BaseComparison baseComparison;
   private int changeIndex;
   private int insertionIndex;
   private int removalIndex;
@@ -78,12 +80,13 @@ final class ScopedPass {
 
   ScopedPass(AbstractView view, TailTables tables, Rebase rebase) {
     this.view = view;
+    this.tables = tables;
     writes = tables.writes();
     accesses = tables.accesses();
     keys = tables.keys();
     commitRemoval = new CommitRemoval(tables, rebase.committedVector());
     this.rebase = rebase;
-    isFullReplay = rebase.changes() == null;
+    isFullReplay = rebase.isFullReplay();
     if (isFullReplay) {
       keys.invalidateBaseValues();
     }
@@ -102,6 +105,11 @@ final class ScopedPass {
         return true;
       }
       phase = Phase.STAGING;
+      if (rebase.changes() == null && !isFullReplay) {
+        baseComparison =
+            new BaseComparison(
+                tables, rebase.base(), view.getGreatestStamp(), this::stageBaseValue);
+      }
     }
     if (phase == Phase.STAGING) {
       if (stageNextChange() || commitRemoval.checkNextObservedBase() || stageNextWrite()) {
@@ -120,6 +128,9 @@ final class ScopedPass {
   }
 
   private boolean stageNextChange() {
+    if (baseComparison != null) {
+      return baseComparison.compareNextWrite();
+    }
     List<Rebase.Change> changes = rebase.changes();
     if (changes == null || changeIndex == changes.size()) {
       return false;
@@ -147,16 +158,19 @@ final class ScopedPass {
 
   private void stageChange(Rebase.Change change) {
     int keyNode = keys.findNode(change.key());
-    if (keyNode == NULL || !accesses.hasAccesses(keyNode)) {
-      return;
+    if (keyNode != NULL && accesses.hasAccesses(keyNode)) {
+      stageBaseValue(keyNode, change.value());
     }
+  }
+
+  private void stageBaseValue(int keyNode, byte @Nullable [] value) {
     // An access that read the base either has it cached in the key, or has an observed input.
     if (!keys.hasObservedBase(keyNode)
         && keys.hasBaseValue(keyNode)
-        && !keys.matchesBaseValue(keyNode, change.value())) {
+        && !keys.matchesBaseValue(keyNode, value)) {
       accesses.invalidateNode(accesses.getFirstOfKey(keyNode), keys.loadBaseValue(keyNode));
     }
-    keys.setBaseValue(keyNode, change.value());
+    keys.setBaseValue(keyNode, value);
   }
 
   private boolean stageNextWrite() {

@@ -12,8 +12,8 @@ public interface WriteRunner {
    * returned effects whatever the outcome.
    *
    * <p>A write runs again only when a value that it read through {@code reader} differs. If
-   * anything else that decides executions changes, such as the held partitions, use a rebase
-   * without {@link Rebase#changes}.
+   * anything else that decides executions changes, such as the held partitions, use a rebase with
+   * {@link Rebase#isFullReplay}.
    */
   Execution run(Write write, RecordReader reader);
 }

@@ -155,7 +155,8 @@ final class RandomHistory implements AutoCloseable {
     Rebase rebase =
         new Rebase(
             newBase,
-            isFullReplay ? null : newBase.getChanges(),
+            random.nextInt(4) == 0 ? null : newBase.getChanges(),
+            isFullReplay,
             committedVector,
             removals,
             insertions);

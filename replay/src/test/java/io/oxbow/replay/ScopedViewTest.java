@@ -115,11 +115,25 @@ class ScopedViewTest {
   }
 
   @Test
-  void rebaseWithUnknownChangesReplaysEverything() {
+  void rebaseWithUnknownChangesReplaysOnlyTheirReaders() {
     appendDisjointIncrements();
     MapBase snapshot = base.createSuccessor();
     snapshot.putRecord(createKey("source-9"), Values.fromJava(9L));
-    runRebase(new Rebase(snapshot, null, VersionVector.EMPTY, List.of(), List.of()));
+    runRebase(
+        new Rebase(
+            snapshot, null, /* isFullReplay= */ false, VersionVector.EMPTY, List.of(), List.of()));
+    assertThat(view.getCounters().replayCount()).isEqualTo(1);
+    assertThat(readCounter("target-9")).isEqualTo(10);
+  }
+
+  @Test
+  void fullReplayRunsEveryWrite() {
+    appendDisjointIncrements();
+    MapBase snapshot = base.createSuccessor();
+    snapshot.putRecord(createKey("source-9"), Values.fromJava(9L));
+    runRebase(
+        new Rebase(
+            snapshot, null, /* isFullReplay= */ true, VersionVector.EMPTY, List.of(), List.of()));
     assertThat(view.getCounters().replayCount()).isEqualTo(TAIL_LENGTH);
     assertThat(readCounter("target-9")).isEqualTo(10);
   }
@@ -176,7 +190,8 @@ class ScopedViewTest {
     base = base.createSuccessor();
     counters.forEach((name, value) -> base.putRecord(createKey(name), Values.fromJava(value)));
     VersionVector vector = VersionVector.EMPTY.advance(ORIGIN, committedTimestamp);
-    return new Rebase(base, base.getChanges(), vector, List.of(), List.of());
+    return new Rebase(
+        base, base.getChanges(), /* isFullReplay= */ false, vector, List.of(), List.of());
   }
 
   private void runRebase(Rebase rebase) {

@@ -130,8 +130,9 @@ final class FrameApplier {
   }
 
   /**
-   * Empties a full queue by forgetting what changed, at the price of replaying the whole tail. The
-   * queue may be waiting for a peer's disk while that peer waits for a snapshot of a later prefix.
+   * Empties a full queue by forgetting what changed, at the price of reading every key of the tail.
+   * The queue may be waiting for a peer's disk while that peer waits for a snapshot of a later
+   * prefix.
    */
   void collapseFullQueue() {
     if (isQueueFull()) {

@@ -299,6 +299,8 @@ final class Replica implements AutoCloseable {
           new Rebase(
               target,
               batch == null ? List.of() : batch.changes(),
+              // Another lineage may hold other partitions, which decides what is deferred.
+              /* isFullReplay= */ !isSameLineage(prefix.getPosition(), target.getPosition()),
               target.getVector(),
               removals,
               insertions));

@@ -153,7 +153,9 @@ final class ReplayRun implements AutoCloseable {
       }
       runningFrame = new Frame(first.arrivalNanos(), last.committedCount(), last.base(), changes);
       VersionVector vector = VersionVector.EMPTY.advance(ORIGIN_ID, last.committedCount());
-      view.beginRebase(new Rebase(last.base(), changes, vector, List.of(), List.of()));
+      view.beginRebase(
+          new Rebase(
+              last.base(), changes, /* isFullReplay= */ false, vector, List.of(), List.of()));
     }
     return runningFrame != null || isCleaning;
   }

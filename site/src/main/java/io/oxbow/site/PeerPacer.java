@@ -113,20 +113,24 @@ final class PeerPacer {
   }
 
   Mode getMode(PeerState peer) {
-    boolean batched = peer.isAcknowledging() && !peer.isUrgent() && !isFirstAcknowledging(peer);
+    boolean batched =
+        peer.isAcknowledging() && !peer.isUrgent() && !peer.equals(findImmediatePeer());
     if (batched || (batchedMode == Mode.EVERYTHING && peer.isSameSite())) {
       return batchedMode;
     }
     return Mode.REGULAR;
   }
 
-  private boolean isFirstAcknowledging(PeerState peer) {
-    for (PeerState candidate : peers) {
-      if (candidate.isAcknowledging()) {
-        return candidate.equals(peer);
+  /** Returns the peer that gets everything at once. Verdicts wait for the one with the uplink. */
+  private @Nullable PeerState findImmediatePeer() {
+    PeerState first = null;
+    for (PeerState peer : peers) {
+      if (peer.isAcknowledging() && peer.hasUplink()) {
+        return peer;
       }
+      first = first == null && peer.isAcknowledging() ? peer : first;
     }
-    return false;
+    return first;
   }
 
   private void handleHedgeTimeout() {

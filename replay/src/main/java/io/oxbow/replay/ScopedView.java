@@ -16,6 +16,7 @@ import io.oxbow.replay.memory.PagedHeap;
 import io.oxbow.storage.Disk;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,11 +45,24 @@ public final class ScopedView extends AbstractView {
       PredictionListener listener,
       Disk disk,
       ReplaySettings settings) {
+    this(runner, base, listener, disk, settings, Runnable::run);
+  }
+
+  /** {@code releaser} frees unused memory and deletes unused files, which takes milliseconds. */
+  public ScopedView(
+      WriteRunner runner,
+      RecordReader base,
+      PredictionListener listener,
+      Disk disk,
+      ReplaySettings settings,
+      Executor releaser) {
     super(runner, base);
     this.listener = listener;
     pages =
         new PageCache(
-            disk, new PageCacheLimits(settings.minCacheBytes(), settings.maxCacheBytes()));
+            disk,
+            new PageCacheLimits(settings.minCacheBytes(), settings.maxCacheBytes()),
+            releaser);
     heap = new PagedHeap(pages);
     tables = TailTables.create(pages, heap);
     writes = tables.writes();

@@ -100,7 +100,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             applier,
             sessions,
             runner,
-            new ScopedView(runner, prefix, watchers, disk, settings.replay()));
+            new ScopedView(runner, prefix, watchers, disk, settings.replay(), storeLoop));
     // A fresh origin at every start means that an old or empty disk never reuses a stamp.
     replica =
         new Replica(

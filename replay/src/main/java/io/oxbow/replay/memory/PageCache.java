@@ -3,6 +3,7 @@ package io.oxbow.replay.memory;
 import io.oxbow.storage.Disk;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.Executor;
 
 /**
  * Numbered pages that live in memory frames and spill to unsynced scratch files, with CLOCK
@@ -26,6 +27,7 @@ public final class PageCache implements AutoCloseable {
   private static final int MAX_LOADS_PER_RECLAIM = 16;
 
   private final PageCacheLimits limits;
+  private final Executor releaser;
   private final ScratchFiles files;
   private final BitSet fullExtents = new BitSet();
   private final BitSet emptyExtents = new BitSet();
@@ -54,8 +56,14 @@ public final class PageCache implements AutoCloseable {
   }
 
   public PageCache(Disk disk, PageCacheLimits limits) {
+    this(disk, limits, Runnable::run);
+  }
+
+  /** {@code releaser} frees unused memory and deletes unused files, which takes milliseconds. */
+  public PageCache(Disk disk, PageCacheLimits limits, Executor releaser) {
     this.limits = limits;
-    files = new ScratchFiles(disk);
+    this.releaser = releaser;
+    files = new ScratchFiles(disk, releaser);
   }
 
   public long getMemoryBytes() {
@@ -193,7 +201,7 @@ public final class PageCache implements AutoCloseable {
     }
     slabsWithRoom.clear(--slabCount);
     slabs[slabCount] = null;
-    slab.free();
+    releaser.execute(slab::free);
     return true;
   }
 

@@ -6,17 +6,20 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 
 /**
  * The numbered files of a {@link PageCache}, each created by its first write. One thread owns it.
  */
 final class ScratchFiles implements AutoCloseable {
   private final Disk disk;
+  private final Executor releaser;
   private final Map<Integer, DiskFile> filesByIndex = new TreeMap<>();
   private final BitSet fileIndexes = new BitSet();
   private final byte[] pageBytes = new byte[PageCache.PAGE_BYTES];
 
-  ScratchFiles(Disk disk) {
+  ScratchFiles(Disk disk, Executor releaser) {
+    this.releaser = releaser;
     this.disk = disk;
   }
 
@@ -43,7 +46,7 @@ final class ScratchFiles implements AutoCloseable {
   }
 
   void deleteFile(int fileIndex) {
-    Objects.requireNonNull(filesByIndex.remove(fileIndex)).close();
+    releaser.execute(Objects.requireNonNull(filesByIndex.remove(fileIndex))::close);
     fileIndexes.clear(fileIndex);
   }
 

@@ -5,6 +5,7 @@ import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.process.JsonLog;
+import io.oxbow.server.process.TimeSlices;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -66,6 +67,7 @@ public final class NodeMain {
     log.install(settings.debugLog());
     RAFT_LOGGER.setLevel(settings.debugLog() ? Level.INFO : Level.SEVERE);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> haltAfterFailure(cause));
+    TimeSlices.lengthenCompilerSlices();
     NodeServer server = new NodeServer(configuration, settings, this::haltAfterFailure);
     server.start(roles);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopGracefully(server), "shutdown"));

@@ -71,7 +71,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             storage.getCommitSegments(),
             storage.getStore().getPosition(),
             clock,
-            environment.createLoop("commit-log"),
+            environment.createUrgentLoop("commit-log"),
             mainLoop,
             this::requestRound);
     applier =
@@ -88,7 +88,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             storage.getTailSegments(),
             prefix.getVector().merge(storage.getDiscardedVector()),
             clock,
-            environment.createLoop("tentative-log"),
+            environment.createUrgentLoop("tentative-log"),
             mainLoop,
             this::requestRound);
     SessionTable sessions = new SessionTable(prefix, settings.siteIdleSessions());

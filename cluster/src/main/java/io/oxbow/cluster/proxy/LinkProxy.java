@@ -9,8 +9,10 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.oxbow.cluster.ClusterException;
 import io.oxbow.cluster.UplinkTraffic;
+import io.oxbow.server.process.TimeSlices;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,8 @@ public final class LinkProxy implements AutoCloseable {
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT),
+          // The proxy stands for a network, which would not wait for a processor.
+          TimeSlices.createShortSliceFactory(new DefaultThreadFactory("proxy")),
           NioIoHandler.newFactory());
 
   public LinkProxy(List<ProxyRoute> routes) {

@@ -11,6 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -50,7 +51,15 @@ public final class NodeThreads {
   }
 
   public EventLoop createLoop(String name) {
-    DefaultEventExecutor executor = new DefaultEventExecutor(new DefaultThreadFactory(name));
+    return createLoop(new DefaultThreadFactory(name));
+  }
+
+  public EventLoop createUrgentLoop(String name) {
+    return createLoop(TimeSlices.createShortSliceFactory(new DefaultThreadFactory(name)));
+  }
+
+  private EventLoop createLoop(ThreadFactory factory) {
+    DefaultEventExecutor executor = new DefaultEventExecutor(factory);
     executors.add(executor);
     return new ThreadLoop(this, executor);
   }

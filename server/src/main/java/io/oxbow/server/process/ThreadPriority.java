@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.IntConsumer;
 
 /** Scheduling priority, which the JVM's own thread priorities do not set on Linux by default. */
 public final class ThreadPriority {
@@ -37,10 +38,15 @@ public final class ThreadPriority {
    * requests depend on that one. See journal/cold-start.md.
    */
   public static void lowerOptimizingCompiler() {
+    visitThreads(OPTIMIZING_COMPILER_NAME, ThreadPriority::lowerThread);
+  }
+
+  /** Gives {@code action} the kernel's id of each thread whose name has {@code namePrefix}. */
+  static void visitThreads(String namePrefix, IntConsumer action) {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
       for (Path thread : threads) {
-        if (readThreadName(thread).startsWith(OPTIMIZING_COMPILER_NAME)) {
-          lowerThread(Integer.parseInt(thread.getFileName().toString()));
+        if (readThreadName(thread).startsWith(namePrefix)) {
+          action.accept(Integer.parseInt(thread.getFileName().toString()));
         }
       }
     } catch (IOException _) {

@@ -15,6 +15,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only log of checksummed records, in segment files. A record's position is its byte
@@ -41,7 +42,10 @@ public final class SegmentLog implements AutoCloseable {
   private final SegmentLogOptions options;
   private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
 
-  /** Serializes changes to the files. It is taken before the other two locks. */
+  /** Serializes deletions of the first segments, which must not delay a sync. It is taken first. */
+  private final Object prefixLock = new Object();
+
+  /** Serializes other changes to the files. It is taken before the two locks below. */
   private final Object writeLock = new Object();
 
   /** Keeps a segment from being closed or shortened during a read. */
@@ -158,12 +162,18 @@ public final class SegmentLog implements AutoCloseable {
 
   /** Deletes the segments that lie wholly below {@code position}, but never the last. It blocks. */
   public void truncatePrefix(long position) {
-    changeFiles(
-        () -> {
-          while (segments.size() > 1 && getFirstSegment().getEndPosition() <= position) {
-            deleteSegment(getFirstSegment());
+    synchronized (prefixLock) {
+      for (Segment segment; (segment = removeFirstSegmentBelow(position)) != null; ) {
+        try {
+          deleteFile(segment);
+        } catch (RuntimeException e) {
+          synchronized (writeLock) {
+            failed = true;
           }
-        });
+          throw e;
+        }
+      }
+    }
   }
 
   /**
@@ -180,7 +190,9 @@ public final class SegmentLog implements AutoCloseable {
         () -> {
           if (position < durablePosition) {
             while (getLastSegment().getStartPosition() > position) {
-              deleteSegment(getLastSegment());
+              Segment segment = getLastSegment();
+              removeSegment(segment);
+              deleteFile(segment);
             }
             runWithoutReaders(() -> getLastSegment().truncate(position));
           }
@@ -200,16 +212,18 @@ public final class SegmentLog implements AutoCloseable {
           if (getLastSegment().getStartPosition() < durablePosition) {
             startSegment();
           }
-          truncatePrefix(durablePosition);
         });
+    truncatePrefix(getLastSegment().getStartPosition());
   }
 
   /** Closes the files without syncing. A later {@link #sync} does nothing. */
   @Override
   public void close() {
-    synchronized (writeLock) {
-      closed = true;
-      runWithoutReaders(() -> segments.values().forEach(Segment::close));
+    synchronized (prefixLock) {
+      synchronized (writeLock) {
+        closed = true;
+        runWithoutReaders(() -> segments.values().forEach(Segment::close));
+      }
     }
   }
 
@@ -293,9 +307,23 @@ public final class SegmentLog implements AutoCloseable {
     segments.put(position, Segment.create(disk, getSegmentPath(position), position));
   }
 
-  /** Syncs each deletion before the next, so that a crash never leaves a gap between segments. */
-  private void deleteSegment(Segment segment) {
+  private @Nullable Segment removeFirstSegmentBelow(long position) {
+    synchronized (writeLock) {
+      Segment segment = getFirstSegment();
+      if (!checkWritable() || segments.size() == 1 || segment.getEndPosition() > position) {
+        return null;
+      }
+      removeSegment(segment);
+      return segment;
+    }
+  }
+
+  private void removeSegment(Segment segment) {
     runWithoutReaders(() -> segments.remove(segment.getStartPosition()));
+  }
+
+  /** Syncs each deletion before the next, so that a crash never leaves a gap between segments. */
+  private void deleteFile(Segment segment) {
     segment.close();
     disk.delete(segment.getPath());
     disk.syncDirectory(directory);
@@ -332,10 +360,9 @@ public final class SegmentLog implements AutoCloseable {
 
   private void changeFiles(Runnable change) {
     synchronized (writeLock) {
-      if (closed) {
+      if (!checkWritable()) {
         return;
       }
-      Invariants.check(!failed, "log %s is used after an I/O error", directory);
       try {
         change.run();
       } catch (RuntimeException e) {
@@ -343,6 +370,12 @@ public final class SegmentLog implements AutoCloseable {
         throw e;
       }
     }
+  }
+
+  /** Returns false if the log is closed, and throws if it has failed. */
+  private boolean checkWritable() {
+    Invariants.check(closed || !failed, "log %s is used after an I/O error", directory);
+    return !closed;
   }
 
   private void runWithoutReaders(Runnable action) {

@@ -17,8 +17,9 @@ import io.oxbow.replication.snapshot.SnapshotSettings;
  * @param siteFailureTimeoutMillis the silence after which a peer counts as failed
  * @param siteSessionWaitMillis how long a request waits for the view to cover its token
  * @param siteAcknowledgeTimeoutMillis how long a reply waits for a second disk
- * @param siteHedgeDelayMillis how long a reply waits for one peer before the others get its write;
- *     0 sends every write to all peers at once, which costs CPU time (journal/site-live-cost.md)
+ * @param siteHedgeDelayMillis how long a reply waits for one peer, beyond twice the own sync time,
+ *     before the others get its write; 0 sends every write to all peers at once, which costs CPU
+ *     time (journal/site-live-cost.md)
  * @param siteMaxPendingReplies how many replies may wait for a second disk before load is shed
  * @param siteBlockBytes the uncompressed size at which a block is sent
  * @param sitePeerWindowBytes the bytes that may be in flight to one peer

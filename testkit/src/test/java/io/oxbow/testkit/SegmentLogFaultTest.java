@@ -57,6 +57,30 @@ final class SegmentLogFaultTest {
   }
 
   @Test
+  void detectsDamageBeforeTheLast17GroupsAfterAPowerLoss() {
+    SegmentLogOptions options = new SegmentLogOptions(1 << 20, 0);
+    int headerBytes = 44;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      SimulatedDisk disk = new SimulatedDisk(seed);
+      SegmentLog log = SegmentLog.open(disk, "log", options);
+      List<Long> positions = new ArrayList<>();
+      while (positions.size() < 18 + seed % 40) {
+        positions.add(log.append(new byte[10]));
+        log.sync();
+      }
+      long endPosition = log.getEndPosition();
+      disk.crash();
+
+      assertThat(SegmentLog.open(disk.copy(), "log", options).getEndPosition())
+          .isEqualTo(endPosition);
+      long damagedOffset = headerBytes + positions.get(positions.size() - 18);
+      disk.flipBit(disk.getFileSizes("").firstKey(), damagedOffset * Byte.SIZE);
+      assertThatThrownBy(() -> SegmentLog.open(disk, "log", options))
+          .isInstanceOf(DamagedDataException.class);
+    }
+  }
+
+  @Test
   void detectsAMissingOrShortenedSegment() {
     SimulatedDisk original = new SimulatedDisk(1);
     writeRecords(original);

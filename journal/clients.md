@@ -47,6 +47,7 @@ Reads repeat one URL; a browser caches CORS preflights per URL, so the first rea
 
 - **Failover by hedging.** A timeout short enough for 500 ms would abandon a node that is merely slow, and every node after it. The client keeps the first attempt open and
   asks the next node after 200 ms. Worst write plus read, three runs each, load average 35: 82, 59 and 40 ms with the node killed; 226, 219 and 210 ms with it paused.
+  The fixed timeout, and cancelling the slower attempt, later proved to overload a slow site ([cold-start.md](cold-start.md)).
 - **A refusal is not always final.** Hedging means that one node can accept what another refuses. The `noop` and the original then compete for the sequence, and a verdict
   does not say which won. Sending the `noop` again does: the answer is `sequence_reused` if it lost.
 - **No acknowledgement records in the outbox.** After a restart the client resends everything, which is idempotent and saves a sync per write.

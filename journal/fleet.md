@@ -92,7 +92,7 @@ A storm with truncation on one machine later showed quadratic seeks in the rebas
 
 - At 300 sites, the drain was bound by the members' processors, at 18 µs per write in run 6. In run 5's profile of a follower, workers took 43%, compaction 29%, and the serial stage and sorting 7% each.
 - Live bytes in flight count against the backlog's budget, which stayed near its 1 MiB minimum because the pipeline's latency was above its 40 ms target. A slow group can therefore still starve backlog.
-- The stall when a cold fleet's load starts, above. At 300 sites it showed as waits of up to 23 s for verdicts.
+- The stall when a cold fleet's load starts, above, was reproduced and fixed on one machine ([cold-start.md](cold-start.md)). At 300 sites it had shown as waits of up to 23 s for verdicts.
 - An acknowledgement crosses the 3 ms network twice, on site machines that are half busy. How much of its p99 is the product's was not separated.
 - Rebuilding a commit member ran at 19 MB/s; [rebuild.md](rebuild.md) has what changed since.
 - The data-size runs used the build of run 4, before the key filter, which reads the store's keys in the background after a restart.

@@ -19,8 +19,8 @@ The options of the second row were measured only together. The compiler limits c
 
 ## Decisions
 
-- The AOT cache saves about 1.1 s of CPU per node, and costs a training run and an assembly step. A local cluster of 30 sites or more creates one at each start.
-  `oxbow machine` does not: its few nodes start once. Its effect on steady speed was not measured.
+- The AOT cache saves about 1.1 s of CPU per node, and costs a training run and an assembly step. At first only a local cluster of 30 sites or more created one.
+  That `oxbow machine` needs none was a wrong guess; [cold-start.md](cold-start.md) has the cache that replaced it.
 - The first training run never finished. It ran one node alone, and a node with an empty disk is not ready before it has heard from its peers.
 - C1 alone would save the optimizing compiler's memory, but doubles the cost of replay (evaluator.md). Only the system tests use it.
 - The commit heap was 4 GB at first. G1 with a 20 ms pause goal grew into all of it during an import (3.6 GB resident), so five nodes would not fit 24 GB. With 2 GB, a node held 1.5 GB

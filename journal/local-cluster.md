@@ -22,4 +22,4 @@ Measured with the proxy and its load in one JVM, 32 cores at load average 35, 3 
 
 Pid files fail twice: a pid is reused, and a launcher can die between starting a process and recording it. Each process carries a tag in its command line instead,
 and commands find processes by that tag. A shutdown hook does not run after SIGKILL, so the proxy process reads a pipe from the launcher, and kills the cluster when
-the pipe closes. Every process has its own session, so a signal to the launcher's process group cannot take that watchdog with it.
+the pipe closes. Every process of a local cluster has its own session, so a signal to the launcher's process group cannot take that watchdog with it.

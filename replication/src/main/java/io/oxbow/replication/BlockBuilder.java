@@ -1,5 +1,6 @@
 package io.oxbow.replication;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -16,20 +17,27 @@ public final class BlockBuilder {
   private static final int MIN_COMPRESSED_BYTES = 256;
 
   private static final int COMPRESSION_LEVEL = 3;
+  private static final int SMALL_BLOCK_BYTES = 512;
 
   /** Creating a context costs several times more than compressing a live block. */
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
 
   private final VersionVector base;
-  private final ByteWriter payload = new ByteWriter(512);
+  private final ByteWriter payload;
   private VersionVector end = VersionVector.EMPTY;
   private long lastTimestamp;
   private int writeCount;
 
   /** Starts a block that builds on the writes of {@code base}. */
   public BlockBuilder(VersionVector base) {
+    this(base, SMALL_BLOCK_BYTES);
+  }
+
+  /** {@code expectedBytes} sizes the buffer, which grows if that is too little. */
+  public BlockBuilder(VersionVector base, int expectedBytes) {
     this.base = base;
+    payload = new ByteWriter(Math.max(SMALL_BLOCK_BYTES, expectedBytes));
     payload.writeByte(Blocks.FORMAT_VERSION);
   }
 
@@ -61,7 +69,7 @@ public final class BlockBuilder {
     boolean compressed = allowCompression && payload.getLength() >= MIN_COMPRESSED_BYTES;
     ByteString bytes =
         compressed
-            ? UnsafeByteOperations.unsafeWrap(COMPRESSOR.get().compress(payload.toByteArray()))
+            ? compressPayload()
             : UnsafeByteOperations.unsafeWrap(payload.getBuffer(), 0, payload.getLength());
     return Block.newBuilder()
         .setBase(Vectors.toWire(base))
@@ -71,5 +79,15 @@ public final class BlockBuilder {
         .setCompressed(compressed)
         .setPayload(bytes)
         .build();
+  }
+
+  private ByteString compressPayload() {
+    byte[] output = new byte[(int) Zstd.compressBound(payload.getLength())];
+    int length =
+        COMPRESSOR
+            .get()
+            .compressByteArray(
+                output, 0, output.length, payload.getBuffer(), 0, payload.getLength());
+    return ByteString.copyFrom(output, 0, length);
   }
 }

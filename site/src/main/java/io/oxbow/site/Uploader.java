@@ -104,7 +104,12 @@ final class Uploader implements MessageLink.Handler {
       return;
     }
     // The commit group knows what has committed, so the base names only what may be in flight.
-    BlockBuilder builder = new BlockBuilder(sentVector.subtract(replica.getCommittedVector()));
+    BlockBuilder builder =
+        new BlockBuilder(
+            sentVector.subtract(replica.getCommittedVector()),
+            // A block that follows a full one is probably full too, and its last entry exceeds the
+            // target.
+            unsentWriteCount > 0 ? settings.siteBlockBytes() * 3 / 2 : 0);
     tail.fillBlock(builder, sentVector, settings.siteBlockBytes());
     sentVector = sentVector.merge(builder.getEnd());
     Block block = builder.build(/* allowCompression= */ true);

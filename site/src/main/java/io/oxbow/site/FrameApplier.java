@@ -42,7 +42,7 @@ final class FrameApplier {
   /**
    * A committed prefix, and what changed since the previous one.
    *
-   * @param changes the keys that tentative writes may have read; null after a snapshot
+   * @param changes the keys that tentative writes may have read; null if they are not known
    * @param verdictSequences each session's last new verdict; null after a snapshot
    */
   record Batch(
@@ -140,13 +140,42 @@ final class FrameApplier {
         batches.removeFirst().prefix().close();
       }
       queuedBytes = 0;
-      addSnapshot(batches.removeFirst().prefix());
+      addSnapshot(batches.removeFirst().prefix(), null);
     }
   }
 
   /** Queues the prefix of a snapshot that was installed while this was idle. */
-  void addSnapshot(CommittedPrefix prefix) {
-    addBatch(new Batch(prefix, null, null));
+  void addSnapshot(CommittedPrefix prefix, @Nullable ChangeList changes) {
+    addBatch(new Batch(prefix, changes, null));
+  }
+
+  /** Reads the changes of a snapshot from its {@code prefix}. It blocks on the store. */
+  static ChangeList readChanges(CommittedPrefix prefix, List<RecordKey> changedKeys) {
+    ChangeList changes = new ChangeList();
+    for (RecordKey key : changedKeys) {
+      byte[] value = prefix.read(key);
+      if (isReadByWrites(key)) {
+        changes.addChange(new Rebase.Change(key, value));
+      } else if (value != null && key.startsWith(prefix.getSetRecords().getVerdictPrefix())) {
+        addRejections(
+            changes,
+            SetRecords.getKeySession(key),
+            VerdictRun.decode(SetRecords.getKeyNumber(key), value));
+      }
+    }
+    return changes;
+  }
+
+  private static boolean isReadByWrites(RecordKey key) {
+    return !key.isInternal() || Catalog.isSystemKey(key);
+  }
+
+  private static void addRejections(ChangeList changes, SessionKey session, VerdictRun run) {
+    for (Verdict verdict : run.verdicts()) {
+      if (verdict.outcome() == Outcome.CONFLICT) {
+        changes.addChange(TentativeRunner.createRejectionChange(session, verdict.sequence()));
+      }
+    }
   }
 
   /** Removes the batches that may be published, and returns them as one; null if there are none. */
@@ -157,7 +186,8 @@ final class FrameApplier {
     CommittedPrefix prefix = null;
     ChangeList changes = new ChangeList();
     Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
-    boolean snapshot = false;
+    boolean areChangesKnown = true;
+    boolean areVerdictsKnown = true;
     while (!batches.isEmpty() && mayPublishCsn.test(batches.getFirst().prefix().getCsn())) {
       Batch batch = batches.removeFirst();
       queuedBytes -= batch.getHeapBytes();
@@ -165,10 +195,14 @@ final class FrameApplier {
         prefix.close();
       }
       prefix = batch.prefix();
-      if (batch.changes() == null || batch.verdictSequences() == null) {
-        snapshot = true;
+      if (batch.changes() == null) {
+        areChangesKnown = false;
       } else {
         changes.addChanges(batch.changes());
+      }
+      if (batch.verdictSequences() == null) {
+        areVerdictsKnown = false;
+      } else {
         batch
             .verdictSequences()
             .forEach((key, last) -> verdictSequences.merge(key, last, Math::max));
@@ -177,7 +211,8 @@ final class FrameApplier {
     if (prefix == null) {
       return null;
     }
-    return snapshot ? new Batch(prefix, null, null) : new Batch(prefix, changes, verdictSequences);
+    return new Batch(
+        prefix, areChangesKnown ? changes : null, areVerdictsKnown ? verdictSequences : null);
   }
 
   boolean isQueueFull() {
@@ -216,18 +251,14 @@ final class FrameApplier {
     for (Effect effect : effects) {
       RecordKey key = effect.key();
       byte[] value = effect.value();
-      if (!key.isInternal() || Catalog.isSystemKey(key)) {
+      if (isReadByWrites(key)) {
         changes.addChange(new Rebase.Change(key, value));
       } else if (value != null && key.startsWith(previous.getSetRecords().getVerdictPrefix())) {
         SessionKey session = SetRecords.getKeySession(key);
         VerdictRun run = VerdictRun.decode(SetRecords.getKeyNumber(key), value);
         previous.getRejections().addRun(session, run, previous.getCsn());
         verdictSequences.merge(session, run.lastSequence(), Math::max);
-        for (Verdict verdict : run.verdicts()) {
-          if (verdict.outcome() == Outcome.CONFLICT) {
-            changes.addChange(TentativeRunner.createRejectionChange(session, verdict.sequence()));
-          }
-        }
+        addRejections(changes, session, run);
         verdictCount += run.verdicts().size();
         recentRuns.put(session, run);
       } else {

@@ -1,6 +1,7 @@
 package io.oxbow.site;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.snapshot.SnapshotRelay;
@@ -193,12 +194,14 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
   }
 
   @Override
-  public void onInstalled(Position installed) {
+  public void onInstalled(Position installed, @Nullable List<RecordKey> changedKeys) {
     state = State.INSTALLED;
     storeLoop.execute(
         () -> {
           CommittedPrefix prefix = CommittedPrefix.load(store.openView());
-          mainLoop.execute(() -> finishInstallation(prefix));
+          ChangeList changes =
+              changedKeys == null ? null : FrameApplier.readChanges(prefix, changedKeys);
+          mainLoop.execute(() -> finishInstallation(prefix, changes));
         });
   }
 
@@ -214,12 +217,12 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
     listener.onHandoffEvent();
   }
 
-  private void finishInstallation(CommittedPrefix prefix) {
+  private void finishInstallation(CommittedPrefix prefix, @Nullable ChangeList changes) {
     Position previous = commitLog.getPosition();
     LOG.info("installed a snapshot from CSN {} to CSN {}", previous.getCsn(), prefix.getCsn());
     installedSnapshots.increment();
     commitLog.restartAt(prefix.getPosition());
-    applier.addSnapshot(prefix);
+    applier.addSnapshot(prefix, changes);
     state = State.IDLE;
     sourceLink = null;
     refusedHistoryId = 0;

@@ -1,5 +1,6 @@
 package io.oxbow.replication.snapshot;
 
+import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.SnapshotChunk;
@@ -11,6 +12,7 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -133,12 +135,14 @@ final class SnapshotDownload {
     }
   }
 
-  void installSnapshot(Position position) {
+  /** Returns the keys that changed, or null if they are not known. */
+  @Nullable List<RecordKey> installSnapshot(Position position) {
     cancelCleanup();
     StagedSnapshot complete = Objects.requireNonNull(staged);
     staged = null;
     complete.install(disk, store, position);
     progress = SnapshotProgress.NONE;
+    return complete.getChangedKeys(position);
   }
 
   private void adoptLeftovers() {

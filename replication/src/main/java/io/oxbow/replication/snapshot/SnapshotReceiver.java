@@ -1,6 +1,7 @@
 package io.oxbow.replication.snapshot;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.SnapshotChunk;
@@ -10,6 +11,7 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +32,10 @@ public final class SnapshotReceiver {
     /**
      * The store is durably at {@code position}: the target, at the CSN of the sender's view. After
      * a resumed transfer, that CSN may be below the last target's.
+     *
+     * @param changedKeys every key whose record changed, perhaps repeatedly; null if not known
      */
-    void onInstalled(Position position);
+    void onInstalled(Position position, @Nullable List<RecordKey> changedKeys);
 
     /**
      * The sender cannot serve the target or sent invalid data, or the disk lacks space. The store
@@ -125,11 +129,11 @@ public final class SnapshotReceiver {
     installing = true;
     storeLoop.execute(
         () -> {
-          download.installSnapshot(position);
+          List<RecordKey> changedKeys = download.installSnapshot(position);
           ownerLoop.execute(
               () -> {
                 installing = false;
-                listener.onInstalled(position);
+                listener.onInstalled(position, changedKeys);
               });
         });
   }

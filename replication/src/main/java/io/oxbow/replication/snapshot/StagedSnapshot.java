@@ -11,6 +11,7 @@ import io.oxbow.replication.wire.SnapshotRequest.Range;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class StagedSnapshot {
   private static final Logger LOG = LoggerFactory.getLogger(StagedSnapshot.class);
 
+  /** Bounds the memory of {@link #changedKeys}. */
+  private static final int MAX_CHANGED_KEY_BYTES = 1 << 20;
+
   private final Position base;
   private final long historyId;
   private final StagingLog log;
@@ -33,6 +37,10 @@ final class StagedSnapshot {
   /** All chunks of the log as table files; null if they will be prepared from the log instead. */
   private @Nullable PreparedChunks prepared;
 
+  /** The keys of all staged records; null if they are too many, or others may change too. */
+  private @Nullable List<RecordKey> changedKeys;
+
+  private long changedKeyBytes;
   private long highestChunkCsn;
   private long recordCount;
 
@@ -52,6 +60,7 @@ final class StagedSnapshot {
     StagedSnapshot staged = openLog(disk, store.getPosition(), historyId);
     if (staged.isEmpty()) {
       staged.prepared = new PreparedChunks(store);
+      staged.changedKeys = new ArrayList<>();
     }
     return staged;
   }
@@ -160,6 +169,7 @@ final class StagedSnapshot {
     }
     recordChunk(chunk, effects.size());
     log.appendChunk(chunk, effects.size());
+    addChangedKeys(chunk, effects);
     if (prepared != null && prepared.isFull()) {
       discardPrepared();
     }
@@ -170,6 +180,27 @@ final class StagedSnapshot {
 
   static List<Effect> decodeEffects(SnapshotChunk chunk) {
     return chunk.getEffects().isEmpty() ? List.of() : EffectChunks.decode(chunk.getEffects());
+  }
+
+  /** Returns every key that installing {@code target} changes, or null if they are not known. */
+  @Nullable List<RecordKey> getChangedKeys(Position target) {
+    return base.getHistoryId() == target.getHistoryId()
+            && base.getPartitionsList().equals(target.getPartitionsList())
+        ? changedKeys
+        : null;
+  }
+
+  private void addChangedKeys(SnapshotChunk chunk, List<Effect> effects) {
+    // A chunk that replaces its range does not name the records that it deletes.
+    if (chunk.getRange().getSinceCsn() == 0 || changedKeyBytes > MAX_CHANGED_KEY_BYTES) {
+      changedKeys = null;
+    }
+    if (changedKeys != null) {
+      for (Effect effect : effects) {
+        changedKeys.add(effect.key());
+        changedKeyBytes += effect.key().getEncoded().length;
+      }
+    }
   }
 
   private void discardPrepared() {

@@ -19,12 +19,15 @@ import io.oxbow.testkit.SimulatedCrash;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A committed history, senders that hold prefixes of it, and one receiver, on simulated links. */
 final class SnapshotCluster {
@@ -55,6 +58,17 @@ final class SnapshotCluster {
     NavigableMap<RecordKey, Effect> records = new TreeMap<>();
     listEffects(0, position).forEach(effect -> records.put(effect.key(), effect));
     return records.values().stream().filter(effect -> !effect.isDeletion()).toList();
+  }
+
+  private List<RecordKey> listChangedKeys(Position from, Position to) {
+    List<Effect> before = computeExpectedRecords(from);
+    List<Effect> after = computeExpectedRecords(to);
+    Set<Effect> unchanged = new HashSet<>(before);
+    unchanged.retainAll(new HashSet<>(after));
+    return Stream.concat(before.stream(), after.stream())
+        .filter(effect -> !unchanged.contains(effect))
+        .map(Effect::key)
+        .toList();
   }
 
   List<Effect> listEffects(long afterCsn, Position position) {
@@ -170,6 +184,7 @@ final class SnapshotCluster {
     int recoveredInstallationCount;
     private MessageLink link;
     private Position target;
+    private Position initialPosition;
 
     Receiver(SimulatedNode node) {
       this.node = node;
@@ -237,7 +252,12 @@ final class SnapshotCluster {
     }
 
     @Override
-    public void onInstalled(Position position) {
+    public void onInstalled(Position position, List<RecordKey> changedKeys) {
+      if (changedKeys != null) {
+        assertThat(changedKeys)
+            .as("changed keys, seed %d", simulation.getSeed())
+            .containsAll(listChangedKeys(initialPosition, position));
+      }
       assertThat(store.getDurablePosition()).isEqualTo(position);
       installed.add(position);
     }
@@ -249,6 +269,7 @@ final class SnapshotCluster {
 
     @Override
     public void onOpen(MessageLink opened) {
+      initialPosition = store.getPosition();
       snapshots.startTransfer(
           target, request -> opened.send(Envelope.newBuilder().setSnapshotRequest(request)));
     }

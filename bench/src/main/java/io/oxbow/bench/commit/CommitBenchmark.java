@@ -69,6 +69,11 @@ public final class CommitBenchmark {
     String getName() {
       return WorkloadShape.getSiteName(index);
     }
+
+    void buildBacklog() {
+      backlogBlocks.addAll(source.buildBlocks(backlogCount));
+      source.discardState();
+    }
   }
 
   private record RunningSite(
@@ -107,6 +112,7 @@ public final class CommitBenchmark {
               cluster.getTopology(),
               keys,
               cluster.getHttpClient(),
+              cluster.getAdminToken(),
               cluster.getProcessIds().values()),
           directory);
     }
@@ -123,7 +129,7 @@ public final class CommitBenchmark {
    * sites of a local cluster, and no site node may ever have run.
    */
   public static BenchmarkReport runOnGroup(
-      CommitPlan plan, Topology topology, KeyDirectory keys, Path directory)
+      CommitPlan plan, Topology topology, KeyDirectory keys, String adminToken, Path directory)
       throws IOException, InterruptedException {
     for (int index = 0; index < plan.getTotalSiteCount(); index++) {
       String site = WorkloadShape.getSiteName(index);
@@ -134,7 +140,8 @@ public final class CommitBenchmark {
     try (HttpClient httpClient = ClientOptions.createHttpClient(keys.getCaCertificateFile())) {
       ProgressLog.printMessage("building the backlogs with seed " + plan.seed());
       CommitBenchmark benchmark = new CommitBenchmark(plan);
-      benchmark.runLoad(new CommitGroup(topology, keys, httpClient, List.of()), directory);
+      benchmark.runLoad(
+          new CommitGroup(topology, keys, httpClient, adminToken, List.of()), directory);
       benchmark.checkAnswers();
       return benchmark.report;
     }
@@ -147,6 +154,8 @@ public final class CommitBenchmark {
                 .mapToObj(CommitBenchmark::createSiteRecord)
                 .toList());
     Map<RecordKey, byte[]> sharedRecords = new ConcurrentHashMap<>();
+    // A backlog that reads no shared record is built at once, which frees its site's state early.
+    boolean sharesRecords = plan.workload() == CommitPlan.Workload.STANDARD;
     List<PreparedSite> result =
         IntStream.range(0, plan.getTotalSiteCount())
             .parallel()
@@ -158,21 +167,23 @@ public final class CommitBenchmark {
                       new BlockSource(name, index + 1L, catalog, writes.writes(), sharedRecords);
                   List<StampedBlock> initial = source.buildBlocks(writes.initialCount());
                   source.publishSharedRecords();
-                  return new PreparedSite(
-                      index,
-                      source,
-                      writes.initialCount(),
-                      writes.backlogCount(),
-                      initial,
-                      new ArrayList<>());
+                  PreparedSite site =
+                      new PreparedSite(
+                          index,
+                          source,
+                          writes.initialCount(),
+                          writes.backlogCount(),
+                          initial,
+                          new ArrayList<>());
+                  if (!sharesRecords && index < plan.siteCount()) {
+                    site.buildBacklog();
+                  }
+                  return site;
                 })
             .toList();
-    result.subList(0, plan.siteCount()).parallelStream()
-        .forEach(
-            site -> {
-              site.backlogBlocks().addAll(site.source().buildBlocks(site.backlogCount()));
-              site.source().discardState();
-            });
+    if (sharesRecords) {
+      result.subList(0, plan.siteCount()).parallelStream().forEach(PreparedSite::buildBacklog);
+    }
     return result;
   }
 

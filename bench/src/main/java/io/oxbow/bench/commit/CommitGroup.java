@@ -4,6 +4,7 @@ import io.oxbow.cluster.fleet.KeyDirectory;
 import io.oxbow.server.config.Topology;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +19,21 @@ record CommitGroup(
     Topology topology,
     @Nullable KeyDirectory keys,
     HttpClient httpClient,
+    String adminToken,
     Collection<Long> processIds) {
 
   List<String> listMemberNames() {
     return topology.listCommitNodes().stream().map(Topology.Node::name).toList();
   }
 
-  URI createMetricsUrl(Topology.Node member) {
-    return URI.create(member.formatUrl(keys != null) + "/metrics");
+  HttpRequest createMetricsRequest(Topology.Node member) {
+    return HttpRequest.newBuilder(URI.create(member.formatUrl(keys != null) + "/metrics"))
+        .header("Authorization", "Bearer " + adminToken)
+        .build();
+  }
+
+  @Override
+  public String toString() {
+    return "the commit group " + listMemberNames();
   }
 }

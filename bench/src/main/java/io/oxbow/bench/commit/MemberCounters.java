@@ -4,7 +4,6 @@ import io.oxbow.bench.load.LoadException;
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.report.Figure;
 import io.oxbow.server.config.Topology;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.HashMap;
 import java.util.List;
@@ -24,9 +23,7 @@ record MemberCounters(Map<String, Double> values) {
       HttpResponse<String> response =
           group
               .httpClient()
-              .sendAsync(
-                  HttpRequest.newBuilder(group.createMetricsUrl(member)).build(),
-                  HttpResponse.BodyHandlers.ofString())
+              .sendAsync(group.createMetricsRequest(member), HttpResponse.BodyHandlers.ofString())
               .join();
       if (response.statusCode() != 200) {
         throw new LoadException(member.name() + " answered /metrics with " + response.statusCode());

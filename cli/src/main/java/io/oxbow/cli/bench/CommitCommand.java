@@ -8,6 +8,7 @@ import io.oxbow.cli.CommandException;
 import io.oxbow.cluster.fleet.KeyDirectory;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +97,13 @@ final class CommitCommand extends ReportCommand {
         required = true,
         description = "The keys of that topology's site nodes, which must not run.")
     Path keyDirectory = Path.of("");
+
+    @Option(
+        names = "--token-file",
+        paramLabel = "FILE",
+        required = true,
+        description = "An admin's token, for the members' metrics.")
+    Path tokenFile = Path.of("");
   }
 
   @Override
@@ -129,6 +137,7 @@ final class CommitCommand extends ReportCommand {
               plan,
               Topology.read(runningGroup.topologyFile),
               new KeyDirectory(runningGroup.keyDirectory),
+              Files.readString(runningGroup.tokenFile).strip(),
               setup.createDirectory("commit"));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

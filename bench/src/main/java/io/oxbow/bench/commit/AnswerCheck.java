@@ -17,28 +17,44 @@ import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs every write through the checker's sequential model in CSN order, and compares the verdicts
- * and the records that the sites received with the model's. One thread uses it.
+ * and the records that the sites received with the model's. Each write stays within one partition,
+ * and only its site writes a site's own, so those partitions have models of their own that run in
+ * parallel. One thread calls its methods, except that several may check different partitions'
+ * records.
  */
 final class AnswerCheck {
+  private static final int SHARED_WINDOW_CSN_COUNT = 1 << 18;
+
   private final BenchmarkReport report;
-  private final ModelState state = new ModelState();
-  private final FreightModel model = new FreightModel(state);
-  private final PriorityQueue<SiteHistory> sites =
-      new PriorityQueue<>(Comparator.comparingLong(site -> site.csn));
-  private long rejectedCount;
-  private long checkedCount;
+
+  /** The writes to shared partitions within this many CSNs are collected, and then sorted. */
+  private final long windowCsnCount;
+
+  private final ModelState sharedState = new ModelState();
+  private final FreightModel sharedModel = new FreightModel(sharedState);
+  private final Map<String, SiteHistory> sites = new LinkedHashMap<>();
+  private final BitSet usedCsns = new BitSet();
+
+  /** A write, its verdict, and whether the verdict of the write that it requires is a rejection. */
+  private record JudgedWrite(WorkloadWrite write, Verdict verdict, boolean isDependencyRejected) {
+    String getPartition() {
+      return String.valueOf(write.operation().arguments().get("partition"));
+    }
+  }
 
   /** One session's received verdicts that are not checked yet, and its rejected sequences. */
   private static final class Session {
@@ -49,20 +65,27 @@ final class AnswerCheck {
 
   /** One site's writes in the order of their upload, which is also their commit order. */
   private static final class SiteHistory {
+    final String name;
     final SetRecords records;
     final Iterator<WorkloadWrite> writes;
     final Iterator<ByteString> chunks;
     final Map<String, Session> sessions = new HashMap<>();
+    final List<JudgedWrite> sharedWrites = new ArrayList<>();
+    LongStream.Builder windowCsns = LongStream.builder();
+
+    /** Null after the last write, when {@code finalDigest} replaces it. */
+    @Nullable ModelState state = new ModelState();
+
+    RecordDigest finalDigest = new RecordDigest();
     long remainingCount;
-    @Nullable WorkloadWrite write;
-    long csn;
+    long rejectedCount;
+    long lastCsn;
+    @Nullable JudgedWrite next;
 
     SiteHistory(
-        SetRecords records,
-        Iterator<WorkloadWrite> writes,
-        Iterator<ByteString> chunks,
-        long count) {
-      this.records = records;
+        String name, Iterator<WorkloadWrite> writes, Iterator<ByteString> chunks, long count) {
+      this.name = name;
+      this.records = new SetRecords(name);
       this.writes = writes;
       this.chunks = chunks;
       this.remainingCount = count;
@@ -73,29 +96,29 @@ final class AnswerCheck {
     }
   }
 
-  AnswerCheck(BenchmarkReport report) {
+  /** Without many shared writes, each site is checked in one step, so few models are in memory. */
+  AnswerCheck(BenchmarkReport report, boolean hasManySharedWrites) {
     this.report = report;
+    this.windowCsnCount = hasManySharedWrites ? SHARED_WINDOW_CSN_COUNT : Integer.MAX_VALUE;
   }
 
   double getRejectedRatio() {
-    return (double) rejectedCount / checkedCount;
+    return (double) sites.values().stream().mapToLong(site -> site.rejectedCount).sum()
+        / usedCsns.cardinality();
   }
 
   void addSite(
       String name, Iterator<WorkloadWrite> writes, long writeCount, List<ByteString> setChunks) {
-    queueNextWrite(new SiteHistory(new SetRecords(name), writes, setChunks.iterator(), writeCount));
+    SiteHistory site = new SiteHistory(name, writes, setChunks.iterator(), writeCount);
+    site.next = readNextWrite(site);
+    sites.put(name, site);
   }
 
   void checkVerdicts() {
-    long lastCsn = 0;
-    for (SiteHistory site; (site = sites.poll()) != null; queueNextWrite(site)) {
-      if (site.csn <= lastCsn) {
-        report.addViolation("CSN " + site.csn + " is used twice or out of its site's order");
-      }
-      lastCsn = site.csn;
-      if (site.write != null) {
-        checkVerdict(site.write, site.getSession(site.write.session()));
-      }
+    for (long endCsn = windowCsnCount;
+        sites.values().stream().anyMatch(site -> site.next != null);
+        endCsn += windowCsnCount) {
+      checkWindow(endCsn);
     }
   }
 
@@ -110,56 +133,117 @@ final class AnswerCheck {
         digest.addRecord(record.key().getKey(), decodeMap(record.value()));
       }
     }
-    RecordDigest expected = state.getDigest(partition);
+    RecordDigest expected = getExpectedDigest(partition);
     if (digest.getDigest() != expected.getDigest()) {
-      report.addViolation(
+      addViolation(
           "the %d records of %s differ from the model's %d"
               .formatted(digest.getRecordCount(), partition, expected.getRecordCount()));
     }
   }
 
-  private void checkVerdict(WorkloadWrite write, Session session) {
-    Verdict verdict = session.verdicts.remove();
+  private RecordDigest getExpectedDigest(String partition) {
+    SiteHistory owner = sites.get(partition);
+    if (owner != null) {
+      return owner.finalDigest;
+    }
+    synchronized (sharedState) {
+      return sharedState.getDigest(partition);
+    }
+  }
+
+  private void checkWindow(long endCsn) {
+    List.copyOf(sites.values()).parallelStream().forEach(site -> checkOwnWrites(site, endCsn));
+    List<JudgedWrite> sharedWrites = new ArrayList<>();
+    for (SiteHistory site : sites.values()) {
+      site.windowCsns.build().forEach(this::checkUnusedCsn);
+      site.windowCsns = LongStream.builder();
+      sharedWrites.addAll(site.sharedWrites);
+      site.sharedWrites.clear();
+    }
+    sharedWrites.sort(Comparator.comparingLong(each -> each.verdict().csn()));
+    sharedWrites.forEach(each -> checkVerdict(sharedModel, each));
+  }
+
+  private void checkOwnWrites(SiteHistory site, long endCsn) {
+    ModelState state = site.state;
+    if (state == null) {
+      return;
+    }
+    FreightModel model = new FreightModel(state);
+    for (JudgedWrite next;
+        (next = site.next) != null && next.verdict().csn() < endCsn;
+        site.next = readNextWrite(site)) {
+      long csn = next.verdict().csn();
+      if (csn <= site.lastCsn) {
+        addViolation("CSN " + csn + " is out of the order of " + site.name);
+      }
+      site.lastCsn = csn;
+      site.windowCsns.add(csn);
+      if (next.getPartition().equals(site.name)) {
+        checkVerdict(model, next);
+      } else {
+        site.sharedWrites.add(next);
+      }
+    }
+    if (site.next == null) {
+      site.finalDigest = state.getDigest(site.name);
+      site.state = null;
+    }
+  }
+
+  private void checkUnusedCsn(long csn) {
+    if (usedCsns.get(Math.toIntExact(csn))) {
+      addViolation("CSN " + csn + " is used twice");
+    }
+    usedCsns.set(Math.toIntExact(csn));
+  }
+
+  private void checkVerdict(FreightModel model, JudgedWrite judged) {
+    WorkloadWrite write = judged.write();
+    Verdict verdict = judged.verdict();
     ModelResult expected =
-        session.rejectedSequences.get(Math.toIntExact(write.requiredSequence()))
+        judged.isDependencyRejected()
             ? ModelResult.DEPENDENCY_REJECTED
             : model.executeOperation(write.operation(), verdict.csn());
     Outcome outcome = Outcome.valueOf(verdict.outcome().name());
-    boolean rejected = outcome == Outcome.CONFLICT;
-    session.rejectedSequences.set(Math.toIntExact(write.sequence()), rejected);
-    rejectedCount += rejected ? 1 : 0;
-    checkedCount++;
     HistoryEvent.Verdict actual =
         new HistoryEvent.Verdict(
             write.session(),
             verdict.sequence(),
             verdict.csn(),
-            !rejected,
+            outcome != Outcome.CONFLICT,
             outcome,
             decodeMap(verdict.detail()),
             false);
     if (verdict.sequence() != write.sequence() || !expected.matchesVerdict(actual)) {
-      report.addViolation(write + " got " + actual + ", expected " + expected);
+      addViolation(write + " got " + actual + ", expected " + expected);
     }
   }
 
-  private void queueNextWrite(SiteHistory site) {
+  private synchronized void addViolation(String message) {
+    report.addViolation(message);
+  }
+
+  private @Nullable JudgedWrite readNextWrite(SiteHistory site) {
     if (site.remainingCount-- == 0) {
-      return;
+      return null;
     }
     WorkloadWrite write = site.writes.next();
     Session session = site.getSession(write.session());
     while (session.verdicts.isEmpty() && site.chunks.hasNext()) {
       receiveVerdicts(site, site.chunks.next());
     }
-    Verdict verdict = session.verdicts.peek();
+    Verdict verdict = session.verdicts.poll();
     if (verdict == null) {
-      report.addViolation(write + " has no verdict");
-      return;
+      addViolation(write + " has no verdict");
+      return null;
     }
-    site.write = write;
-    site.csn = verdict.csn();
-    sites.add(site);
+    if (verdict.outcome() == io.oxbow.engine.Outcome.CONFLICT) {
+      session.rejectedSequences.set(Math.toIntExact(write.sequence()));
+      site.rejectedCount++;
+    }
+    return new JudgedWrite(
+        write, verdict, session.rejectedSequences.get(Math.toIntExact(write.requiredSequence())));
   }
 
   /** Frames may overlap, so a run can arrive twice. */

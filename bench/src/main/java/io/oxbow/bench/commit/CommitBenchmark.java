@@ -55,6 +55,7 @@ public final class CommitBenchmark {
   private final BenchmarkReport report = new BenchmarkReport("commit");
   private final WriteSources sources;
   private final List<PreparedSite> prepared;
+  private final long wireBytes;
   private final List<RunningSite> sites = new ArrayList<>();
   private final Recorder liveLatencyMicros = new Recorder(3);
 
@@ -83,6 +84,11 @@ public final class CommitBenchmark {
     this.plan = plan;
     sources = new WriteSources(plan);
     prepared = prepareSites();
+    wireBytes =
+        prepared.stream()
+            .flatMap(site -> site.backlogBlocks().stream())
+            .mapToLong(each -> each.block().getSerializedSize())
+            .sum();
   }
 
   /** Starts a commit group on this machine, and measures it. */
@@ -203,12 +209,6 @@ public final class CommitBenchmark {
     } finally {
       environments.stop();
     }
-    // The check needs the memory.
-    for (RunningSite running : sites) {
-      running.site().discardBlocks();
-      running.prepared().initialBlocks().clear();
-      running.prepared().backlogBlocks().clear();
-    }
   }
 
   private void drainBacklogs(CommitGroup group, Path timelineFile) throws IOException {
@@ -270,20 +270,25 @@ public final class CommitBenchmark {
     }
   }
 
+  /** Hands the selected blocks over to their sites, which free them as they commit. */
   private static void uploadAndWait(
       List<RunningSite> uploaders, Function<PreparedSite, List<StampedBlock>> selectBlocks) {
+    Map<StandInSite, Long> lastTimestamps = new HashMap<>();
     for (RunningSite running : uploaders) {
+      List<StampedBlock> blocks = selectBlocks.apply(running.prepared());
+      lastTimestamps.put(running.site(), blocks.isEmpty() ? 0 : blocks.getLast().timestamp());
       running
           .loop()
-          .execute(() -> running.site().addBlocks(selectBlocks.apply(running.prepared())));
+          .execute(
+              () -> {
+                running.site().addBlocks(blocks);
+                blocks.clear();
+              });
     }
     waitUntil(
         uploaders,
-        running -> {
-          List<StampedBlock> blocks = selectBlocks.apply(running.prepared());
-          return blocks.isEmpty()
-              || running.site().getCommittedTimestamp() >= blocks.getLast().timestamp();
-        });
+        each ->
+            each.site().getCommittedTimestamp() >= lastTimestamps.getOrDefault(each.site(), 0L));
   }
 
   /** Waits for {@code condition} at each awaited site, and fails if the feed stalls. */
@@ -319,11 +324,6 @@ public final class CommitBenchmark {
   private void reportFigures(
       double seconds, Histogram latencyMicros, Map<String, ResourceUse> use, long feedBytes) {
     double writeCount = prepared.stream().mapToLong(PreparedSite::backlogCount).sum();
-    long wireBytes =
-        prepared.stream()
-            .flatMap(site -> site.backlogBlocks().stream())
-            .mapToLong(each -> each.block().getSerializedSize())
-            .sum();
     report.putField("workload", plan.workload().name().toLowerCase(Locale.ROOT));
     report.putField("seed", plan.seed());
     report.putField("sites", plan.siteCount());
@@ -348,7 +348,7 @@ public final class CommitBenchmark {
 
   private void checkAnswers() {
     ProgressLog.printMessage("checking every verdict and record");
-    AnswerCheck check = new AnswerCheck(report);
+    AnswerCheck check = new AnswerCheck(report, plan.workload() == CommitPlan.Workload.STANDARD);
     for (RunningSite running : sites) {
       PreparedSite site = running.prepared();
       check.addSite(
@@ -361,17 +361,10 @@ public final class CommitBenchmark {
               .getOrDefault(Catalog.getSetPartition(site.getName()), List.of()));
     }
     check.checkVerdicts();
-    for (RunningSite running : sites) {
-      running
-          .site()
-          .getChunksByPartition()
-          .forEach(
-              (partition, chunks) -> {
-                if (!partition.startsWith("_")) {
-                  check.checkRecords(partition, chunks);
-                }
-              });
-    }
+    sites.parallelStream()
+        .flatMap(running -> running.site().getChunksByPartition().entrySet().stream())
+        .filter(kept -> !kept.getKey().startsWith("_"))
+        .forEach(kept -> check.checkRecords(kept.getKey(), kept.getValue()));
     report.putField("rejected_ratio", check.getRejectedRatio());
   }
 }

@@ -95,11 +95,6 @@ final class StandInSite {
     return chunksByPartition;
   }
 
-  /** Frees the uploaded blocks. Call it once the loop has stopped. */
-  void discardBlocks() {
-    blocks.clear();
-  }
-
   /** Calls {@code listener} with each new committed timestamp. */
   void setCommitListener(LongConsumer listener) {
     onCommitted = listener;
@@ -146,6 +141,7 @@ final class StandInSite {
           if (effect.key().equals(originKey)) {
             committedTimestamp = SetRecords.decodeTimestamp(effect.getLiveValue());
             onCommitted.accept(committedTimestamp);
+            discardCommittedBlocks();
           }
         }
       }
@@ -153,6 +149,17 @@ final class StandInSite {
     long totalBytes = receivedBytes + frame.getSerializedSize();
     receivedBytes = totalBytes;
     csn = frame.getToCsn();
+  }
+
+  /** A committed block is never sent again, and a long run needs its memory for the feed. */
+  private void discardCommittedBlocks() {
+    int committedCount = 0;
+    while (committedCount < sentBlockCount
+        && blocks.get(committedCount).timestamp() <= committedTimestamp) {
+      committedCount++;
+    }
+    blocks.subList(0, committedCount).clear();
+    sentBlockCount -= committedCount;
   }
 
   private void connectFeed() {

@@ -25,9 +25,11 @@ final class TestSettings {
 
   /** Each start draws other pipeline limits, on which no result may depend. */
   CommitSettings drawSettings(RandomGenerator random) {
+    int workerThreadCount = random.nextInt(1, 5);
     PipelineSettings pipeline =
         new PipelineSettings(
-            random.nextInt(1, 5),
+            workerThreadCount,
+            /* fetchThreadCount= */ 2 * workerThreadCount - 1,
             random.nextInt(1, 4),
             1L << random.nextInt(12, 20),
             0,

@@ -102,8 +102,10 @@ final class RandomSettings {
 
   private PipelineSettings drawPipelineSettings() {
     PipelineSettings defaults = PipelineSettings.DEFAULTS;
+    int workerThreadCount = random.nextInt(1, 5);
     return new PipelineSettings(
-        random.nextInt(1, 5),
+        workerThreadCount,
+        /* fetchThreadCount= */ 2 * workerThreadCount - 1,
         random.nextInt(1, 3),
         drawLimit(8 << 10, 1L << 20),
         defaults.storeMemoryBytes(),

@@ -56,6 +56,9 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
   /** Returns an estimate of the bytes that compaction has to rewrite to catch up. */
   long getCompactionDebtBytes();
 
+  /** Returns about the number of keys, with each version that compaction has not dropped. */
+  long estimateKeyCount();
+
   /** Returns the size of the store's files. */
   long getSizeBytes();
 

@@ -179,6 +179,11 @@ final class RocksStore implements KeyValueStore {
   }
 
   @Override
+  public long estimateKeyCount() {
+    return callNative(() -> database.getLongProperty("rocksdb.estimate-num-keys"));
+  }
+
+  @Override
   public long getSizeBytes() {
     return callNative(() -> database.getLongProperty("rocksdb.live-sst-files-size"));
   }

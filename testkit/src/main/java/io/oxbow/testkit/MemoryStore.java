@@ -130,6 +130,11 @@ final class MemoryStore implements KeyValueStore {
   }
 
   @Override
+  public long estimateKeyCount() {
+    return entries.size();
+  }
+
+  @Override
   public long getSizeBytes() {
     return log.getSizeBytes();
   }

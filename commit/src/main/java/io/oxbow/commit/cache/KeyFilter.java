@@ -28,13 +28,18 @@ public final class KeyFilter {
   private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
 
   private final long[] words;
+  private final boolean isTooSmall;
   private KeyRange unloadedRange = KeyRange.ALL_RECORDS;
   private long loadedKeyCount;
   private volatile boolean loaded;
 
-  /** Creates a filter of at most {@code memoryBytes}, and at least one word. */
-  public KeyFilter(long memoryBytes) {
+  /**
+   * Creates a filter of at most {@code memoryBytes}, and at least one word. It is never loaded if
+   * {@code storedKeyCount}, an estimate, would saturate it.
+   */
+  public KeyFilter(long memoryBytes, long storedKeyCount) {
     words = new long[Integer.highestOneBit(Math.clamp(memoryBytes / Long.BYTES, 1, 1 << 30))];
+    isTooSmall = storedKeyCount > (long) MAX_KEYS_PER_WORD * words.length;
   }
 
   /** Returns false only if {@code key} has no record. */
@@ -70,7 +75,7 @@ public final class KeyFilter {
 
   /** Returns whether {@link #loadKeys} has more to do. Only the loading thread may call this. */
   public boolean isLoading() {
-    return !loaded && loadedKeyCount <= (long) MAX_KEYS_PER_WORD * words.length;
+    return !loaded && !isTooSmall && loadedKeyCount <= (long) MAX_KEYS_PER_WORD * words.length;
   }
 
   /** Adds the next {@code maxKeyCount} keys of the store. Each call may pass a newer view. */

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The execution of one command. A worker constructs it, which decodes the command and runs it
- * against a recent state; the executor loop then calls {@link #commit} in log order.
+ * The execution of one command. A worker constructs it, which decodes the command, and calls {@link
+ * #speculate}; the executor loop then calls {@link #commit} in log order.
  */
 final class CommandJob implements PreparedCommand {
   /** A key may depend on an earlier read, so each batch of reads can uncover another. */
@@ -32,7 +32,8 @@ final class CommandJob implements PreparedCommand {
   private final WriteRunner runner;
   private final List<DecodedSection> sections = new ArrayList<>();
   private final Map<SessionKey, SessionProgress> sessions = new HashMap<>();
-  private final int speculativeExecutionCount;
+  private int speculativePassCount;
+  private int speculativeExecutionCount;
 
   CommandJob(
       CommitState state,
@@ -49,13 +50,23 @@ final class CommandJob implements PreparedCommand {
     for (Command.Section section : command.sections()) {
       sections.add(DecodedSection.decode(section, this::prepareWrite));
     }
+  }
+
+  /** Runs the command against a recent state. {@code onSpeculated} may run on another thread. */
+  void speculate(StoreFetcher fetcher, Runnable onSpeculated) {
     AppliedState applied = state.getApplied();
-    int passCount = 0;
-    do {
-      new CommandPass(records, runner, null, applied.catalog(), applied.csn()).run(sections);
-    } while (records.loadAssumedSlots() && ++passCount < MAX_SPECULATIVE_PASSES);
-    records.prepareCommit();
-    speculativeExecutionCount = runner.getExecutionCount();
+    new CommandPass(records, runner, null, applied.catalog(), applied.csn()).run(sections);
+    records.loadAssumedSlots(
+        fetcher,
+        isPassUseful -> {
+          if (isPassUseful && ++speculativePassCount < MAX_SPECULATIVE_PASSES) {
+            speculate(fetcher, onSpeculated);
+          } else {
+            records.prepareCommit();
+            speculativeExecutionCount = runner.getExecutionCount();
+            onSpeculated.run();
+          }
+        });
   }
 
   WorkingSet getRecords() {

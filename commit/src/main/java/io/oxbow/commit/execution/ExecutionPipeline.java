@@ -62,6 +62,7 @@ public final class ExecutionPipeline {
   private final EventLoop loop;
   private final CommitState state;
   private final Executor workers;
+  private final StoreFetcher fetcher;
   private final GenerationFlusher flusher;
   private final EffectPublisher publisher;
   private final EffectSubscriber subscriber;
@@ -95,6 +96,11 @@ public final class ExecutionPipeline {
     this.loop = components.loop();
     this.state = components.state();
     workers = environment.createWorkerPool("commit-worker", settings.workerThreadCount());
+    fetcher =
+        new StoreFetcher(
+            state,
+            environment.createWorkerPool("commit-fetch", settings.fetchThreadCount()),
+            settings.fetchThreadCount());
     flusher =
         new GenerationFlusher(
             environment, settings, retention, state, components.feedLog(), components.log());
@@ -195,7 +201,7 @@ public final class ExecutionPipeline {
 
   private SpeculationQueue createQueue() {
     return new SpeculationQueue(
-        loop, workers, settings, state, subscriber, this::applyPreparedCommands);
+        loop, workers, fetcher, settings, state, subscriber, this::applyPreparedCommands);
   }
 
   private void releaseAnsweredCommands() {

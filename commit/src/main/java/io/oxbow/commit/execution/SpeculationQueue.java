@@ -53,6 +53,7 @@ final class SpeculationQueue {
 
   private final EventLoop loop;
   private final Executor workers;
+  private final StoreFetcher fetcher;
   private final CommitState state;
   private final EffectSubscriber leaderEffects;
   private final int maxStartedWeight;
@@ -106,12 +107,14 @@ final class SpeculationQueue {
   SpeculationQueue(
       EventLoop loop,
       Executor workers,
+      StoreFetcher fetcher,
       PipelineSettings settings,
       CommitState state,
       EffectSubscriber leaderEffects,
       Runnable onPrepared) {
     this.loop = loop;
     this.workers = workers;
+    this.fetcher = fetcher;
     this.state = state;
     this.leaderEffects = leaderEffects;
     this.maxStartedWeight = COMMANDS_PER_WORKER * MAX_COMMAND_WEIGHT * settings.workerThreadCount();
@@ -220,11 +223,11 @@ final class SpeculationQueue {
   /** Runs on a worker. */
   private void prepareEarliestCommand() {
     QueuedCommand queued = awaitingWorker.remove();
-    PreparedCommand job = speculateCommand(queued);
-    loop.execute(() -> finishPreparation(queued, job));
+    CommandJob job = decodeCommand(queued);
+    job.speculate(fetcher, () -> loop.execute(() -> finishPreparation(queued, job)));
   }
 
-  private CommandJob speculateCommand(QueuedCommand queued) {
+  private CommandJob decodeCommand(QueuedCommand queued) {
     long memoryBytes = queued.command.memoryBytes();
     MemoryBudget budget =
         new MemoryBudget(memoryBytes, memoryBytes * queued.weight / WEIGHT_PER_MEMORY_BUDGET);

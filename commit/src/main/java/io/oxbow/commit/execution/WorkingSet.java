@@ -5,20 +5,25 @@ import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.Slot.Source;
-import io.oxbow.commit.state.BatchReads;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
-import io.oxbow.replication.state.StateView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The records that one command touches. The command runs over them in passes, each of which starts
- * again from the base values. A worker owns it first, and then the executor loop.
+ * again from the base values. One thread at a time owns it: a worker, then perhaps a thread of the
+ * {@link StoreFetcher}, and last the executor loop.
  */
 final class WorkingSet {
+  /** A command is cold once it has read the store this often, and for one of this many keys. */
+  private static final int MIN_READS_TO_DEFER = 16;
+
+  private static final int MAX_KEYS_PER_READ_TO_DEFER = 8;
+
   private final CommitState state;
   private final RecordCache cache;
   private final KeyFilter keyFilter;
@@ -46,9 +51,12 @@ final class WorkingSet {
 
   /**
    * Whether a cache miss counts as absent until the pass ends. That lets one seek answer for many
-   * new ids, but costs a second pass, so it is for when the key filter cannot answer for them.
+   * new ids, and lets reads wait for the disk in parallel. It costs a second pass, so it is for
+   * when the key filter cannot answer for new ids, or many existing keys miss the cache.
    */
   private boolean defersStoreReads;
+
+  private boolean speculating = true;
 
   private int storeReadCount;
 
@@ -135,34 +143,39 @@ final class WorkingSet {
   }
 
   /**
-   * Reads the keys that were assumed absent in one batch, and returns whether another speculative
-   * pass is useful. Keys beyond the budget become unread again.
+   * Reads the keys that were assumed absent in one batch. Keys beyond the budget become unread
+   * again. The thread that calls {@code onLoaded} takes over this object, and is told whether
+   * another speculative pass is useful.
    */
-  boolean loadAssumedSlots() {
+  void loadAssumedSlots(StoreFetcher fetcher, Consumer<Boolean> onLoaded) {
     assumedSlots.removeIf(this::confirmAbsence);
     if (assumedSlots.isEmpty()) {
-      return false;
+      onLoaded.accept(false);
+      return;
     }
     assumedSlots.sort((left, right) -> left.key.compareTo(right.key));
     List<RecordKey> keys = new ArrayList<>(assumedSlots.size());
     assumedSlots.forEach(slot -> keys.add(slot.key));
-    @Nullable Effect[] records =
-        state.useStore(
-            store -> {
-              try (StateView view = store.openView()) {
-                return BatchReads.readRecords(view, keys, budget.getRemainingBytes());
-              }
-            });
+    fetcher.fetchRecords(
+        keys,
+        budget.getRemainingBytes(),
+        (record, index) -> setStoredBase(assumedSlots.get(index), record),
+        () -> onLoaded.accept(finishLoading()));
+  }
+
+  private boolean finishLoading() {
     boolean anyPresent = false;
-    for (int index = 0; index < records.length; index++) {
-      Effect record = records[index];
-      setStoredBase(assumedSlots.get(index), record);
-      if (record != null) {
+    for (Slot slot : assumedSlots) {
+      if (slot.source == Source.ASSUMED_ABSENT) {
+        slot.source = Source.UNREAD;
+        continue;
+      }
+      storeReadCount++;
+      if (slot.baseValue != null) {
         anyPresent = true;
-        budget.chargeAccess(record.value());
+        budget.chargeAccess(slot.baseValue);
       }
     }
-    assumedSlots.subList(records.length, keys.size()).forEach(slot -> slot.source = Source.UNREAD);
     assumedSlots.clear();
     return anyPresent && !budget.isExhausted();
   }
@@ -185,6 +198,7 @@ final class WorkingSet {
 
   /** Brings the base values up to date, once every earlier command has been applied. */
   void endSpeculation() {
+    speculating = false;
     defersStoreReads = false;
     budget.endSpeculation();
     inheritedSlots.forEach(slot -> slot.source = Source.UNREAD);
@@ -246,6 +260,11 @@ final class WorkingSet {
       assumedSlots.add(slot);
     } else if (!confirmAbsence(slot)) {
       setStoredBase(slot, state.<@Nullable Effect>useStore(store -> store.get(slot.key)));
+      storeReadCount++;
+      defersStoreReads |=
+          speculating
+              && storeReadCount >= MIN_READS_TO_DEFER
+              && storeReadCount * MAX_KEYS_PER_READ_TO_DEFER >= slots.size();
     }
   }
 
@@ -288,8 +307,7 @@ final class WorkingSet {
     slot.baseValue = window.copyValue(address);
   }
 
-  private void setStoredBase(Slot slot, @Nullable Effect record) {
-    storeReadCount++;
+  private static void setStoredBase(Slot slot, @Nullable Effect record) {
     slot.source = Source.STORE;
     slot.baseVersion = record == null ? 0 : record.version();
     slot.baseValue = record == null ? null : record.value();

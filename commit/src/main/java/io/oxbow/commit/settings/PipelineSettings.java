@@ -5,8 +5,9 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
 /**
  * The resources of execution and flushing.
  *
- * @param workerThreadCount threads that decode and speculatively execute commands; also the depth
- *     of the disk queue for cold reads
+ * @param workerThreadCount threads that decode and speculatively execute commands
+ * @param fetchThreadCount threads that read cache misses from the store, which is the depth of the
+ *     disk queue for cold keys
  * @param flushThreadCount threads that sort and write a generation; as many again compact
  * @param cacheBytes the write-back cache, on the heap; at most three quarters are unflushed. The
  *     filter of existing keys takes another eighth
@@ -30,6 +31,7 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  */
 public record PipelineSettings(
     int workerThreadCount,
+    int fetchThreadCount,
     int flushThreadCount,
     long cacheBytes,
     long storeMemoryBytes,
@@ -47,11 +49,12 @@ public record PipelineSettings(
 
   public static final PipelineSettings DEFAULTS =
       new PipelineSettings(
-          8, 4, 1 << 30, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30, 30_000,
-          2, 10, 2 << 10, 4 << 10);
+          8, 32, 4, 1 << 30, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30,
+          30_000, 2, 10, 2 << 10, 4 << 10);
 
   public PipelineSettings {
     checkRange("workerThreadCount", workerThreadCount, 1, 1024);
+    checkRange("fetchThreadCount", fetchThreadCount, 1, 1024);
     checkRange("flushThreadCount", flushThreadCount, 1, 256);
     checkRange("cacheBytes", cacheBytes, 1 << 10, 1L << 38);
     checkRange("storeMemoryBytes", storeMemoryBytes, 0, Long.MAX_VALUE);

@@ -5,8 +5,10 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,32 +30,51 @@ public final class BatchReads {
   private final StateView view;
   private final List<RecordKey> keys;
   private final @Nullable Effect[] records;
-  private long remainingBytes;
+  private final AtomicLong remainingBytes;
 
-  private BatchReads(StateView view, List<RecordKey> keys, long maxBytes) {
+  private BatchReads(StateView view, List<RecordKey> keys, AtomicLong remainingBytes) {
     this.view = view;
     this.keys = keys;
     this.records = new Effect[keys.size()];
-    this.remainingBytes = maxBytes;
+    this.remainingBytes = remainingBytes;
   }
 
   /**
-   * Returns the live record of each of the distinct, ascending {@code keys}, or null. The array
-   * ends early once its records reach {@code maxBytes}.
+   * Returns the live record of each of the distinct, ascending {@code keys}, or null. Their sizes
+   * are subtracted from {@code remainingBytes}, and the array ends early once none remain.
    */
   public static @Nullable Effect[] readRecords(
-      StateView view, List<RecordKey> keys, long maxBytes) {
-    return new BatchReads(view, keys, maxBytes).readKeys();
+      StateView view, List<RecordKey> keys, AtomicLong remainingBytes) {
+    return new BatchReads(view, keys, remainingBytes).readKeys();
+  }
+
+  /**
+   * Splits ascending {@code keys} into consecutive slices, each of at least {@code minKeyCount}
+   * except the last. Neighbours stay together, since one seek may answer for all of them.
+   */
+  public static List<List<RecordKey>> splitKeys(List<RecordKey> keys, int minKeyCount) {
+    List<List<RecordKey>> slices = new ArrayList<>();
+    for (int start = 0, end; start < keys.size(); start = end) {
+      end = findNeighboursEnd(keys, Math.min(keys.size(), start + minKeyCount) - 1);
+      slices.add(keys.subList(start, end));
+    }
+    return slices;
+  }
+
+  /** Returns the index after the run of neighbours that includes {@code index}. */
+  private static int findNeighboursEnd(List<RecordKey> keys, int index) {
+    int end = index + 1;
+    while (end < keys.size() && areNeighbours(keys.get(end - 1), keys.get(end))) {
+      end++;
+    }
+    return end;
   }
 
   private @Nullable Effect[] readKeys() {
     for (int start = 0, end; start < keys.size(); start = end) {
-      end = start + 1;
-      while (end < keys.size() && areNeighbours(keys.get(end - 1), keys.get(end))) {
-        end++;
-      }
+      end = findNeighboursEnd(keys, start);
       for (int index = start; index < end; ) {
-        if (remainingBytes <= 0) {
+        if (remainingBytes.get() <= 0) {
           return Arrays.copyOf(records, index);
         }
         setRecord(index, view.get(keys.get(index)));
@@ -68,7 +89,9 @@ public final class BatchReads {
 
   private void setRecord(int index, @Nullable Effect record) {
     records[index] = record;
-    remainingBytes -= record == null ? 0 : record.getSizeBytes();
+    if (record != null) {
+      remainingBytes.addAndGet(-record.getSizeBytes());
+    }
   }
 
   private static boolean areNeighbours(RecordKey key, RecordKey next) {
@@ -87,7 +110,7 @@ public final class BatchReads {
     try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
       for (int recordCount = 0;
           index < end
-              && remainingBytes > 0
+              && remainingBytes.get() > 0
               && recordCount <= MAX_RECORDS_PER_KEY * (index - start + 1);
           recordCount++) {
         Effect record = cursor.readNext();

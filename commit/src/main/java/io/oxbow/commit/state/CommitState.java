@@ -39,7 +39,7 @@ public final class CommitState implements AutoCloseable {
     this.settings = settings;
     store = openStore(disk, settings);
     cache = new RecordCache(settings.cacheBytes());
-    keyFilter = new KeyFilter(settings.getKeyFilterBytes());
+    keyFilter = createKeyFilter(store, settings);
     applied = loadAppliedState(store, cache);
   }
 
@@ -105,7 +105,7 @@ public final class CommitState implements AutoCloseable {
       disk.installCheckpoint(directory, STORE_NAME);
       store = openStore(disk, settings);
       cache = new RecordCache(settings.cacheBytes());
-      keyFilter = new KeyFilter(settings.getKeyFilterBytes());
+      keyFilter = createKeyFilter(store, settings);
       applied = loadAppliedState(store, cache);
     } finally {
       replacementLock.writeLock().unlock();
@@ -115,6 +115,10 @@ public final class CommitState implements AutoCloseable {
   @Override
   public void close() {
     store.close();
+  }
+
+  private static KeyFilter createKeyFilter(CommittedStore store, PipelineSettings settings) {
+    return new KeyFilter(settings.getKeyFilterBytes(), store.getKeyValueStore().estimateKeyCount());
   }
 
   private static AppliedState loadAppliedState(CommittedStore store, RecordCache cache) {

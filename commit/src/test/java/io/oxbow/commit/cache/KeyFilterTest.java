@@ -21,7 +21,7 @@ final class KeyFilterTest {
 
   @Test
   void provesAbsenceOnlyAfterLoadingEveryStoredKey() {
-    KeyFilter filter = new KeyFilter(4 * KEY_COUNT);
+    KeyFilter filter = new KeyFilter(4 * KEY_COUNT, KEY_COUNT);
     List<RecordKey> addedKeys = createKeys("added");
     addedKeys.forEach(filter::add);
     try (CommittedStore store = createStore();
@@ -40,11 +40,18 @@ final class KeyFilterTest {
 
   @Test
   void stopsLoadingAndProvesNothingWhenTheStoreExceedsItsCapacity() {
-    KeyFilter filter = new KeyFilter(Long.BYTES);
+    KeyFilter filter = new KeyFilter(Long.BYTES, 0);
     try (CommittedStore store = createStore();
         StateView view = store.openView()) {
       filter.loadKeys(view, 100);
     }
+    assertThat(filter.isLoading()).isFalse();
+    assertThat(storedKeys).allMatch(filter::mayContain);
+  }
+
+  @Test
+  void loadsNothingWhenTheEstimateExceedsItsCapacity() {
+    KeyFilter filter = new KeyFilter(Long.BYTES, KEY_COUNT);
     assertThat(filter.isLoading()).isFalse();
     assertThat(storedKeys).allMatch(filter::mayContain);
   }

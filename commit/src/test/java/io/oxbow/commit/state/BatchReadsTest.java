@@ -12,6 +12,7 @@ import io.oxbow.testkit.SimulatedDisk;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -31,8 +32,9 @@ final class BatchReadsTest {
         List<RecordKey> keys = drawKeys();
         try (StateView view = store.openView()) {
           Effect[] expected = keys.stream().map(view::get).toArray(Effect[]::new);
-          assertThat(BatchReads.readRecords(view, keys, Long.MAX_VALUE)).containsExactly(expected);
-          Effect[] limited = BatchReads.readRecords(view, keys, 1);
+          assertThat(BatchReads.readRecords(view, keys, new AtomicLong(Long.MAX_VALUE)))
+              .containsExactly(expected);
+          Effect[] limited = BatchReads.readRecords(view, keys, new AtomicLong(1));
           assertThat(expected).startsWith(limited);
           assertThat(limited).filteredOn(Objects::nonNull).hasSizeLessThan(2);
         }

@@ -15,6 +15,14 @@ import org.rocksdb.Options;
 /** The native option objects of one store, derived from its {@link StoreOptions}. */
 final class RocksConfiguration implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
+
+  /** A read probes dozens of ingested files, and each false positive is a read of the disk. */
+  private static final int RUN_BLOOM_BITS_PER_KEY = 16;
+
+  /** Without a reserve, data blocks that are read once evict the indexes and filters. */
+  private static final double INDEX_AND_FILTER_CACHE_RATIO = 0.8;
+
+  private static final int AUTOMATIC_SHARD_BITS = -1;
   private static final double MEMTABLE_BLOOM_SIZE_RATIO = 0.02;
   private static final int BASE_LEVEL_FILE_COUNT = 4;
   private static final int DEFERRED_TRIGGER_FACTOR = 3;
@@ -25,11 +33,17 @@ final class RocksConfiguration implements AutoCloseable {
 
   private final Cache cache;
   private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final Filter runFilter = new BloomFilter(RUN_BLOOM_BITS_PER_KEY);
   private final Options options = new Options();
   private final Options runOptions;
 
   RocksConfiguration(StoreOptions settings) {
-    cache = new LRUCache(settings.cacheBytes());
+    cache =
+        new LRUCache(
+            settings.cacheBytes(),
+            AUTOMATIC_SHARD_BITS,
+            /* strictCapacityLimit= */ false,
+            INDEX_AND_FILTER_CACHE_RATIO);
     // Partitioned indexes and filters in the cache keep memory bounded whatever the data size.
     BlockBasedTableConfig tables =
         new BlockBasedTableConfig()
@@ -71,8 +85,10 @@ final class RocksConfiguration implements AutoCloseable {
     runOptions =
         new Options(options)
             .setTableFormatConfig(
-                tables.setPartitionFilters(
-                    settings.cacheBytes() < MIN_CACHE_BYTES_FOR_WHOLE_FILTERS));
+                tables
+                    .setFilterPolicy(runFilter)
+                    .setPartitionFilters(
+                        settings.cacheBytes() < MIN_CACHE_BYTES_FOR_WHOLE_FILTERS));
   }
 
   Options getOptions() {
@@ -97,6 +113,7 @@ final class RocksConfiguration implements AutoCloseable {
     runOptions.close();
     options.close();
     filter.close();
+    runFilter.close();
     cache.close();
   }
 }

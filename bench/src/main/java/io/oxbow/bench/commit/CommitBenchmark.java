@@ -33,6 +33,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -248,7 +249,13 @@ public final class CommitBenchmark {
       waitUntil(sites, each -> each.site().getCsn() >= finalCsn);
       reportFigures(
           seconds, timeline.getTotalLatencyMicros(), use, countFeedBytes() - feedBytesBefore);
-      MemberCounters.fetchCounters(group).reportSince(countersBefore, report);
+      try {
+        MemberCounters.fetchCounters(group).reportSince(countersBefore, report);
+      } catch (CompletionException | LoadException e) {
+        // The run has failed, but its answers can still be checked.
+        report.addViolation(
+            "a member's metrics are unavailable after the drain: " + e.getMessage());
+      }
     }
   }
 

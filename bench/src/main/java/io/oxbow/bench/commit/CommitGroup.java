@@ -5,6 +5,7 @@ import io.oxbow.server.config.Topology;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ record CommitGroup(
     HttpClient httpClient,
     String adminToken,
     Collection<Long> processIds) {
+  private static final Duration METRICS_TIMEOUT = Duration.ofSeconds(30);
 
   List<String> listMemberNames() {
     return topology.listCommitNodes().stream().map(Topology.Node::name).toList();
@@ -29,6 +31,7 @@ record CommitGroup(
   HttpRequest createMetricsRequest(Topology.Node member) {
     return HttpRequest.newBuilder(URI.create(member.formatUrl(keys != null) + "/metrics"))
         .header("Authorization", "Bearer " + adminToken)
+        .timeout(METRICS_TIMEOUT)
         .build();
   }
 

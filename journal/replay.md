@@ -25,7 +25,7 @@ Alternatives in this table were rejected by reasoning, not built.
 | Order of the tail | Per origin, plus a queue of the writes to visit | A global order, which nothing needs and in which a vector does not cover a prefix |
 | Publication | Modify in place, and save a key's published value on first touch | Generation numbers: unnecessary once cleanup must end before the next pass |
 | Scans | Two flags per index entry, ORed up the tree | Skipping read-only, unpublished and dead keys one by one |
-| After a snapshot | Replay everything | Comparing every key: the same base reads, and blind to changed subscriptions |
+| After a snapshot | Replay everything. Later reversed ([snapshots.md](snapshots.md#the-rebase-after-a-snapshot)) | Comparing every key: the same base reads, and blind to changed subscriptions |
 | Memory | Native pages with a bounded cache over scratch files | Heap pages: copied by collections. `mmap`: unbounded resident size, and not simulable |
 
 The property test compares reads, scans, predictions, notifications and the exact sequence of replayed writes with textbook replay, during passes
@@ -170,3 +170,16 @@ and the second nearly as long, so 2 s needs c of at most 1.3. That is the execut
   difference without a replay. That needs the evaluator to track linear arithmetic.
 - Compiling procedures to JVM classes, and keeping bound arguments between the executions of one write.
 - More of a core. A site runs the first 500 ms of each pass unpaced, which the benchmark does not.
+
+## Huge pages, and a second look at the hot key and the restart
+
+A quarter of a restart's main loop is at loads that miss the cache: hash probes, treap parents, values and keys. Execution is 54% with those, and recording 31%.
+So slabs were mapped in pairs with `MADV_HUGEPAGE`. Two simultaneous pairs of `bench replay --tail 400000` for each shape showed no gain, and it was not kept.
+Whether the kernel, and the host below it, granted huge pages was not checked.
+
+| | Small pages | Huge pages |
+| --- | --- | --- |
+| Disjoint, drain CPU s | 0.87, 0.90 | 0.89, 0.96 |
+| Hot key, stale s | 4.1, 4.7 | 4.3, 4.2 |
+
+In the hot key's profile the executor is 36% of the drain, page loads and evictions 10%, and removals 10%. The conclusion above stands: only not executing reaches 2 s.

@@ -76,4 +76,4 @@ Sites that returned from behind the truncation point showed no verdict for 30 s.
 upload and the feed go on. Each write with `requires` looked for its required verdict in that rebase's old view of the store, and the seek skipped
 every run of the session that had arrived since: quadratic time. A prefix now remembers each session's last verdict, and seeks only at or below it.
 `bench storm --sites 2 --cut-sites 1 --set log.retention_millis=3000` on eight busy CPUs healed in 24.7 s before, with a profiler attached for nine of
-them, and in 13.1 s after; one run each. The replay of the whole tail remains. An incremental snapshot could name its changed keys instead.
+them, and in 13.1 s after; one run each. [snapshots.md](snapshots.md#the-rebase-after-a-snapshot) has the removal of the replay itself.

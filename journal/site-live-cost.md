@@ -25,7 +25,7 @@ It is flat. On the accepting node's main loop, 35% is optimized code, 24% the ke
 
 **Batches for the third node** give up the choice of the faster of two peers. A reply that has waited for `site.hedge_delay_millis` therefore sends
 everything to all peers. The first design lengthened that delay on an overloaded site, to keep the saving. That was the wrong trade: the storm's acknowledgement
-p99 rose ([site-heal.md](site-heal.md)). Now, while more than one wait in ten is late, all peers get each write at once, and only frames stay batched. Its effect on p99 is not confirmed.
+p99 rose ([site-heal.md](site-heal.md)). Now, while more than one wait in ten is late, all peers get each write at once, and only frames stay batched. On a shared disk that made the queue longer, and [site-latency.md](site-latency.md) has the present rule.
 A failure leaves the third node up to 150 ms behind, so a node also relays everything when it, or its peer, gets a first client.
 The longest wait with a killed or paused node was 216 and 215 ms, against 214 and 210 ms before; 200 ms of that is the client's failover timeout.
 `site.hedge_delay_millis=0` is the earlier design.

@@ -115,3 +115,27 @@ purpose. It runs one scenario with 64 KiB of retention, and a scanner that write
 | Writable, with the tail intact | After each fault, new writes were acknowledged, and each node's view had every one exactly once |
 | Link cut, death of the sender, crash of the receiver, second truncation | Chunks arrived again after each, and before any node had installed. The cut and the crash resumed from staged chunks |
 | Deletions stay deleted | 64 during the outage and 64 during the transfer; all three nodes had exactly the 2,048 expected records |
+
+## The rebase after a snapshot
+
+A snapshot used to replay the whole tail on each of the site's nodes, however little it changed.
+
+| Option | Cost | Used |
+| --- | --- | --- |
+| Replay everything | An execution for each write | When the subscription or the history changes, since that decides what is deferred |
+| Read each key of the tail from the new base, and compare it with the cached value (`BaseComparison`) | A store read for each key | After a full, large or restarted transfer, and when the queue of changes was collapsed |
+| The receiver lists the keys of its chunks | Proportional to the snapshot | Up to 1 MiB of keys, if every chunk is incremental |
+| Merge cursors over the old and the new store | Proportional to the store | Not built |
+
+The second by itself (`9fd218a` against its parent), alternating on 8 virtual CPUs of a shared machine, with
+`bench storm --sites 2 --cut-sites 1 --set log.retention_millis=3000`. No run had a violation.
+
+| | Replay everything | Compare keys |
+| --- | --- | --- |
+| Heal, s | 12.6, 14.0, 13.3 | 6.5, 6.5, 6.1 |
+| Replays | 1,204,000; 1,188,000; 1,205,000 | 18,500; 12,400; 8,800 |
+| CPU-seconds of the cut site | 30, 34, 34 | 17, 20, 17 |
+| Acknowledgement p99, ms | 64, 48, 43 | 50, 112, 51 |
+
+The first version of the comparison was wrong. It covered the writes that the tail held when the rebase began, but a write that is appended while
+committed ones are removed keeps a key's stale value alive. The property test and the simulator's fixed seeds both found that before it was merged.

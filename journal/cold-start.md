@@ -46,6 +46,10 @@ Only the first row had violations. The first four rows ran together, and so did 
 | Priority | The C2 thread of site nodes and of the driver has nice 10. `CompilerThreadPriority` would lower C1 too |
 | One session | With autogroup scheduling, each node's `setsid` gave it an equal share, within which alone nice counts. `oxbow machine` no longer calls it. **Its gain is within the spread** |
 
+**At the fleet's density**, three sites on the 4 CPUs with 600 writes/s, three alternating runs on the shared machine: 15.3, 15.2 and 12.8 s before, when the end of the load ended the wait, and
+2.6, 2.4 and 2.8 s after, with 0.14 s or less from the sixth second on in the two runs whose timelines were read. The later build also has the sites' time slices. With the driver on four shared CPUs in place of its
+one, the worst wait was 1.6, 1.4 and 0.6 s, so about half of what remains is the driver's own cold start.
+
 A killed or paused node cost at most 235 and 231 ms afterwards (`bench steady --sites 3 --secure`, on 8 CPUs, one run). The price of the adaptive timeout: a node that stops right after
 a slow acknowledgement costs up to twice that acknowledgement's time, at most 2 s.
 
@@ -55,18 +59,31 @@ a slow acknowledgement costs up to twice that acknowledgement's time, at most 2 
   it is a step of the installation and not of a node's start.
 - Relocating it to a random address made 41 of its 50 resident MB private. At its default address 22 MB are, and the rest is shared by a machine's nodes. That gives up address randomization for class metadata.
 
+Its cost elsewhere, in three alternating runs. `bench storm --sites 8 --cut-sites 3` had 21 CPUs, and `bench steady --sites 1 --parts capacity` ran beside it on 11:
+
+| | Without | With |
+| --- | --- | --- |
+| Heal time, s | 5.8, 5.2, 4.9 | 5.1, 4.8, 4.9 |
+| Connected sites' CPU-seconds while healing | 17.9, 16.6, 15.2 | 14.3, 13.8, 13.9 |
+| Largest connected node, resident MB | 160, 164, 166 | 170, 167, 169 |
+| Single writes/s | 9,500; 12,700; 11,900 | 11,500; 11,500; 10,800 |
+| Batched writes/s | 60,000; 64,000; 67,000 | 66,000; 68,000; 65,000 |
+
+Without TLS it adds about 5 MB, probably because it holds the TLS classes too. With TLS the total is the same, and a node's private memory falls from 134 to 104 MB ([jvm-options.md](jvm-options.md)).
+
 ## Tried and not kept
 
-Single runs of the reproduction.
+Single runs of the reproduction, unless more are given.
 
 | Option | Worst acknowledgement |
 | --- | --- |
 | C1 only, with the old driver | 19 s; 18 violations. Less compilation alone does not end the retries |
 | An AOT cache alone, with the old driver | 25 s; 12 violations |
 | C1 only, with the new failover | 6.3 s, against 8.5 s with both compilers |
+| Three concurrent reads a session in the driver, as in the TypeScript client, in place of eight | 1.8, 1.7 and 2.4 s against 2.4 to 2.8 s, at the fleet's density. It halves the connections, but would make the test milder than the Java client |
 | A warm-up: `SkipTier2IfPossible` and `AOTCompileEagerly` compile the cache's hot methods before the load | 3.6 s, against 2.3 and 2.5 s without; 50% more CPU time before the load |
 
 ## What is left
 
 At this density the first seconds are short of CPU, in the driver too: its one loop for five sites is busy or runnable all the time, and lags by up to 0.7 s.
-A session opens a connection for each concurrent read, so the busiest node holds about 250 after a slow second.
+The goal of about one second is not reached. A session opens a connection for each concurrent read, so the busiest node holds about 250 after a slow second.

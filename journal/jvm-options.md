@@ -25,3 +25,17 @@ The options of the second row were measured only together. The compiler limits c
 - C1 alone would save the optimizing compiler's memory, but doubles the cost of replay (evaluator.md). Only the system tests use it.
 - The commit heap was 4 GB at first. G1 with a 20 ms pause goal grew into all of it during an import (3.6 GB resident), so five nodes would not fit 24 GB. With 2 GB, a node held 1.5 GB
   during the same kind of import. Other collectors were not compared.
+
+## Resident memory with TLS
+
+**The target of 150 MB is missed.** The accepting node of one site at 400 writes/s, after 20 s (`bench steady --sites 1 --rate 400 --secure --parts peak`), one run each:
+
+| Options | Peak MB | Private MB |
+| --- | --- | --- |
+| Without the AOT cache | 174 | 134 |
+| With it (chosen) | 173 | 104 |
+| With Netty's pooled allocator and 256 KB chunks | 166 | 97 |
+| With a lower node limit for C2, and trimming every second | 171 | 101 |
+
+The parts, in MiB: the cache 50, native allocations and stacks 40, the heap 27, the JVM's library 17, RocksDB's library 11, compiled code 9. Neither of the last two options comes near the target, and their
+cost under batches was not measured, so they were not kept.

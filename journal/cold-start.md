@@ -50,7 +50,7 @@ Only the first row had violations. The first four rows ran together, and so did 
 2.6, 2.4 and 2.8 s after, with 0.14 s or less from the sixth second on in the two runs whose timelines were read. The later build also has the sites' time slices. With the driver on four shared CPUs in place of its
 one, the worst wait was 1.6, 1.4 and 0.6 s, so about half of what remains is the driver's own cold start.
 
-A killed or paused node cost at most 235 and 231 ms afterwards (`bench steady --sites 3 --secure`, on 8 CPUs, one run). The price of the adaptive timeout: a node that stops right after
+A killed node cost at most 235 and 279 ms afterwards, and a paused one 231 and 285 ms (`bench steady --sites 3 --secure`, everything on 8 CPUs, two runs). The price of the adaptive timeout: a node that stops right after
 a slow acknowledgement costs up to twice that acknowledgement's time, at most 2 s.
 
 ## The AOT cache

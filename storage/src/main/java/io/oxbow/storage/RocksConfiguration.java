@@ -66,7 +66,9 @@ final class RocksConfiguration implements AutoCloseable {
         .setMemtableWholeKeyFiltering(true)
         .setTargetFileSizeBase(settings.tableFileBytes())
         .setLevel0FileNumCompactionTrigger(settings.level0FileCount())
-        .setLevel0SlowdownWritesTrigger(5 * settings.level0FileCount())
+        // Each ingestion lowers the delayed rate, down to 16 KiB/s, and is not delayed itself.
+        .setLevel0SlowdownWritesTrigger(
+            (settings.delaysWrites() ? 5 : 9) * settings.level0FileCount())
         .setLevel0StopWritesTrigger(9 * settings.level0FileCount())
         .setMaxBytesForLevelBase(BASE_LEVEL_FILE_COUNT * settings.tableFileBytes())
         .setMaxBackgroundJobs(settings.backgroundThreadCount())

@@ -7,6 +7,8 @@ package io.oxbow.storage;
  * @param memtableBytes the size of each of the two memtables
  * @param tableFileBytes the target size of a table file
  * @param level0FileCount the new table files that start a compaction; an ingestion adds several
+ * @param delaysWrites whether the store slows writes down at five times as many; otherwise its
+ *     owner must, before they stop at nine times
  * @param backgroundThreadCount threads for flushes and compactions, at least 2
  */
 public record StoreOptions(
@@ -14,7 +16,10 @@ public record StoreOptions(
     long memtableBytes,
     long tableFileBytes,
     int level0FileCount,
+    boolean delaysWrites,
     int backgroundThreadCount) {
+  public static final int COMMIT_NODE_LEVEL0_FILE_COUNT = 24;
+
   private static final long MIN_COMMIT_NODE_BYTES = 16 << 20;
 
   public StoreOptions {
@@ -38,7 +43,7 @@ public record StoreOptions(
 
   /** Returns options with 14 MiB of cache and memtables, for many nodes on one machine. */
   public static StoreOptions forSiteNode() {
-    return new StoreOptions(6 << 20, 4 << 20, 16 << 20, 4, 2);
+    return new StoreOptions(6 << 20, 4 << 20, 16 << 20, 4, /* delaysWrites= */ true, 2);
   }
 
   /** Returns options whose cache and memtables together take {@code memoryBytes}, or 16 MiB. */
@@ -49,7 +54,8 @@ public record StoreOptions(
         totalBytes - 2 * memtableBytes,
         memtableBytes,
         128 << 20,
-        24,
+        COMMIT_NODE_LEVEL0_FILE_COUNT,
+        /* delaysWrites= */ false,
         Math.max(2, backgroundThreadCount));
   }
 }

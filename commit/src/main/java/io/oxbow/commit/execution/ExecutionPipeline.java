@@ -24,6 +24,7 @@ import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
+import io.oxbow.storage.StoreOptions;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -55,6 +56,9 @@ public final class ExecutionPipeline {
 
   /** Compaction is deferred only while about one write in ten, or fewer, reads the store. */
   private static final long MIN_CHANGE_BYTES_PER_READ = 2 << 10;
+
+  /** Backlog waits beyond this, well before the store stops all writes, live ones included. */
+  private static final int MAX_LEVEL0_FILE_COUNT = 6 * StoreOptions.COMMIT_NODE_LEVEL0_FILE_COUNT;
 
   private final Clock clock;
   private final PipelineSettings settings;
@@ -128,7 +132,8 @@ public final class ExecutionPipeline {
   /** Returns whether flushing or compaction lags, so that backlog should wait. Any thread. */
   public boolean isStorageLagging() {
     return unflushedBytes >= getMaxUnflushedBytes() - settings.getGenerationLimitBytes() / 4
-        || flusher.getCompactionDebtBytes() > settings.maxCompactionDebtBytes();
+        || flusher.getCompactionDebtBytes() > settings.maxCompactionDebtBytes()
+        || flusher.getLevel0FileCount() > MAX_LEVEL0_FILE_COUNT;
   }
 
   /** Any thread may call this. */

@@ -103,6 +103,10 @@ final class GenerationFlusher {
     loop.execute(this::runUpkeep);
   }
 
+  long getLevel0FileCount() {
+    return level0FileCount;
+  }
+
   long getCompactionDebtBytes() {
     return compactionDebtBytes;
   }

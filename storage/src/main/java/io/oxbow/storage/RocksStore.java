@@ -24,6 +24,9 @@ import org.rocksdb.WriteOptions;
 final class RocksStore implements KeyValueStore {
   private static final long CLOSE_TIMEOUT_SECONDS = 30;
 
+  /** Bounds the values that one batched read pins outside the heap. */
+  private static final long MAX_BATCH_READ_BYTES = 256 << 10;
+
   private final LocalDisk disk;
   private final RocksConfiguration configuration;
   private final RocksDB database;
@@ -131,7 +134,8 @@ final class RocksStore implements KeyValueStore {
   public StoreSnapshot openSnapshot() {
     references.retain();
     Snapshot snapshot = database.getSnapshot();
-    ReadOptions options = new ReadOptions().setSnapshot(snapshot);
+    ReadOptions options =
+        new ReadOptions().setSnapshot(snapshot).setValueSizeSoftLimit(MAX_BATCH_READ_BYTES);
     Runnable freeSnapshot =
         () -> {
           options.close();

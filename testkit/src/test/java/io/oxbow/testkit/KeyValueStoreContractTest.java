@@ -57,6 +57,23 @@ final class KeyValueStoreContractTest {
   }
 
   @Test
+  void readsLeadingValuesUpToALargeOne() {
+    byte[] largestValue = new byte[KeyValueStore.MAX_BATCHED_VALUE_BYTES];
+    StoreBatch batch = createBatch("a", "f");
+    batch.put(encode("c"), new byte[0]);
+    batch.put(encode("d"), largestValue);
+    batch.put(encode("e"), new byte[largestValue.length + 1]);
+    store.write(batch);
+    List<byte[]> keys =
+        List.of(encode("a"), encode("b"), encode("c"), encode("d"), encode("e"), encode("f"));
+    try (StoreSnapshot snapshot = store.openSnapshot()) {
+      store.write(createBatch("b"));
+      assertThat(snapshot.getLeadingValues(keys))
+          .containsExactly(encode("a"), null, new byte[0], largestValue);
+    }
+  }
+
+  @Test
   void keepsIteratorsWithinTheirBounds() {
     store.write(createBatch("a", "b", "d", "f", "g"));
     try (StoreIterator iterator = store.openIterator(encode("b"), encode("f"))) {

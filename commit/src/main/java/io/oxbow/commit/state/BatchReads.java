@@ -27,10 +27,19 @@ public final class BatchReads {
   /** A scan gives up once it has passed this many other records for each key that it answered. */
   private static final int MAX_RECORDS_PER_KEY = 4;
 
+  /** The store looks this many keys up in each table file together. */
+  private static final int BATCH_KEY_COUNT = 32;
+
   private final StateView view;
   private final List<RecordKey> keys;
   private final @Nullable Effect[] records;
   private final AtomicLong remainingBytes;
+
+  /** The records of the keys from {@code batchStart} on, as far as the last batch read them. */
+  private List<@Nullable Effect> batch = List.of();
+
+  private int batchStart;
+  private boolean batchEndedEarly;
 
   private BatchReads(StateView view, List<RecordKey> keys, AtomicLong remainingBytes) {
     this.view = view;
@@ -77,14 +86,28 @@ public final class BatchReads {
         if (remainingBytes.get() <= 0) {
           return Arrays.copyOf(records, index);
         }
-        setRecord(index, view.get(keys.get(index)));
+        boolean mayStartNewIds = index == start && end - start > MIN_SCANNED_KEYS;
+        setRecord(index, mayStartNewIds ? view.get(keys.get(index)) : readInBatch(index));
         // Neighbours of an existing record are seldom new ids, and have other records between them.
-        boolean startsNewIds =
-            index == start && records[index] == null && end - start > MIN_SCANNED_KEYS;
+        boolean startsNewIds = mayStartNewIds && records[index] == null;
         index = startsNewIds ? scanKeys(index + 1, end) : index + 1;
       }
     }
     return records;
+  }
+
+  /** Reads one key, and the next ones with it. Once a record was too large for that, it stops. */
+  private @Nullable Effect readInBatch(int index) {
+    if (index >= batchStart + batch.size() && !batchEndedEarly && index + 1 < keys.size()) {
+      List<RecordKey> batchKeys =
+          keys.subList(index, Math.min(keys.size(), index + BATCH_KEY_COUNT));
+      batch = view.getLeadingRecords(batchKeys);
+      batchStart = index;
+      batchEndedEarly = batch.size() < batchKeys.size();
+    }
+    return index < batchStart + batch.size()
+        ? batch.get(index - batchStart)
+        : view.get(keys.get(index));
   }
 
   private void setRecord(int index, @Nullable Effect record) {

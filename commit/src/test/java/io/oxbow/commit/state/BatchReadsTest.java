@@ -7,6 +7,7 @@ import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.storage.KeyValueReader;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class BatchReadsTest {
@@ -25,9 +27,7 @@ final class BatchReadsTest {
       try (CommittedStore store =
           new CommittedStore(new SimulatedDisk(1).openStore("state", StoreOptions.forSiteNode()))) {
         List<Effect> effects =
-            drawKeys().stream()
-                .map(key -> new Effect(key, 1, random.nextInt(4) == 0 ? null : key.getKeyBytes()))
-                .toList();
+            drawKeys().stream().map(key -> new Effect(key, 1, drawValue(key))).toList();
         store.apply(effects, Position.newBuilder().setCsn(1).build());
         List<RecordKey> keys = drawKeys();
         try (StateView view = store.openView()) {
@@ -40,6 +40,13 @@ final class BatchReadsTest {
         }
       }
     }
+  }
+
+  private byte @Nullable [] drawValue(RecordKey key) {
+    if (random.nextInt(100) == 0) {
+      return new byte[KeyValueReader.MAX_BATCHED_VALUE_BYTES];
+    }
+    return random.nextInt(4) == 0 ? null : key.getKeyBytes();
   }
 
   private List<RecordKey> drawKeys() {

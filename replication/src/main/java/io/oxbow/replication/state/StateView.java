@@ -21,6 +21,14 @@ public interface StateView extends AutoCloseable {
   /** Returns the live record of {@code key}, or null if it is absent or deleted. */
   @Nullable Effect get(RecordKey key);
 
+  /**
+   * Returns {@link #get} of the keys in some prefix of {@code keys}, which may be empty. It is
+   * cheaper for each key, and returns only small records.
+   */
+  default List<@Nullable Effect> getLeadingRecords(List<RecordKey> keys) {
+    return List.of();
+  }
+
   /** Opens a cursor over {@code range}, which may be empty. Close it before the view. */
   StateCursor openCursor(KeyRange range, Direction direction);
 

@@ -6,6 +6,8 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.storage.ReferenceCount;
 import io.oxbow.storage.StoreIterator;
 import io.oxbow.storage.StoreSnapshot;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,23 @@ final class StoredView implements StateView {
     return key.getPartitionLength() == 0
         ? null
         : StoredRecords.decodeLiveRecord(key, snapshot.get(key.getEncoded()));
+  }
+
+  @Override
+  public List<@Nullable Effect> getLeadingRecords(List<RecordKey> keys) {
+    checkOpen();
+    List<byte[]> encodedKeys =
+        keys.stream()
+            .takeWhile(key -> key.getPartitionLength() > 0)
+            .map(RecordKey::getEncoded)
+            .toList();
+    List<@Nullable Effect> records = new ArrayList<>(keys.size());
+    if (!encodedKeys.isEmpty()) {
+      for (byte[] stored : snapshot.getLeadingValues(encodedKeys)) {
+        records.add(StoredRecords.decodeLiveRecord(keys.get(records.size()), stored));
+      }
+    }
+    return records;
   }
 
   @Override

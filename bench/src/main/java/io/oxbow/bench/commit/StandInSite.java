@@ -101,7 +101,13 @@ final class StandInSite {
   }
 
   void addBlocks(List<StampedBlock> added) {
-    blocks.addAll(added);
+    for (StampedBlock each : added) {
+      blocks.add(
+          each.block().getSuppliedValues().isEmpty()
+              ? each
+              : new StampedBlock(
+                  each.block().toBuilder().setBaseCsn(csn).build(), each.timestamp()));
+    }
     added.forEach(each -> unsentWriteCount += each.block().getWriteCount());
     sendBlocks();
   }

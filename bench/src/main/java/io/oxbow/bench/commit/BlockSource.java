@@ -13,15 +13,12 @@ import io.oxbow.engine.WriteExecutor;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
-import io.oxbow.replication.SuppliedValues;
 import io.oxbow.replication.wire.Block;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,13 +47,6 @@ final class BlockSource {
   private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
   private long timestamp;
 
-  /** Prototype: for each equal part of a backlog, 1 if its blocks carry their values. */
-  static final String SUPPLY_PATTERN = System.getProperty("oxbow.supply_pattern", "0");
-
-  private final List<List<byte @Nullable []>> blockValues = new ArrayList<>();
-  private final Set<RecordKey> blockKeys = new HashSet<>();
-  private boolean suppliesValues;
-
   /** Creates a source whose predictions start from {@code sharedRecords}, a concurrent map. */
   BlockSource(
       String site,
@@ -73,14 +63,8 @@ final class BlockSource {
 
   /** Returns the blocks of the next {@code writeCount} writes. */
   List<StampedBlock> buildBlocks(int writeCount) {
-    return buildBlocks(writeCount, "0");
-  }
-
-  List<StampedBlock> buildBlocks(int writeCount, String supplyPattern) {
     List<StampedBlock> blocks = new ArrayList<>();
     for (int remaining = writeCount; remaining > 0; ) {
-      long partIndex = (long) (writeCount - remaining) * supplyPattern.length() / writeCount;
-      suppliesValues = supplyPattern.charAt((int) partIndex) == '1';
       BlockBuilder builder = new BlockBuilder(VersionVector.EMPTY.advance(originId, timestamp));
       while (remaining > 0 && builder.getRawBytes() < BLOCK_BYTES) {
         List<Write> entry = new ArrayList<>();
@@ -89,13 +73,7 @@ final class BlockSource {
         }
         builder.addEntry(Entry.fromWrites(originId, ++timestamp, entry));
       }
-      Block block = builder.build(/* allowCompression= */ true);
-      if (suppliesValues) {
-        block = block.toBuilder().setSuppliedValues(SuppliedValues.encode(blockValues)).build();
-        blockValues.clear();
-        blockKeys.clear();
-      }
-      blocks.add(new StampedBlock(block, timestamp));
+      blocks.add(new StampedBlock(builder.build(/* allowCompression= */ true), timestamp));
     }
     return blocks;
   }
@@ -128,26 +106,12 @@ final class BlockSource {
                     ? List.of()
                     : List.of(generated.requiredSequence()));
     Write write = Write.create(request, CALLER, site, System.currentTimeMillis());
-    List<byte @Nullable []> values = new ArrayList<>();
-    boolean[] hasReadShared = {false};
     Execution execution =
         executor.execute(
             catalog,
             write,
-            key -> {
-              byte[] value =
-                  changedRecords.containsKey(key)
-                      ? changedRecords.get(key)
-                      : sharedRecords.get(key);
-              // After a shared record, the commit group's execution may read other keys.
-              if (suppliesValues && !(hasReadShared[0] |= !key.getPartition().equals(site))) {
-                values.add(!blockKeys.add(key) ? null : value == null ? new byte[0] : value);
-              }
-              return value;
-            });
-    if (suppliesValues) {
-      blockValues.add(values);
-    }
+            key ->
+                changedRecords.containsKey(key) ? changedRecords.get(key) : sharedRecords.get(key));
     for (int index = 0; index < execution.getEffectCount(); index++) {
       changedRecords.put(execution.getEffectKey(index), execution.getEffectValue(index));
     }

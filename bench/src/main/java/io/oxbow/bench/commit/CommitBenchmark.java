@@ -73,7 +73,7 @@ public final class CommitBenchmark {
     }
 
     void buildBacklog() {
-      backlogBlocks.addAll(source.buildBlocks(backlogCount, BlockSource.SUPPLY_PATTERN));
+      backlogBlocks.addAll(source.buildBlocks(backlogCount));
       source.discardState();
     }
   }

@@ -101,13 +101,7 @@ final class StandInSite {
   }
 
   void addBlocks(List<StampedBlock> added) {
-    for (StampedBlock each : added) {
-      blocks.add(
-          each.block().getSuppliedValues().isEmpty()
-              ? each
-              : new StampedBlock(
-                  each.block().toBuilder().setBaseCsn(csn).build(), each.timestamp()));
-    }
+    blocks.addAll(added);
     added.forEach(each -> unsentWriteCount += each.block().getWriteCount());
     sendBlocks();
   }

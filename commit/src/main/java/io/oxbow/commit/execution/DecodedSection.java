@@ -7,7 +7,6 @@ import io.oxbow.engine.Write;
 import io.oxbow.replication.Blocks;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.SetRecords;
-import io.oxbow.replication.SuppliedValues;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.Block;
@@ -16,7 +15,6 @@ import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** A section of a {@link Command}, ready to run. Decoding gives the same result on every member. */
 sealed interface DecodedSection {
@@ -57,20 +55,14 @@ sealed interface DecodedSection {
   private static Upload decodeUpload(
       Source source, Block block, Function<Write, PendingWrite> prepare) {
     List<StampedWrites> entries = new ArrayList<>();
-    var suppliedValues = SuppliedValues.decode(block.getSuppliedValues()).iterator();
     for (Entry entry : Blocks.decodeEntries(block)) {
       ByteReader input = new ByteReader(entry.buffer(), entry.offset(), entry.length());
       List<PendingWrite> writes = new ArrayList<>(entry.writeCount());
       for (int index = 0; index < entry.writeCount(); index++) {
         int length = input.readLength();
         int offset = input.skip(length);
-        List<byte @Nullable []> values =
-            suppliedValues.hasNext() ? suppliedValues.next() : List.of();
         try {
-          PendingWrite pending = prepare.apply(Write.wrap(entry.buffer(), offset, length));
-          pending.suppliedValues = values;
-          pending.baseCsn = block.getBaseCsn();
-          writes.add(pending);
+          writes.add(prepare.apply(Write.wrap(entry.buffer(), offset, length)));
         } catch (MalformedDataException e) {
           // It names no session that could get a verdict, and must not block its successors.
         }

@@ -54,7 +54,6 @@ final class EffectsJob implements PreparedCommand {
           PartitionChanges changes = Objects.requireNonNull(generation.findPartition(partition));
           changes.offerEncodedRange(applied.endAddress(), endAddress, chunks);
         });
-    state.getPartitionWriters().recordUnknownWrites(message.getFrame().getToCsn());
     metrics.sharedCommands().increment();
     return new Summary(
         message.getFrame().getToCsn(),

@@ -3,7 +3,6 @@ package io.oxbow.commit.execution;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Write;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A write of a command, with its latest execution, which {@link WriteRunner} may reuse. */
@@ -14,11 +13,6 @@ final class PendingWrite {
   final long acknowledgedSequence;
   final long contentHash;
   final long[] requires;
-
-  /** What the site read, by the index of the read. */
-  List<byte @Nullable []> suppliedValues = List.of();
-
-  long baseCsn;
 
   @Nullable Execution execution;
 

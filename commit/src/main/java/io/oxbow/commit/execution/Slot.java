@@ -13,8 +13,6 @@ final class Slot {
     ASSUMED_ABSENT,
     /** The speculation of an earlier command, which may turn out otherwise. */
     PREDECESSOR,
-    /** The uploading site, which is trusted. */
-    SITE,
     CACHE,
     STORE
   }

@@ -58,10 +58,6 @@ final class WorkingSet {
 
   private boolean speculating = true;
 
-  private record SiteValue(Slot slot, String partition, String replicaSet, long baseCsn) {}
-
-  private final List<SiteValue> siteValues = new ArrayList<>();
-
   private int storeReadCount;
 
   WorkingSet(
@@ -120,27 +116,6 @@ final class WorkingSet {
       growTable();
     }
     return added;
-  }
-
-  /** Takes the site's value as the base, if no other writer has used the partition. */
-  void offerSiteValue(Slot slot, byte[] value, String replicaSet, long baseCsn) {
-    String partition = slot.key.getPartition();
-    if (speculating
-        && slot.source == Source.UNREAD
-        && slot.writtenPass != pass
-        && state.getPartitionWriters().isExclusiveSince(partition, replicaSet, baseCsn)) {
-      slot.source = Source.SITE;
-      slot.baseValue = value.length == 0 ? null : value;
-      siteValues.add(new SiteValue(slot, partition, replicaSet, baseCsn));
-    }
-  }
-
-  void recordAccess(Slot slot, String replicaSet, long csn, boolean mispredicted) {
-    if (!speculating) {
-      state
-          .getPartitionWriters()
-          .recordAccess(slot.key.getPartition(), replicaSet, csn, mispredicted);
-    }
   }
 
   byte @Nullable [] read(Slot slot) {
@@ -227,13 +202,6 @@ final class WorkingSet {
     defersStoreReads = false;
     budget.endSpeculation();
     inheritedSlots.forEach(slot -> slot.source = Source.UNREAD);
-    for (SiteValue each : siteValues) {
-      if (!state
-          .getPartitionWriters()
-          .isExclusiveSince(each.partition(), each.replicaSet(), each.baseCsn())) {
-        each.slot().source = Source.UNREAD;
-      }
-    }
     CacheWindow window = cache.getWindow();
     if (window.getStartAddress() > startAddress) {
       // Changes made during the speculation have been evicted already.

@@ -29,8 +29,6 @@ final class WriteRunner implements RecordReader {
   private byte[] @Nullable [] accessedValues;
   private int accessCount;
   private int executionCount;
-  private @Nullable PendingWrite current;
-  private String currentReplicaSet = "";
 
   WriteRunner(WorkingSet records, WriteExecutor executor, int writeCount) {
     this.records = records;
@@ -56,11 +54,6 @@ final class WriteRunner implements RecordReader {
       execution = execute(pending, catalog, replicaSet);
     }
     int effectIndex = pending.accessIndex + pending.readCount;
-    for (int index = pending.accessIndex;
-        index < effectIndex + execution.getEffectCount();
-        index++) {
-      records.recordAccess(accessedSlots[index], replicaSet, csn, pending.mispredicted);
-    }
     for (int index = pending.accessIndex; index < effectIndex; index++) {
       records.chargeRead(accessedSlots[index], accessedValues[index]);
     }
@@ -75,12 +68,6 @@ final class WriteRunner implements RecordReader {
   @Override
   public byte @Nullable [] read(RecordKey key) {
     Slot slot = records.getSlot(key);
-    if (current != null && accessCount - current.accessIndex < current.suppliedValues.size()) {
-      byte[] supplied = current.suppliedValues.get(accessCount - current.accessIndex);
-      if (supplied != null) {
-        records.offerSiteValue(slot, supplied, currentReplicaSet, current.baseCsn);
-      }
-    }
     byte[] value = records.read(slot);
     recordAccess(slot, value);
     return value;
@@ -97,8 +84,6 @@ final class WriteRunner implements RecordReader {
 
   private Execution execute(PendingWrite pending, Catalog catalog, String replicaSet) {
     executionCount++;
-    current = pending;
-    currentReplicaSet = replicaSet;
     Write write = pending.write;
     pending.accessIndex = accessCount;
     Execution execution =

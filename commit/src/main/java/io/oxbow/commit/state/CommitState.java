@@ -29,7 +29,6 @@ public final class CommitState implements AutoCloseable {
   /** Keeps a checkpoint from replacing the store while another thread uses it. */
   private final ReadWriteLock replacementLock = new ReentrantReadWriteLock();
 
-  private final PartitionWriters partitionWriters = new PartitionWriters();
   private volatile CommittedStore store;
   private volatile RecordCache cache;
   private volatile KeyFilter keyFilter;
@@ -42,7 +41,6 @@ public final class CommitState implements AutoCloseable {
     cache = new RecordCache(settings.cacheBytes());
     keyFilter = createKeyFilter(store, settings);
     applied = loadAppliedState(store, cache);
-    partitionWriters.recordUnknownWrites(applied.csn());
   }
 
   public static CommittedStore openStore(Disk disk, PipelineSettings settings) {
@@ -62,10 +60,6 @@ public final class CommitState implements AutoCloseable {
 
   public RecordCache getCache() {
     return cache;
-  }
-
-  public PartitionWriters getPartitionWriters() {
-    return partitionWriters;
   }
 
   public KeyFilter getKeyFilter() {
@@ -113,7 +107,6 @@ public final class CommitState implements AutoCloseable {
       cache = new RecordCache(settings.cacheBytes());
       keyFilter = createKeyFilter(store, settings);
       applied = loadAppliedState(store, cache);
-      partitionWriters.recordUnknownWrites(applied.csn());
     } finally {
       replacementLock.writeLock().unlock();
     }

@@ -82,6 +82,7 @@ Compaction could not keep up with that rate: its debt reached 13 GB after 6,000,
 **It is not in the product, because of the trust.**
 
 - A site's bug, damaged disk or stolen key would change committed state, where today it can only submit writes that the rules then judge. "No stock is negative" would rest on 900 machines in warehouses.
+  A benchmark site that reported a few records as absent got them rejected as out of stock: 66 violations in 100,000 writes, and no error at any member.
 - Whether a member uses a value depends on when it started and on what it executed itself. A wrong value then makes members *diverge*. Preventing that needs the last writer of each partition in the replicated state.
 - Verifying a value is the read that was to be saved. Verifying later finds the error after the verdict, which must never change.
 - A real site would have to keep or read again the values at upload, and after each rebase. The prototype charges nothing for that.

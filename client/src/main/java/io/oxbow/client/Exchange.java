@@ -91,6 +91,8 @@ final class Exchange {
                 pool.getLateAttempts(nodeIndex).addAttempt(attempt, remainingNanos));
       }
     } catch (InterruptedException e) {
+      // The caller has given up, so no attempt may run on as a late one.
+      openAttempts.values().forEach(attempt -> attempt.cancel(true));
       throw UnavailableException.fromInterrupt();
     }
   }

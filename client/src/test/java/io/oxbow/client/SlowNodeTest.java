@@ -14,6 +14,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,6 +46,20 @@ class SlowNodeTest {
   void lateAttemptEndsAtTheRequestTimeout() throws Exception {
     try (Socket connection = loseToOtherNode(Duration.ofSeconds(5))) {
       assertThat(isClosedWithin(connection, Duration.ofSeconds(50))).isTrue();
+    }
+  }
+
+  @Test
+  void interruptedCallClosesItsConnection() throws Exception {
+    OxbowClient client =
+        new OxbowClient(
+            new ClientOptions(List.of(getUrl(slowNode)), "token")
+                .setRequestTimeout(Duration.ofSeconds(50)));
+    FutureTask<?> call = new FutureTask<>(client::getStatus);
+    new Thread(call).start();
+    try (Socket connection = acceptRequest(slowNode)) {
+      call.cancel(true);
+      assertThat(isClosedWithin(connection, Duration.ofSeconds(20))).isTrue();
     }
   }
 

@@ -1,6 +1,6 @@
 # The whole fleet
 
-905 processes on 80 machines; [docs/performance.md](../docs/performance.md) has the setup and the final figures. The machines are 8-core virtual machines, 3 ms apart, with traffic tunnelled in software.
+905 processes on 80 machines; [docs/performance.md](../docs/performance.md) has the setup and the final figures. Later runs have 125 and 41 processes. The machines are 8-core virtual machines, 3 ms apart, with traffic tunnelled in software.
 Their speed differs, and the commit group moved to the less contended ones after run 3. Each run is single, and most contain several changes, so few gains are isolated.
 
 ## Every run
@@ -31,7 +31,7 @@ there were only 215 a second. The leader now dispatches the live lane in rounds 
 Credits now name an interval that bounds the fleet's block rate. It costs latency: up to 20 ms at 300 sites, and 40 ms during a drain. Creating a zstd context for each block was 10% of the workers' time; it is now reused.
 
 **Compaction did not start.** In run 5, members had over 500 table files although level 0's trigger was 96, and store reads took three quarters of the leader's workers. One member compacted normally and was 60% idle.
-The suspected cause is that RocksDB looks for a compaction while the ingestion still reserves its key range, and then not again; that was not confirmed in its source. With a request after each ingestion, and a trigger of 48, two members had 46 and 95
+The suspected cause was that RocksDB looks for a compaction while the ingestion still reserves its key range, and then not again; its source refutes that ([library-review.md](library-review.md)), so the cause is unknown. With a request after each ingestion, and a trigger of 48, two members had 46 and 95
 files where they were sampled. The drain still slows as the store grows, from 280,000 to 160,000 backlog writes/s in run 6.
 
 **The checker walked a partition for every scan.** With an index of scanned prefixes, 58 million writes take 6.5 minutes in place of 11. It used 7-10 GB of memory.
@@ -77,7 +77,7 @@ and one 6-core machine for 1,200 sessions at 5,333 writes/s. Each is a single ru
 the warm-up, 75 s before the links returned and before any fault. Runs 9 and 12 had the same stall, and stayed just under the limit. No write was lost and no verdict was wrong.
 The load goes from nothing to its peak on JVMs that have compiled little, and the site machines are over 90% busy. A request times out after 200 ms, and its session fails over and opens new TLS connections, which adds to the load:
 run 13 had 10,839 failovers. The driver itself lagged by 1 to 2 s. In run 11 all nine affected sites were on one of its two event loops, so the first guess was that those loops were the limit. Run 13 refuted that as the whole cause:
-with six loops the driver's machine was 96% busy and the stall was as long. How much is the nodes' and how much the driver's was not separated. The limit and the warm-up were left as they are, and the runs were not repeated.
+with six loops the driver's machine was 96% busy and the stall was as long. How much is the nodes' and how much the driver's was not separated. The limit and the warm-up were left as they are, and the runs were not repeated on that build.
 
 **The site machines bound the storm.** In run 9 the leader's machine was at most 74% busy and the followers' about 40%, while the site machines were 80 to 95% busy. That, and not the commit group, is why acknowledgement p99 reached 745 ms in one second.
 The same machines were half busy with the live load alone, half of it in the kernel.
@@ -86,13 +86,56 @@ The same machines were half busy with the live load alone, half of it in the ker
 and its empty replacement started at 48 s; the seven cut sites with a node on it healed at 77 to 88 s. But the other nine took 43 to 84 s, although a snapshot had 20 to 100 KB and one site's logs show it installed within a second. For 30 s no site's tail shrank.
 A node of this build replays its whole tail after any snapshot, which is the suspected cause; it was not profiled. The five slowest of the nine each had a node on the same machine.
 
-A storm with truncation on one machine later showed quadratic seeks in the rebase after a snapshot. Removing them took it from 24.7 to 13.1 s; run 11 was not repeated.
+A storm with truncation on one machine later showed quadratic seeks in the rebase after a snapshot. Removing them took it from 24.7 to 13.1 s; run 15 has that change.
+
+## Twelve sites, after the cold-start fix
+
+Runs 14 and 15 repeat the scenarios of runs 10 and 11 at `7108cc7`, which has the changes in [cold-start.md](cold-start.md). The machine time that was left allowed 41 nodes: five 3-core commit machines, four 4-core machines with
+nine site nodes each, and a 3-core machine with two load threads for 360 sessions at 1,600 writes/s. That is 2.25 site nodes a core, against 2.14, and the busiest site has the same 1,067 writes/s. TLS, the schedule and the checker's limits are unchanged.
+Each scenario ran once, on new processes with empty data directories and an AOT cache trained on each site machine. **The old build was not run at this size**, so the comparison with runs 10 and 11 is between fleets as well as builds.
+
+Both have `--cut-sites 5 --backlog 400000 --rate 133.33 --load-seconds 15 --warmup-seconds 15 --cut-seconds 60`.
+
+| | Run 14: over 60 s | Run 15: at once, with faults |
+| --- | --- | --- |
+| Other options | `--spread-seconds 60 --measure-seconds 80` | `--measure-seconds 95`; commit nodes with `log.retention_millis=30000` |
+| Seed | 231235668 | 3063431303 |
+| Writes checked; replica digests; **violations** | 2,279,753; 183; **0** | 2,304,277; 183; **0** |
+| Worst acknowledgement, which is in the warm-up | 2.2 s | 3.1 s |
+| Worst lag of the driver | 0.7 s | 1.0 s |
+| Failovers in the whole run | 27 | 469 |
+| Backlog; bytes per write | 2,008,323; 24 | 2,004,731; 25 |
+| Heal time | 4.6 to 5.2 s | 18.4 s; 69 to 70 s at the four sites with a node on the destroyed machine |
+| Acknowledgement, read and live verdict p99 while healing | 36, 22, 145 ms | 179, 101, 1,049 ms |
+| The same in the worst window | 147, 127, 249 ms | 803, 868, 3,834 ms |
+| Windows over the limit | 80 of 102, 34 of 98, 10 of 57 | 99 of 120, 52 of 120, 19 of 70 |
+| The three p99 just before the links return | 20, 13, 92 ms | 32, 19, 109 ms |
+| Largest node: connected, cut, commit | 188, 358, 1,400 MB | 194, 352, 1,548 MB |
+| Site machines busy | 54 to 86% | 71 to 99% during the drain |
+
+**The cold start is short.** The worst wait was 2.2 and 3.1 s, against 15 to 17 s in runs 9 to 13. From the warm-up's seventh second to its end, no acknowledgement took more than 0.14 s.
+
+**The faults of run 15**, in seconds after the links returned:
+
+| Time | Event |
+| --- | --- |
+| 0 | The log is truncated, so all five sites return by a snapshot of 4 to 14 KB. The 11 surviving nodes log its installation by 0.8 s |
+| 4.2 | The leader loses power. Its successor leads at 5.2 s, and the slowest live verdict of the next two seconds takes 2.1 s. The old leader restarts at 8 s and follows at 14 s |
+| 7.3 | A machine with one node of each of nine sites is destroyed |
+| 18 | Four cut sites have no backlog left. The fifth is not in the timeline, which samples a site's first node, and that one was destroyed. In run 11 no tail shrank for 30 s, and the first site healed at 43 s |
+| 48 | The empty replacement starts its nine nodes, without an AOT cache. They are ready at 62 to 68 s, from their peers' snapshots of up to 5.9 MB |
+| 64 to 74 | **Live verdicts take up to 4.6 s**, and acknowledgements up to 0.7 s |
+
+The last row was worse for verdicts than the leader's loss. The new machine was 99 to 100% busy for 20 s, and the site with the worst window has its first node there, which its scanners prefer. That they, or the uplink, moved to a node that was ready
+but short of CPU is a guess; it was not profiled. The driver recorded 10 refusals that were safe to retry, and two audit requests that were reset and then repeated. The four `late_steps` are those of the two restarted machines.
 
 ## Open
 
+- **No run held the foreground limits.** In run 15 acknowledgements missed theirs even before the links returned. An acknowledgement crosses the 2 to 3 ms network twice, on site machines that are half busy or more. How much of its p99 is the product's was not separated.
+- The cold-start fix has run across machines only at 12 sites. The 40-site and 300-site runs predate it; at 300 sites the stall had shown as waits of up to 23 s for verdicts. The first seconds of load still cost up to 3 s.
+- Nodes that start together on a replaced machine coincided with live verdicts of up to 4.6 s, for 10 s. A replacement with an AOT cache was not measured.
 - At 300 sites, the drain was bound by the members' processors, at 18 µs per write in run 6. In run 5's profile of a follower, workers took 43%, compaction 29%, and the serial stage and sorting 7% each.
-- Live bytes in flight count against the backlog's budget, which stayed near its 1 MiB minimum because the pipeline's latency was above its 40 ms target. A slow group can therefore still starve backlog.
-- The stall when a cold fleet's load starts, above, was reproduced and fixed on one machine ([cold-start.md](cold-start.md)). At 300 sites it had shown as waits of up to 23 s for verdicts.
-- An acknowledgement crosses the 3 ms network twice, on site machines that are half busy. How much of its p99 is the product's was not separated.
+  [sustained-load.md](sustained-load.md) measures a later commit group on separate machines, without site nodes.
+- In the 300-site runs, live bytes in flight counted against the backlog's budget, which stayed near its 1 MiB minimum because the pipeline's latency was above its 40 ms target. No later run shows whether a slow group still starves backlog at that size.
 - Rebuilding a commit member ran at 19 MB/s; [rebuild.md](rebuild.md) has what changed since.
 - The data-size runs used the build of run 4, before the key filter, which reads the store's keys in the background after a restart.

@@ -137,5 +137,7 @@ The second by itself (`9fd218a` against its parent), alternating on 8 virtual CP
 | CPU-seconds of the cut site | 30, 34, 34 | 17, 20, 17 |
 | Acknowledgement p99, ms | 64, 48, 43 | 50, 112, 51 |
 
+Two later runs with the key list took 6.7 and 6.8 s, so it gains nothing at this size, where the upload sets the time. It is meant for tails of millions, which were not measured.
+
 The first version of the comparison was wrong. It covered the writes that the tail held when the rebase began, but a write that is appended while
 committed ones are removed keeps a key's stale value alive. The property test and the simulator's fixed seeds both found that before it was merged.

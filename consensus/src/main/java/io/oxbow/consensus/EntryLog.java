@@ -284,7 +284,8 @@ final class EntryLog {
     terms.headMap(base.getIndex()).clear();
     memberships.headMap(base.getIndex()).clear();
     seekPoints.headMap(base.getIndex(), true).clear();
-    context.syncLoop().execute(() -> segments.truncatePrefix(startPosition));
+    // Unlinking a segment takes milliseconds, for which no sync should wait.
+    context.checkpointLoop().execute(() -> segments.truncatePrefix(startPosition));
     context.incrementCounter("consensus_log_truncations", "Truncations of the Raft log's prefix");
   }
 

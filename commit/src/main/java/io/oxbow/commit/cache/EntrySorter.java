@@ -1,5 +1,8 @@
 package io.oxbow.commit.cache;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -10,6 +13,8 @@ import java.util.Arrays;
 public final class EntrySorter {
   private static final int DIGIT_LENGTH_BITS = 3;
   private static final int MAX_DIGIT_BYTES = 7;
+  private static final VarHandle BIG_ENDIAN_LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final CacheWindow window;
   private final long[] addresses;
@@ -70,10 +75,12 @@ public final class EntrySorter {
     byte[] segment = window.getSegment(address);
     int offset = CacheWindow.getKeyOffset(address) + depth;
     int length = Math.min(digitBytes, CacheWindow.getKeyLength(segment, address) - depth);
-    long digit = 0;
-    for (int index = 0; index < length; index++) {
-      digit = digit << Byte.SIZE | (segment[offset + index] & 0xff);
+    if (length == 0) {
+      return 0;
     }
+    // The entry's header precedes the key, so the word that ends with the digit is in the segment.
+    long word = (long) BIG_ENDIAN_LONG.get(segment, offset + length - Long.BYTES);
+    long digit = word & (-1L >>> (Long.SIZE - Byte.SIZE * length));
     return digit << (Byte.SIZE * (digitBytes - length) + DIGIT_LENGTH_BITS) | length;
   }
 

@@ -34,7 +34,7 @@ public record AdmissionSettings(
 
   public static final AdmissionSettings DEFAULTS =
       new AdmissionSettings(
-          true, 256 << 10, 2_000, 2 << 20, 96 << 20, 128 << 10, 64 << 20, 1 << 20, 16 << 20, 30);
+          true, 256 << 10, 2_000, 2 << 20, 96 << 20, 128 << 10, 64 << 20, 512 << 10, 16 << 20, 20);
 
   public AdmissionSettings {
     checkRange("liveWindowBytes", liveWindowBytes, 1, 64 << 20);

@@ -84,13 +84,19 @@ export class NodePool {
     headers: Record<string, string>,
     signal: AbortSignal,
   ): Promise<Response> {
-    return fetch(this.origins[nodeIndex] + target, {
+    const response = await fetch(this.origins[nodeIndex] + target, {
       method: body === undefined ? "GET" : "POST",
       headers: body === undefined ? headers : { ...headers, "Content-Type": "application/json" },
       body,
       signal,
-      redirect: "error",
+      // With "error", Node.js 20 stops watching `signal` after a garbage collection.
+      redirect: "manual",
     });
+    if (response.type === "opaqueredirect" || (response.status >= 300 && response.status < 400)) {
+      await response.body?.cancel();
+      throw new TypeError(`${this.origins[nodeIndex]} answered with a redirect`);
+    }
+    return response;
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.oxbow.cluster;
 
+import io.oxbow.cluster.fleet.JvmOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,6 +110,14 @@ public final class ClusterOptions {
   public ClusterOptions addJvmOption(String target, String option) {
     jvmOptions.computeIfAbsent(target, _ -> new ArrayList<>()).add(option);
     return this;
+  }
+
+  /**
+   * Lets the commit nodes' heaps grow on demand. Touching five of them at the start can take tens
+   * of seconds, and only spares the first storm its page faults.
+   */
+  public ClusterOptions useGrowingHeaps() {
+    return addJvmOption(ClusterNames.HEADQUARTERS, JvmOptions.GROWING_COMMIT_HEAP);
   }
 
   Path getDirectory() {

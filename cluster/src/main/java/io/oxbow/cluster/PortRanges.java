@@ -4,16 +4,21 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds and checks ranges of loopback ports by binding them. */
 public final class PortRanges {
-  private static final int FIRST_AUTOMATIC_PORT = 20_000;
+  private static final int AUTOMATIC_PORT_COUNT = 12_768;
 
-  /** Linux gives ports from here on to outgoing connections, which could take a stopped node's. */
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+  /** Linux gives these ports to outgoing connections, which could take a stopped node's. */
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+
+  private static final int DEFAULT_FIRST_EPHEMERAL_PORT = 32_768;
 
   private static final int MIN_PORT = 1024;
   private static final int MAX_PORT = 65_535;
@@ -23,9 +28,18 @@ public final class PortRanges {
 
   /** Returns the first of {@code count} consecutive ports that are free now. */
   public static int findFreeRange(int count) {
+    return findFreeRange(count, readFirstEphemeralPort());
+  }
+
+  /** Chooses below {@code firstEphemeralPort}, unless that leaves no room. */
+  static int findFreeRange(int count, int firstEphemeralPort) {
+    int endPort =
+        firstEphemeralPort > MIN_PORT + 2 * count
+            ? Math.min(firstEphemeralPort, DEFAULT_FIRST_EPHEMERAL_PORT)
+            : DEFAULT_FIRST_EPHEMERAL_PORT;
+    int firstPort = Math.max(MIN_PORT, endPort - AUTOMATIC_PORT_COUNT);
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      int basePort =
-          ThreadLocalRandom.current().nextInt(FIRST_AUTOMATIC_PORT, FIRST_EPHEMERAL_PORT - count);
+      int basePort = ThreadLocalRandom.current().nextInt(firstPort, endPort - count);
       if (findUsedPort(IntStream.range(basePort, basePort + count)).isEmpty()) {
         return basePort;
       }
@@ -44,6 +58,15 @@ public final class PortRanges {
       throw new ClusterException(
           "port %d is in use, and the cluster needs ports %d to %d; free it or choose another base port"
               .formatted(usedPort.getAsInt(), basePort, basePort + count - 1));
+    }
+  }
+
+  private static int readFirstEphemeralPort() {
+    try {
+      return Integer.parseInt(
+          Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s", 2)[0]);
+    } catch (IOException _) {
+      return DEFAULT_FIRST_EPHEMERAL_PORT;
     }
   }
 

@@ -44,23 +44,21 @@ public final class AotTraining {
       throw new IOException("cannot write to " + cache.file().getParent());
     }
     Path directory = Files.createTempDirectory("oxbow-training-");
-    try {
-      Path trainedFile = directory.resolve("site.aot");
-      try (LocalCluster cluster = LocalCluster.start(createOptions(directory, trainedFile))) {
-        applyLoad(cluster, directory.resolve("history"));
-        List<ProcessHandle> recorded =
-            ProcessHandle.of(cluster.getProcessIds().getOrDefault(RECORDED_NODE, -1L)).stream()
-                .toList();
-        cluster.kill(ClusterNames.HEADQUARTERS);
-        ProcessGroup.stopProcesses(recorded, EXIT_TIMEOUT);
-      }
-      if (!Files.exists(trainedFile)) {
-        throw new ClusterException("the training node's JVM wrote no AOT cache");
-      }
-      cache.installFile(trainedFile);
-    } finally {
-      DirectoryTrees.deleteTree(directory);
+    Path trainedFile = directory.resolve("site.aot");
+    try (LocalCluster cluster = LocalCluster.start(createOptions(directory, trainedFile))) {
+      applyLoad(cluster, directory.resolve("history"));
+      List<ProcessHandle> recorded =
+          ProcessHandle.of(cluster.getProcessIds().getOrDefault(RECORDED_NODE, -1L)).stream()
+              .toList();
+      cluster.kill(ClusterNames.HEADQUARTERS);
+      ProcessGroup.stopProcesses(recorded, EXIT_TIMEOUT);
     }
+    if (!Files.exists(trainedFile)) {
+      throw new ClusterException("the training node's JVM wrote no AOT cache");
+    }
+    cache.installFile(trainedFile);
+    // After a failure the directory stays, since the error names a log in it.
+    DirectoryTrees.deleteTree(directory);
   }
 
   private static ClusterOptions createOptions(Path directory, Path trainedFile) {

@@ -84,6 +84,7 @@ public final class ClusterCommand {
     public void run() {
       ClusterOptions options =
           new ClusterOptions(directory.getPath(), getSiteCount())
+              .useGrowingHeaps()
               .setDetached(true)
               .setSecure(secure);
       if (basePort != null) {

@@ -37,7 +37,10 @@ public final class DemoCommand implements Callable<Integer> {
     DemoScenario.Summary summary;
     try (LocalCluster cluster =
         LocalCluster.start(
-            new ClusterOptions(directory, SITE_COUNT).setBasePort(basePort).setSecure(secure))) {
+            new ClusterOptions(directory, SITE_COUNT)
+                .useGrowingHeaps()
+                .setBasePort(basePort)
+                .setSecure(secure))) {
       summary = new DemoScenario(cluster, output).runScenario();
     }
     if (summary.failedCount() > 0) {

@@ -7,6 +7,8 @@ import java.util.regex.Pattern;
 
 /** The JVM options of every kind of process. See journal/jvm-options.md for the measurements. */
 public final class JvmOptions {
+  public static final String GROWING_COMMIT_HEAP = "-Xms512m";
+
   private static final Pattern COLLECTOR = Pattern.compile("-XX:\\+Use\\w+GC");
   private static final Pattern HEAP_SIZE = Pattern.compile("^-Xm[sx]|^-XX:\\w+HeapSize=");
   private static final long MIN_COMMIT_HEAP_MEGABYTES = 3072;
@@ -103,7 +105,7 @@ public final class JvmOptions {
     options.addAll(
         isResident
             ? List.of("-Xms" + heapMegabytes + "m", "-XX:+AlwaysPreTouch")
-            : List.of("-Xms512m"));
+            : List.of(GROWING_COMMIT_HEAP));
     return combineOptions(options, overrides);
   }
 

@@ -28,3 +28,18 @@ touches a foreign partition, and no session token on a 413 for oversized headers
 
 It did not cover power loss ([power-loss.md](power-loss.md)), damaged disks, clock jumps, backups, the client libraries, or more than three sites.
 On the same build, simulator seeds 800,001 to 810,080 passed, with 19.7 million verdicts, 209,000 snapshots, 23,000 leader changes and 2.0 million writes on a lone node.
+
+## The load driver's failover
+
+The driver of `torture` and of the fleet runs changed after it had reported stalls ([cold-start.md](cold-start.md)). A tester that had not written the change compared it with the Java client and with the old driver.
+**Verdict: the old driver was wrong, and the new one is as strict.** It is easier to pass in one way only, which is the way in which a shipped client is: an answer after 200 ms counts.
+
+| Question | Finding |
+| --- | --- |
+| Are the limits the same? | Yes. The checker, the fault schedule and the workload have no change since `8c4f0a6`. A stall still counts from the session's last progress, and fails at 15 s |
+| Does it behave as the clients do? | It keeps silent attempts open, takes the first answer, and uses the clients' own `FailoverTimeout`, one per session |
+| Where does it differ? | Towards more load: it retries every 50 ms where the clients back off to 1 s and honour `Retry-After`, and it has no limit of two late attempts per node. After `overloaded` it may wait and ask the same node, as before. Its 10 s apply to an attempt, not to the call |
+| Is every answer checked? | The first answer is, and every refusal before it. Replies after the first answer are not, as the old driver's replies after its timeout were not. An attempt that took effect twice would still show in the verdicts and records |
+| Can it still fail? | Yes. During `bench steady`, all three nodes of a site were stopped for 17 s without an outage in the history: 29 `AlwaysWritable` violations. Earlier in that run the preferred node alone was stopped for 20 s, and no write waited that long |
+
+A tentative read is now abandoned later, so `unanswered_reads` is not comparable with earlier runs. No check uses that counter, and the read's whole wait counts as latency.

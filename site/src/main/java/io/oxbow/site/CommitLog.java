@@ -139,14 +139,13 @@ final class CommitLog {
   }
 
   /** Drops the frames through {@code csn}, which must be durable in the store. */
-  void truncateThrough(long csn, Executor executor) {
+  void truncateThrough(long csn, LogTruncator truncator) {
     int rowCount = frames.findRowAfter(csn);
     if (rowCount > 0) {
       startCsn = frames.get(rowCount - 1, TO_CSN);
       frames.removeFirstRows(rowCount);
     }
-    long firstPosition = findPositionAfter(startCsn);
-    executor.execute(() -> log.truncatePrefix(firstPosition));
+    truncator.truncatePrefix(log, findPositionAfter(startCsn));
   }
 
   private long findPositionAfter(long csn) {

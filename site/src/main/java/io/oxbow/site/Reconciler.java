@@ -74,6 +74,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             environment.createUrgentLoop("commit-log"),
             mainLoop,
             this::requestRound);
+    LogTruncator.checkRecoveredPosition(disk, commitLog.getPosition());
     applier =
         new FrameApplier(
             storage.getStore(),

@@ -130,8 +130,14 @@ final class SiteStorage implements AutoCloseable {
     long durableCsn = store.getDurablePosition().getCsn();
     boolean flushNeeded = expiredCsn > durableCsn && !receivingSnapshot;
     long maxSweptVersion = receivingSnapshot ? 0 : Math.min(sweepCsn, commitLog.getStartCsn());
-    commitLog.truncateThrough(Math.min(expiredCsn, durableCsn), storeLoop);
-    replica.getTail().truncate(storeLoop);
+    LogTruncator truncator =
+        new LogTruncator(
+            disk,
+            storeLoop,
+            commitLog.getPosition().getHistoryId(),
+            Math.min(replica.getCsn(), commitLog.getDurableCsn()));
+    commitLog.truncateThrough(Math.min(expiredCsn, durableCsn), truncator);
+    replica.getTail().truncate(truncator);
     storeLoop.execute(
         () -> {
           if (flushNeeded) {

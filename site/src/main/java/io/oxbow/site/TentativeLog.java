@@ -231,10 +231,9 @@ final class TentativeLog {
     durableVector = durableVector.subtract(committed);
   }
 
-  /** Deletes, on {@code executor}, the segments that hold only committed entries. */
-  void truncate(Executor executor) {
-    long position = getFirstPosition();
-    executor.execute(() -> log.truncatePrefix(position));
+  /** Deletes the segments that hold only committed entries. */
+  void truncate(LogTruncator truncator) {
+    truncator.truncatePrefix(log, getFirstPosition());
   }
 
   private Entry readEntryAt(long position) {

@@ -160,6 +160,12 @@ public final class SegmentLog implements AutoCloseable {
     return new Cursor(position);
   }
 
+  /** Returns whether {@link #truncatePrefix} would delete a segment. */
+  public boolean hasSegmentBelow(long position) {
+    Long secondPosition = segments.higherKey(getStartPosition());
+    return secondPosition != null && secondPosition <= position;
+  }
+
   /** Deletes the segments that lie wholly below {@code position}, but never the last. It blocks. */
   public void truncatePrefix(long position) {
     synchronized (prefixLock) {

@@ -145,7 +145,10 @@ final class MemoryStore implements KeyValueStore {
     log.close();
   }
 
-  /** A second sync makes the first one's mark durable, so damage never passes for a torn tail. */
+  /**
+   * A second sync advances the mark. After a power loss, damage above the durable mark passes for a
+   * torn tail, as at the end of RocksDB's manifest.
+   */
   private static void syncWithMark(SegmentLog log) {
     log.sync();
     log.append(new StoreBatch().toByteArray());

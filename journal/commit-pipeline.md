@@ -4,7 +4,7 @@
 
 The goal is 1,000,000 verdicts/s, also with only three cores for each member. That allows about 3 µs of CPU per write for everything.
 The second goal is twice PostgreSQL's rate on the same 16 CPUs. The first design cost each member 6.8 µs a write.
-[The second round](#second-round-the-leader-executes) brought that to 3.2 µs, averaged over the members, which is still short of both goals.
+[The second round](#second-round-the-leader-executes) brought that to 3.2 µs, averaged over the members, and [the third](#third-round-wake-ups-and-the-collector) to 2.7 µs.
 
 ## Decisions
 
@@ -189,7 +189,7 @@ The target is now 30 ms: on the overloaded machine 25 ms cost a third of the rat
 Followers no longer check the leader's arithmetic on large commands. And a follower's cache holds only what was written, so a new leader starts with more store reads.
 
 **Storage, under sustained load.** One run of 48,000,000 standard writes in 87 s on 12 CPUs, with a variant on each member. It is not the ten minutes that were planned, for lack of disk space,
-and the store stayed at about 2 GB, so it says nothing about deeper levels.
+and the store stayed at about 2 GB, so it says nothing about deeper levels. [sustained-load.md](sustained-load.md) has the longer runs.
 
 | Follower | µs per write, all threads | Written, MB |
 | --- | --- | --- |
@@ -203,8 +203,7 @@ Ingestion stays. So does levelled compaction: universal gains 0.2 µs here, and 
 went to scans between existing neighbours and to 92 deferred files. With 16 arenas, scans only after an absent key, and no deferral while reads are frequent: 78,000/s and 43 µs. A read still costs
 about 30 µs, half of it in the filters of level 0.
 
-**Values supplied by the site were not built.** They would remove those reads. But the site would have to read its own store again at upload, on a fraction of a core; a record would add to the 22 bytes of a write,
-against a limit of 40; and one wrong site could change committed state.
+Values supplied by the site were built later, and rejected; see [cold-keys.md](cold-keys.md).
 
 | Failed | Result |
 | --- | --- |
@@ -214,7 +213,7 @@ against a limit of 40; and one wrong site could change committed state.
 | Table blocks of 8 or 16 KiB; faster LZ4; no compression | At most 0.1 µs less on the flush threads. The last two made level 0 reach 512 MiB, which starts a compaction whatever the file count |
 | Compaction threads at low priority | Not separable from noise; deferral was chosen instead |
 
-### Roofline now
+### Roofline of the second round
 
 Reservations, µs per write, on the quiet machine.
 
@@ -228,8 +227,57 @@ Reservations, µs per write, on the quiet machine.
 | Compilation, collection and the rest | 0.7 | 0.5 | |
 | All | 7.0 | 2.2 | **1,140,000 on the leader's 8 cores; 980,000 with five members and the driver on 16 CPUs** |
 
-### Next steps, by expected gain
+## Third round: wake-ups and the collector
 
-1. Share the table files too, which needs one generation boundary for all members: about 3 of the 16 µs.
-2. Store a rejection as a template id and its details. Its message is half of all bytes written: about 2 µs, and a new format.
-3. Blocks of 256 KiB halve the cost per command, at the price of latency.
+The second round's build reached 1.75 times PostgreSQL on a quiet machine. Its profile was flat, but the scheduler's counters and the collector's log were not.
+
+| Finding | Change | Gain by itself |
+| --- | --- | --- |
+| A command woke a follower's threads seven times, and its executor read objects that a worker had made on another processor | The executor loop decodes the effects itself. The Raft loop hears of a batch's end only, and the main loop only of results that it needs. A round is proposed in one event | Measured together, with four collector threads: a follower's CPU time fell from 0.35 of the leader's to 0.29. Its workers and executor went from 0.98 to 0.77 µs, and its main loop from 0.06 to 0.02 |
+| The cache fills half of the heap, above G1's adaptive threshold, so the leader marked all the time and paused 9 times a second for 10 ms | A fixed threshold of 65% | About 2 pauses a second of 14 ms. The leader's collector threads went from 0.28 to 0.14 µs |
+| Pauses of 50 to 100 ms in a storm were system time: the first touch of pages in a growing heap. Only this benchmark had a resident heap | It is resident wherever memory is ample | Members' pauses in a 12-site storm went from 790 ms in all to 80 ms, together with the four threads |
+| Code that runs once a command was still being profiled during the drain | Lower thresholds for the optimizing compiler | 2.23 and 2.24 µs on two followers, against 2.39 and 2.38 on the others in the same run |
+| Growing buffers was 26% of the leader's 2.8 KB of allocation a write | Chunk buffers are reused, and verdict runs sized from speculation | Not separable from noise, nor were a depth check without validation and a one-load sort digit |
+
+Together they took a quiet machine from 838,000-868,000 verdicts/s to 959,000 and 1,164,000, and a follower from 2.2 µs to 1.6-1.9.
+A resident heap was first used everywhere. It made `cluster start` take 45 s and 15 GB, so that command and `demo` let the heap grow.
+
+Two runs of each further variant, on a quiet machine. None left the defaults' range, and none was kept. All but the defaults had the members in one scheduler session.
+
+| Variant | Verdicts/s | Live p99, ms |
+| --- | --- | --- |
+| Defaults, with a latency target of 30 ms | 959,000; 1,164,000 | 92; 131 |
+| One scheduler session for all members | 1,077,000; 1,038,000 | 83; 108 |
+| Three rounds in flight in place of five | 1,086,000; 968,000 | 89; 88 |
+| A target of 45 ms | 1,110,000; 1,037,000 | 153; 107 |
+| That, with blocks of 256 KiB | 1,046,000; 1,093,000 | 107; 156 |
+| Five workers in place of eight | 1,149,000; 927,000 | 112; 110 |
+
+**Some of that rate was then spent on latency.** A storm's live verdicts missed their limit by the time that they queued in the group. Single runs on a busy machine:
+
+| Latency target; least budget | 12-site storm: live p99 | Reservations: verdicts/s; live p99 |
+| --- | --- | --- |
+| 30 ms; 1 MiB | 236 ms | 721,000 and 696,000; 71 and 74 ms |
+| 20 ms; 384 KiB | | 683,000; 50 ms |
+| 15 ms; 384 KiB | 138 ms | 658,000 and 607,000; 41 and 103 ms |
+
+The defaults are now 20 ms and 512 KiB. A quiet storm's live p99 went from 158-185 ms to 130-147. [docs/performance.md](../docs/performance.md#commit-group-against-postgresql) has the resulting ratio.
+
+### Roofline now
+
+Reservations, µs per write: the mean of the two runs with the defaults above.
+
+| Stage | Leader | Follower | Limit, writes a second |
+| --- | --- | --- | --- |
+| Decoding and speculation | 3.45 | 0.04 | 2,300,000 for eight workers |
+| Serial stage, which on a follower also decodes | 0.55 | 0.49 | 1,800,000 |
+| Encoding the effects | 0.57 | | **1,750,000** |
+| Sorting and table files | 0.77 | 0.69 | 2,600,000 for two threads |
+| Links, Raft, compilation, collection and the rest | 1.0 | 0.5 | |
+| All | 6.35 | 1.75 | **1,260,000 on the leader's 8 cores; 1,160,000 with five members and the driver on 16 CPUs** |
+
+### Argued, not built
+
+- Sharing the table files would save a fifth of the CPU time. But the leader would send each follower an estimated 50 more bytes a write, and its network would become the limit.
+- A rejection stored as a template id and its details would save an estimated 6% here, and little where most writes commit. Members and sites would have to change format in step.
+- Skipping the final pass of a command whose reads are unchanged would save an estimated 3%. In the standard workload nearly every command has a changed read.

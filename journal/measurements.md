@@ -60,3 +60,24 @@ Single runs, with no violation in any that finished. The `replay` figures are of
 | `long-tail` | `b0313bc` | **Not finished.** The backlog was complete at 269 s and the restart took 76.5 s. A 420 s timeout on the command ended it 74 s into the drain, before the check |
 
 Not measured on these builds: `storm --kill-leader`, and TLS against plaintext.
+
+## After the third round of the commit pipeline
+
+Runs at `4ed52f0`, with no violation. [docs/performance.md](../docs/performance.md) has the four alternations with PostgreSQL.
+
+`storm --sites 12 --cut-sites 5 --backlog 400000`, in the order run:
+
+| Build | Waiting for the host, CPU s | Heal, s | Acknowledgement, read, live verdict p99, ms | Windows over their limit |
+| --- | --- | --- | --- | --- |
+| `baseline` | 1,408 | 30.77 | 170, 112, 881 | 48 of 48, 48 of 48, 28 of 28 |
+| `4ed52f0` | 285 | 8.61 | 26, 18, 147 | 10 of 12, 1 of 12, 0 of 7 |
+| `baseline` | 235 | 18.05 | 82, 54, 403 | 24 of 24, 19 of 24, 14 of 14 |
+| `4ed52f0` | 3 | 5.73 | 17, 13, 145 | 2 of 12, 0 of 12, 1 of 7 |
+| `baseline` | 9 | 14.74 | 41, 29, 432 | 24 of 24, 11 of 24, 14 of 14 |
+| `4ed52f0` | 0 | 5.22 | 16, 12, 130 | 3 of 12, 0 of 12, 0 of 7 |
+
+Earlier alternations with PostgreSQL, at `b0313bc`: 407,497, 427,015 and 452,898 against 924,756, 904,290 and 659,359, where the last overlapped another benchmark.
+
+`long-tail` on one 8-core machine: at `8c4f0a6`, 332 s to build, 99 s to restart and 176 s to drain, with acknowledgement and read p99 of 217 and 1,122 ms; at `4ed52f0`, 349, 96 and 179 s, with 99 and 147 ms.
+
+The loss in batched capacity ([site-latency.md](site-latency.md)) was measured again, both builds at once on 12 CPUs each: 39,400 and 36,100 at `8c4f0a6`, against 35,400 and 36,400. Its cause is still unknown.

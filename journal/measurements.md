@@ -41,6 +41,7 @@ with a 2 GiB cache 419,000. Both cost 6.8 µs per write and member, with a live 
 | `d8013a7` | 105338734317121 | 5, shared with builds | **Failed.** A commit member that was wiped at 1,403 s was not ready 120 s later |
 | `b6a1617` | The same | 3, saturated by other work | **Failed** in the same way after a wipe at 917 s, and was stopped at 1,420 s |
 | `67a5fe6` | 264307864796017 | 8 of its own | **Passed.** 1,054 faults, 790,377 writes, no violation. 465 snapshots, 46,694 duplicates, 92,336 lone-node writes and 82 leader changes |
+| `4ed52f0`, TLS | 226170391137925 | 16, shared with builds | **Passed.** 1,174 faults, 793,268 writes, no violation. 447 snapshots, 84,008 duplicates, 80,994 lone-node writes and 84 leader changes |
 
 An empty member executed the whole retained Raft log, so its recovery grew with the group's age. In the first run, the next fault came 28, 41, 50, 103 and 100 s after the wipes at 120, 261, 473, 805 and 1,099 s.
 A three-minute run cannot show this. `b6a1617` fetched a checkpoint only from 16,384 entries behind, which the second run had probably not reached; `4a2d864` lowered that to 1,024. In the third run, the next fault came 6 to 15 s after each of 16 wipes, with no trend.
@@ -81,3 +82,19 @@ Earlier alternations with PostgreSQL, at `b0313bc`: 407,497, 427,015 and 452,898
 `long-tail` on one 8-core machine: at `8c4f0a6`, 332 s to build, 99 s to restart and 176 s to drain, with acknowledgement and read p99 of 217 and 1,122 ms; at `4ed52f0`, 349, 96 and 179 s, with 99 and 147 ms.
 
 The loss in batched capacity ([site-latency.md](site-latency.md)) was measured again, both builds at once on 12 CPUs each: 39,400 and 36,100 at `8c4f0a6`, against 35,400 and 36,400. Its cause is still unknown.
+
+Single runs at `1b93fa3`, with no violation. The host was contended: the virtual CPUs waited for it for 277, 492 and 485 s. How much of the slowdown is the host's, and how much the
+lower latency target's, these runs do not show.
+
+| Benchmark | Result |
+| --- | --- |
+| `commit`, standard, 120 × 400,000 | 72.9 s; 658,581 verdicts/s; live p99 370 ms; 3.99 GB |
+| `storm`, 24 sites, 10 cut | 43.2 s; acknowledgement, read and live verdict p99 of 76, 52 and 313 ms |
+| `storm --kill-leader`, 12 sites, 5 cut | 17.8 s; 62, 39 and 1,327 ms. The longest acknowledgement took 102 ms |
+
+## Simulator
+
+| Build | Seeds | Result |
+| --- | --- | --- |
+| `4ed52f0` | 900001 to 910080 | **Seed 908412 failed**; see [bugs.md](bugs.md) |
+| `1b93fa3` | 908412, 950001 to 950150, and 1000001 to 1010080 | All pass. The last range had 209,312 snapshots, 19,790,773 duplicates, 2,001,055 lone-node writes and 23,505 leader changes |

@@ -8,8 +8,14 @@ manual, drove 14 real nodes through the HTTP API and the command line with TLS o
 | Before 0.1.0, first check | 347,113 | Two defects, both fixed: see [bugs.md](bugs.md#found-on-real-processes) |
 | Before 0.1.0, second check | 85,469 | No lost write, changed verdict or divergence |
 | `b0313bc` | 1,060,613 | No violation |
+| `4ed52f0` | 1,507,268 | No violation. The simulator then found one that this check had missed: seed 908412, a view with a gap after a store went back in time |
+| `1b93fa3` | 1,524,419 | No violation |
 
-The last check had five runs, with 63 kills, 29 emptied disks, 29 cuts, 10 pauses and 10 throttled links, and 15 backlogs of 60,000 contended writes with a fault during the drain.
+The last two checks were run by another model, which extended the harness after it had reviewed the changes since `8c4f0a6`.
+
+## The check of `b0313bc`
+
+It had five runs, with 63 kills, 29 emptied disks, 29 cuts, 10 pauses and 10 throttled links, and 15 backlogs of 60,000 contended writes with a fault during the drain.
 
 | Promise | Evidence |
 | --- | --- |
@@ -28,6 +34,43 @@ touches a foreign partition, and no session token on a 413 for oversized headers
 
 It did not cover power loss ([power-loss.md](power-loss.md)), damaged disks, clock jumps, backups, the client libraries, or more than three sites.
 On the same build, simulator seeds 800,001 to 810,080 passed, with 19.7 million verdicts, 209,000 snapshots, 23,000 leader changes and 2.0 million writes on a lone node.
+
+## The check of `1b93fa3`
+
+Eight runs with new seeds, each run once, four at a time on 16 CPUs: 85 kills, 30 emptied, 7 old and 6 damaged disks, 40 cuts, 30 pauses and 17 throttled links, and 21 backlogs of up to 60,000 contended writes
+with a fault during the drain. New in it: old and damaged disks under load, both client libraries, commit caches of 1 MiB and 64 KiB, and the AOT cache in five of the runs.
+
+| Promise | Evidence |
+| --- | --- |
+| `AlwaysWritable` | 4,534 probes of ready nodes, 1,158 of them during cuts; 5,718 refusals, all permitted. The slowest acknowledgement of a session that changed nodes during a drain took 3.7 s |
+| `AcknowledgedWriteSurvives` | Every acknowledged write got a verdict; 1,522,239 of them were never resent |
+| `ExactlyOneVerdict` | 10.3 million reports agree, and all 664,899 rejections have a reason |
+| `AtMostOnce` | 1,584 writes were acknowledged more than once; 46,747 reads of counters |
+| `CommitIsDurable` | 1,524,740 unique CSNs; 2,284 linearizable reads; an old or empty disk formed no majority |
+| `SerialExecution` | 1,506,475 verdicts equal the model's |
+| `IdenticalPrefix` | 10,799 committed reads and 832 final scans agree in value and version |
+| `SessionGuarantees` | 34,567 checks of read-your-writes, 46,747 of monotonic reads, 1,519,308 of monotonic writes, 195,574 of writes-follow-reads |
+| `ConsistentView` | 17,278 scans keep the invariants of stock and docks |
+| `Convergence` | Eight runs of eight |
+| The client libraries | Three Java and three TypeScript sessions got each verdict once and in order; 6,700 reads showed exactly their writes |
+| The change feed and the exception list | 3,541 pages; 218,103 changed outcomes listed, and 688,755 unchanged ones not |
+
+All 417 directed checks passed, and all 18 planted mutations were found. Six of those checks put back an old RocksDB store, or deleted the commit log's newest segment, after a truncation. The node reported
+damage and repaired itself. They also pass on `4ed52f0`, so they show that the repair works, but only the simulator reproduces the wrong view.
+
+It did not cover power loss, damaged table files, clock jumps, backups, browsers, or more than three sites.
+
+### What the review and a rehearsal found
+
+| Finding | Result |
+| --- | --- |
+| A TypeScript scanner never exited after `close()`. With `redirect: "error"`, Node.js 20's `fetch` ignores an abort once a garbage collection has run, so the verdict stream stayed open | Fixed in `4ed52f0`. The unit tests had mocked `fetch` |
+| An interrupted call of the Java client left its attempts open until the request timeout | Fixed in `7571afe` |
+| `cluster start` touched 15 GB of heaps, for about 20 s | Fixed in `e0b3a8a` |
+| A truncated or foreign AOT cache, or a changed jar | The node starts without a cache. Truncating the file under running nodes crashed them, which the manual now says |
+| A cluster of `8c4f0a6`, killed with a tentative write | Opens with `7108cc7`, and commits it |
+
+The review of the log's lagging sync mark saw that damage can pass for a torn tail, and wrongly accepted it as an older disk. It is one only if all of a node's files go back together; seed 908412 showed that.
 
 ## The load driver's failover
 

@@ -92,6 +92,13 @@ lower latency target's, these runs do not show.
 | `storm`, 24 sites, 10 cut | 43.2 s; acknowledgement, read and live verdict p99 of 76, 52 and 313 ms |
 | `storm --kill-leader`, 12 sites, 5 cut | 17.8 s; 62, 39 and 1,327 ms. The longest acknowledgement took 102 ms |
 
+The 24-site storm was then alternated with the former admission settings. The shorter queue costs about a quarter of the heal time, and takes a fifth off live verdict p99. Neither holds the limits.
+
+| Latency target; least budget | Heal, s | Live verdict p99, ms | Waiting for the host, CPU s |
+| --- | --- | --- | --- |
+| 30 ms; 1 MiB | 20.76, 16.69, 15.19 | 377, 283, 226 | 87, 17, 5 |
+| 20 ms; 512 KiB | 21.33, 19.84, 25.16 | 220, 196, 229 | 30, 24, 66 |
+
 ## Simulator
 
 | Build | Seeds | Result |

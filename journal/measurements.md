@@ -42,6 +42,7 @@ with a 2 GiB cache 419,000. Both cost 6.8 µs per write and member, with a live 
 | `b6a1617` | The same | 3, saturated by other work | **Failed** in the same way after a wipe at 917 s, and was stopped at 1,420 s |
 | `67a5fe6` | 264307864796017 | 8 of its own | **Passed.** 1,054 faults, 790,377 writes, no violation. 465 snapshots, 46,694 duplicates, 92,336 lone-node writes and 82 leader changes |
 | `4ed52f0`, TLS | 226170391137925 | 16, shared with builds | **Passed.** 1,174 faults, 793,268 writes, no violation. 447 snapshots, 84,008 duplicates, 80,994 lone-node writes and 84 leader changes |
+| `1b93fa3`, TLS | 128658245873969 | 16, shared with builds | **Passed.** 1,117 faults, 790,239 writes, no violation. 472 snapshots, 87,942 duplicates, 87,215 lone-node writes and 70 leader changes |
 
 An empty member executed the whole retained Raft log, so its recovery grew with the group's age. In the first run, the next fault came 28, 41, 50, 103 and 100 s after the wipes at 120, 261, 473, 805 and 1,099 s.
 A three-minute run cannot show this. `b6a1617` fetched a checkpoint only from 16,384 entries behind, which the second run had probably not reached; `4a2d864` lowered that to 1,024. In the third run, the next fault came 6 to 15 s after each of 16 wipes, with no trend.

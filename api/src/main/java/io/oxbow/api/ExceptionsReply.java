@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A page of exceptions in CSN order. {@code next} is the following request's {@code after}. */
 public record ExceptionsReply(List<Entry> exceptions, long next) {
-  /** A write whose verdict differs from the prediction that its client was told. */
+  /**
+   * A write that needs a supervisor's attention.
+   *
+   * @param causes empty if it is listed only because its verdict differs from its prediction
+   */
   public record Entry(
       long csn,
       String principal,
@@ -17,7 +21,8 @@ public record ExceptionsReply(List<Entry> exceptions, long next) {
       @Nullable String procedure,
       @Nullable JsonNode args,
       Decision predicted,
-      Decision verdict) {}
+      Decision verdict,
+      List<Reason> causes) {}
 
   /** An outcome with its result or reason. */
   public record Decision(

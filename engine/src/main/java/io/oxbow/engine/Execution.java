@@ -1,6 +1,8 @@
 package io.oxbow.engine;
 
 import io.oxbow.engine.value.Values;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +27,23 @@ public final class Execution {
   private final byte @Nullable [] resultOrReason;
   private final RecordKey[] keys;
   private final byte[][] values;
+  private final List<ExceptionCause> causes;
 
   Execution(Outcome outcome, byte @Nullable [] resultOrReason, RecordKey[] keys, byte[][] values) {
+    this(outcome, resultOrReason, keys, values, List.of());
+  }
+
+  private Execution(
+      Outcome outcome,
+      byte @Nullable [] resultOrReason,
+      RecordKey[] keys,
+      byte[][] values,
+      List<ExceptionCause> causes) {
     this.outcome = outcome;
     this.resultOrReason = resultOrReason;
     this.keys = keys;
     this.values = values;
+    this.causes = causes;
   }
 
   /** Creates an applied or merged execution. A null value in {@code effects} is a deletion. */
@@ -48,12 +61,26 @@ public final class Execution {
 
   /** Creates a conflict whose reason is the canonical map {@code {code, details, message}}. */
   public static Execution createConflict(String code, String message, Map<String, ?> details) {
-    return createConflict(
-        Values.fromJava(Map.of("code", code, "message", message, "details", details)));
+    return createConflict(encodeReason(code, message, details));
   }
 
   public static Execution createConflict(byte[] reason) {
     return new Execution(Outcome.CONFLICT, reason, NO_KEYS, NO_VALUES);
+  }
+
+  static byte[] encodeReason(String code, String message, Map<String, ?> details) {
+    return Values.fromJava(Map.of("code", code, "message", message, "details", details));
+  }
+
+  /** Returns a copy whose write is also listed as an exception for {@code cause}. */
+  public Execution withCause(ExceptionCause cause) {
+    List<ExceptionCause> extended = new ArrayList<>(causes);
+    extended.add(cause);
+    return new Execution(outcome, resultOrReason, keys, values, List.copyOf(extended));
+  }
+
+  public List<ExceptionCause> getCauses() {
+    return causes;
   }
 
   public Outcome getOutcome() {

@@ -3,29 +3,46 @@ package io.oxbow.replication;
 import io.oxbow.engine.Write;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * A write whose verdict differs from the prediction that its scanner was told.
+ * A write that needs a supervisor's attention.
  *
  * @param verdict its CSN is also the exception's id
+ * @param causes encoded reasons; empty if the write is listed only because its verdict differs from
+ *     the prediction that its scanner was told
  */
-public record ExceptionRecord(Write write, Verdict verdict) {
-  private static final int FORMAT_VERSION = 1;
+public record ExceptionRecord(Write write, Verdict verdict, List<byte[]> causes) {
+  /**
+   * Still written if {@code causes} is empty: a member that replays a command after an upgrade must
+   * produce the bytes that the other replicas stored before it.
+   */
+  private static final int VERSION_WITHOUT_CAUSES = 1;
+
+  private static final int FORMAT_VERSION = 2;
 
   public byte[] encode() {
     ByteWriter output = new ByteWriter(write.getLength() + 128);
-    output.writeByte(FORMAT_VERSION);
+    output.writeByte(causes.isEmpty() ? VERSION_WITHOUT_CAUSES : FORMAT_VERSION);
     output.writeVarint(write.getLength());
     output.writeRaw(write.getBuffer(), write.getOffset(), write.getLength());
     verdict.writeTo(output, 0);
+    causes.forEach(output::writeBytes);
     return output.toByteArray();
   }
 
   public static ExceptionRecord decode(byte[] value) {
     ByteReader input = new ByteReader(value);
-    input.expectVersion(FORMAT_VERSION, "exception record");
+    boolean hasCauses = value.length == 0 || value[0] != VERSION_WITHOUT_CAUSES;
+    input.expectVersion(hasCauses ? FORMAT_VERSION : VERSION_WITHOUT_CAUSES, "exception record");
     int length = input.readLength();
     Write write = Write.wrap(value, input.skip(length), length);
-    return new ExceptionRecord(write, Verdict.readFrom(input, write.getSequence(), 0));
+    Verdict verdict = Verdict.readFrom(input, write.getSequence(), 0);
+    List<byte[]> causes = new ArrayList<>();
+    while (hasCauses && input.hasRemaining()) {
+      causes.add(input.readBytes());
+    }
+    return new ExceptionRecord(write, verdict, causes);
   }
 }

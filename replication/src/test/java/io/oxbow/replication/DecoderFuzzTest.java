@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.engine.Caller;
+import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.VersionVector;
@@ -89,7 +90,13 @@ final class DecoderFuzzTest {
   }
 
   static Stream<byte[]> listExceptionRecords() {
-    return Stream.of(new ExceptionRecord(createWrite(1), createVerdict(1)).encode());
+    return Stream.of(
+        new ExceptionRecord(createWrite(1), createVerdict(1), List.of()).encode(),
+        new ExceptionRecord(
+                createWrite(1),
+                createVerdict(1),
+                List.of(ExceptionCause.create("code", "message", Map.of()).reason()))
+            .encode());
   }
 
   private static Verdict createVerdict(long sequence) {

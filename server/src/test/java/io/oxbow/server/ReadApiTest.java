@@ -167,7 +167,8 @@ final class ReadApiTest extends FleetTestBase {
     service.exceptions.add(
         new ExceptionRecord(
             Write.create(request, caller, TestFleet.SITE, 1000),
-            new Verdict(4, 9, Outcome.CONFLICT, REASON, 0)));
+            new Verdict(4, 9, Outcome.CONFLICT, REASON, 0),
+            List.of(REASON)));
 
     scanner.get("/v1/exceptions").assertProblem(ErrorCode.FORBIDDEN);
     createClient("sam", Role.SUPERVISOR)
@@ -178,7 +179,8 @@ final class ReadApiTest extends FleetTestBase {
             {"exceptions": [{"csn": 9, "principal": "ana", "session": "s", "sequence": 4,
               "site": "site-001", "accepted_at": "1970-01-01T00:00:01Z", "procedure": "pick_stock",
               "args": {"id": "r"}, "predicted": {"outcome": "deferred"},
-              "verdict": {"outcome": "conflict", "reason": {"code": "c", "message": "m"}}}],
+              "verdict": {"outcome": "conflict", "reason": {"code": "c", "message": "m"}},
+              "causes": [{"code": "c", "message": "m"}]}],
              "next": 9}
             """);
   }

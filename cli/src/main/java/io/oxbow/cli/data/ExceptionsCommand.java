@@ -2,12 +2,14 @@ package io.oxbow.cli.data;
 
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.ExceptionsReply;
+import io.oxbow.api.Reason;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
 import io.oxbow.client.OxbowClient;
 import java.time.Duration;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,7 +18,7 @@ import picocli.CommandLine.Parameters;
 /** {@code oxbow exceptions}. */
 @Command(
     name = "exceptions",
-    description = "Lists and clears a site's writes whose verdict differs from their prediction.",
+    description = "Lists and clears the writes that need the attention of a site's supervisor.",
     subcommands = {ExceptionsCommand.ListPage.class, ExceptionsCommand.Clear.class})
 public final class ExceptionsCommand {
   /** Names the site, because each has its own list and {@code --site} defaults to hq. */
@@ -40,7 +42,8 @@ public final class ExceptionsCommand {
     public void run() {
       OxbowClient client = connection.createClient();
       ExceptionsReply page = client.getExceptions(afterCsn);
-      TextTable table = new TextTable("CSN", "PRINCIPAL", "WRITE", "PROCEDURE", "TOLD", "VERDICT");
+      TextTable table =
+          new TextTable("CSN", "PRINCIPAL", "WRITE", "PROCEDURE", "TOLD", "VERDICT", "CAUSE");
       for (ExceptionsReply.Entry entry : page.exceptions()) {
         table.addRow(
             entry.csn(),
@@ -48,16 +51,25 @@ public final class ExceptionsCommand {
             entry.session() + " " + entry.sequence(),
             entry.procedure() == null ? "inline" : entry.procedure(),
             describeDecision(entry.predicted()),
-            describeDecision(entry.verdict()));
+            describeDecision(entry.verdict()),
+            entry.causes().isEmpty()
+                ? "mispredicted"
+                : entry.causes().stream()
+                    .map(ListPage::describeReason)
+                    .collect(Collectors.joining("; ")));
       }
       output.printResult(
           page.exceptions().isEmpty() ? describeAbsence(client, "exceptions") : table,
           ApiJson.MAPPER.valueToTree(page));
     }
 
+    private static String describeReason(Reason reason) {
+      return reason.code() + ": " + reason.message();
+    }
+
     private static String describeDecision(ExceptionsReply.Decision decision) {
       if (decision.reason() != null) {
-        return decision.reason().code() + ": " + decision.reason().message();
+        return describeReason(decision.reason());
       }
       String outcome = WriteText.formatName(decision.outcome());
       return decision.result() == null ? outcome : outcome + " " + decision.result();

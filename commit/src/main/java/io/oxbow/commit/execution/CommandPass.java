@@ -222,9 +222,7 @@ final class CommandPass {
       return null;
     }
     Verdict verdict = verdicts.addVerdict(source, pending, record, execution, csn);
-    if (mispredicted) {
-      verdicts.addException(source, pending, verdict);
-    }
+    verdicts.addExceptions(source, pending, verdict, mispredicted, execution.getCauses());
     return verdict;
   }
 

@@ -3,6 +3,7 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.ExceptionRecord;
@@ -11,6 +12,7 @@ import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -67,11 +69,33 @@ final class VerdictWriter {
     return verdict;
   }
 
-  void addException(Source source, PendingWrite pending, Verdict verdict) {
-    writeRecord(
-        source.setRecords().createExceptionKey(verdict.csn()),
-        verdict.csn(),
-        new ExceptionRecord(pending.write, verdict).encode());
+  /**
+   * Lists the write once at each replica set that a cause names, and at its own if mispredicted.
+   */
+  void addExceptions(
+      Source source,
+      PendingWrite pending,
+      Verdict verdict,
+      boolean isMispredicted,
+      List<ExceptionCause> causes) {
+    if (!isMispredicted && causes.isEmpty()) {
+      return;
+    }
+    Map<RecordKey, List<byte[]>> reasonsByKey = new LinkedHashMap<>();
+    if (isMispredicted) {
+      reasonsByKey.put(source.setRecords().createExceptionKey(verdict.csn()), new ArrayList<>());
+    }
+    for (ExceptionCause cause : causes) {
+      String replicaSet = cause.replicaSet();
+      SetRecords set = replicaSet == null ? source.setRecords() : new SetRecords(replicaSet);
+      reasonsByKey
+          .computeIfAbsent(set.createExceptionKey(verdict.csn()), _ -> new ArrayList<>())
+          .add(cause.reason());
+    }
+    reasonsByKey.forEach(
+        (key, reasons) ->
+            writeRecord(
+                key, verdict.csn(), new ExceptionRecord(pending.write, verdict, reasons).encode()));
   }
 
   /**
@@ -93,7 +117,7 @@ final class VerdictWriter {
               "sequence " + pending.sequence + " already belongs to a write with different content",
               Map.of("csn", first.csn()));
       verdict = createVerdict(pending, rejection, csn);
-      addException(source, pending, verdict);
+      addExceptions(source, pending, verdict, true, List.of());
     }
     if (ownRun == null) {
       OpenRun run = extendRun(source, pending, verdict == null, csn);

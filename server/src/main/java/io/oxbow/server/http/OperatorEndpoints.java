@@ -146,6 +146,11 @@ final class OperatorEndpoints {
     ResponseJson.writeOutcomeFields(
         json, exception.verdict().outcome(), exception.verdict().detail());
     json.writeEndObject();
+    json.writeArrayFieldStart("causes");
+    for (byte[] cause : exception.causes()) {
+      Values.writeJson(cause, json);
+    }
+    json.writeEndArray();
     json.writeEndObject();
   }
 

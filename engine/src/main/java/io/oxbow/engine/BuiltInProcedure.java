@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A procedure written in Java. It has version 0, reads no records and keeps no state. */
+/** A procedure written in Java. It has version 0 and keeps no state. */
 abstract class BuiltInProcedure {
   static final String REGISTER_PROCEDURE = "register_procedure";
 
@@ -62,7 +62,7 @@ abstract class BuiltInProcedure {
   }
 
   /** Runs a write whose arguments have passed the signature and {@link #checkArguments}. */
-  abstract Execution execute(Catalog catalog, Write write);
+  abstract Execution execute(Catalog catalog, Write write, RecordReader reader);
 
   static ValueNode decodeArguments(Write write) {
     return ValueNode.decode("args", write.getArgs());
@@ -77,7 +77,7 @@ abstract class BuiltInProcedure {
       for (BuiltInProcedure procedure :
           List.of(
               new RecordProcedures.Noop(),
-              new RecordProcedures.PutRecords(),
+              new PutRecords(),
               new RecordProcedures.ClearException(),
               new CatalogProcedures.RegisterProcedure(),
               new CatalogProcedures.PutSite(),

@@ -53,7 +53,7 @@ final class CatalogProcedures {
     }
 
     @Override
-    Execution execute(Catalog catalog, Write write) {
+    Execution execute(Catalog catalog, Write write, RecordReader reader) {
       ValueNode definition = decodeArguments(write).getField("definition");
       String name = definition.getField("name").getString();
       byte[] source = Values.fromJava(definition.value());
@@ -112,7 +112,7 @@ final class CatalogProcedures {
     }
 
     @Override
-    Execution execute(Catalog catalog, Write write) {
+    Execution execute(Catalog catalog, Write write, RecordReader reader) {
       SiteRecord site = SiteRecord.decode(write.getArgs(), 0);
       SiteRecord previous = catalog.getSite(site.name());
       if (previous != null && !previous.replicaSet().equals(site.replicaSet())) {
@@ -158,7 +158,7 @@ final class CatalogProcedures {
     }
 
     @Override
-    Execution execute(Catalog catalog, Write write) {
+    Execution execute(Catalog catalog, Write write, RecordReader reader) {
       String site = decodeArguments(write).getField("site").getString();
       return catalog.getSite(site) == null
           ? Execution.createConflict(
@@ -192,7 +192,7 @@ final class CatalogProcedures {
     }
 
     @Override
-    Execution execute(Catalog catalog, Write write) {
+    Execution execute(Catalog catalog, Write write, RecordReader reader) {
       ValueNode arguments = decodeArguments(write);
       ValueNode principal = arguments.getField("principal");
       String key =

@@ -116,7 +116,7 @@ public final class WriteExecutor {
       return Execution.DEFERRED;
     }
     try {
-      return procedure.execute(catalog, write);
+      return procedure.execute(catalog, write, reader);
     } catch (MalformedDataException e) {
       throw createMalformedError(e);
     }

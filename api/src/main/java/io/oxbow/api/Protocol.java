@@ -7,6 +7,14 @@ public final class Protocol {
   /** The {@code field} of a 413 that concerns the request line or the headers, not the body. */
   public static final String HEADERS_FIELD = "headers";
 
+  /**
+   * The limit on a session's name in UTF-8, which fits a name of 128 bytes with a random suffix.
+   */
+  public static final int MAX_SESSION_BYTES = 160;
+
+  /** The most elements of a write's {@code requires}, and of its {@code skip}. */
+  public static final int MAX_WRITE_REFERENCES = 1024;
+
   /** The most writes in one {@code POST /v1/writes/batch}. */
   public static final int MAX_BATCH_WRITES = 1000;
 

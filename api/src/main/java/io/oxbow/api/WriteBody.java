@@ -1,5 +1,6 @@
 package io.oxbow.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,23 +8,64 @@ import org.jspecify.annotations.Nullable;
 /**
  * The body of {@code POST /v1/writes} for a stored procedure.
  *
- * @param requires earlier sequences of the session whose rejection rejects this write
+ * @param dependencies the field {@code requires}: earlier writes whose rejection rejects this write
  * @param onPredictedConflict {@code "reject"} makes a predicted conflict binding
  * @param minCopies 2 asks a lone node to refuse
  * @param acknowledgedSequence the client has every verdict through this sequence
  * @param writesFollowReads orders the write after everything that the session token has read
+ * @param first true if no write precedes this one, whatever its sequence
+ * @param previous the preceding write; by default, the session's previous sequence
+ * @param skip the refused writes between the preceding write and this one
  */
 public record WriteBody(
     @Nullable String session,
     @Nullable Long sequence,
     String procedure,
     @Nullable JsonNode args,
-    @Nullable List<Long> requires,
+    @JsonProperty("requires") @Nullable List<WriteReference> dependencies,
     @Nullable String onPredictedConflict,
     @Nullable Integer minCopies,
     @Nullable Long acknowledgedSequence,
-    @Nullable Boolean writesFollowReads) {
+    @Nullable Boolean writesFollowReads,
+    @Nullable Boolean first,
+    @Nullable WriteReference previous,
+    @Nullable List<WriteReference> skip) {
+  /** Creates a write that names no other session. */
+  public WriteBody(
+      @Nullable String session,
+      @Nullable Long sequence,
+      String procedure,
+      @Nullable JsonNode args,
+      @Nullable List<Long> requires,
+      @Nullable String onPredictedConflict,
+      @Nullable Integer minCopies,
+      @Nullable Long acknowledgedSequence,
+      @Nullable Boolean writesFollowReads) {
+    this(
+        session,
+        sequence,
+        procedure,
+        args,
+        requires == null
+            ? null
+            : requires.stream().map(required -> new WriteReference(null, required)).toList(),
+        onPredictedConflict,
+        minCopies,
+        acknowledgedSequence,
+        writesFollowReads,
+        null,
+        null,
+        null);
+  }
+
   public static WriteBody of(String session, long sequence, String procedure, JsonNode args) {
     return new WriteBody(session, sequence, procedure, args, null, null, null, null, null);
+  }
+
+  /** Returns the sequences of {@link #dependencies}. */
+  public @Nullable List<Long> requires() {
+    return dependencies == null
+        ? null
+        : dependencies.stream().map(WriteReference::sequence).toList();
   }
 }

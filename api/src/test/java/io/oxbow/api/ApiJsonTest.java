@@ -23,4 +23,21 @@ final class ApiJsonTest {
 
     assertThat(ApiJson.MAPPER.writeValueAsString(reply)).isEqualTo(known + "}");
   }
+
+  @Test
+  void referenceIsASequenceOrAnId() throws Exception {
+    String json =
+        """
+      {"session":"b","sequence":9,"procedure":"p","args":{},
+       "requires":[8,{"session":"a","sequence":2}],
+       "previous":{"session":"a","sequence":7},"skip":[8]}
+      """;
+
+    WriteBody body = ApiJson.MAPPER.readValue(json, WriteBody.class);
+
+    assertThat(body.dependencies())
+        .containsExactly(new WriteReference(null, 8), new WriteReference("a", 2));
+    assertThat(ApiJson.MAPPER.readTree(ApiJson.MAPPER.writeValueAsString(body)))
+        .isEqualTo(ApiJson.MAPPER.readTree(json));
+  }
 }

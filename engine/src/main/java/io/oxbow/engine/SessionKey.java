@@ -9,8 +9,14 @@ import java.util.Arrays;
  * no other zero byte. Immutable: arrays are shared, not copied, and nobody may modify them.
  */
 public final class SessionKey implements Comparable<SessionKey> {
-  /** The limit on a principal and on a session id, each. */
+  /** The limit on the name of a principal, a credential, a site or a procedure. */
   public static final int MAX_NAME_BYTES = 128;
+
+  /** The limit on a session id, which leaves room for a random suffix after a name. */
+  public static final int MAX_SESSION_BYTES = 160;
+
+  public static final String SESSION_DESCRIPTION =
+      "1 to " + MAX_SESSION_BYTES + " bytes without control characters";
 
   static final String NAME_DESCRIPTION =
       "1 to " + MAX_NAME_BYTES + " bytes without control characters";
@@ -25,13 +31,13 @@ public final class SessionKey implements Comparable<SessionKey> {
     this.hash = (int) ByteHashing.computeHash(encoded, 0, encoded.length);
   }
 
-  /** Throws {@link MalformedDataException} unless both names satisfy {@link #isValidName}. */
+  /** Throws {@link MalformedDataException} unless both names are valid. */
   public static SessionKey of(String principal, String session) {
     return wrap(encodeNames(principal, session));
   }
 
   static byte[] encodeNames(String principal, String session) {
-    if (!isValidName(principal) || !isValidName(session)) {
+    if (!isValidName(principal) || !isValidSession(session)) {
       throw createNameError();
     }
     return (principal + '\0' + session).getBytes(StandardCharsets.UTF_8);
@@ -39,18 +45,29 @@ public final class SessionKey implements Comparable<SessionKey> {
 
   /** Returns whether {@code name} is 1 to 128 bytes of Unicode text without control characters. */
   public static boolean isValidName(String name) {
+    return isValidText(name, MAX_NAME_BYTES);
+  }
+
+  /** Like {@link #isValidName}, with the limit {@link #MAX_SESSION_BYTES}. */
+  public static boolean isValidSession(String session) {
+    return isValidText(session, MAX_SESSION_BYTES);
+  }
+
+  private static boolean isValidText(String name, int maxBytes) {
     int asciiLength = 0;
     while (asciiLength < name.length() && isPrintableAscii(name.charAt(asciiLength))) {
       asciiLength++;
     }
-    return asciiLength == name.length() ? isValidLength(asciiLength) : isValidUnicodeName(name);
+    return asciiLength == name.length()
+        ? isValidLength(asciiLength, maxBytes)
+        : isValidUnicodeText(name, maxBytes);
   }
 
   private static boolean isPrintableAscii(char character) {
     return character >= ' ' && character <= '~';
   }
 
-  private static boolean isValidUnicodeName(String name) {
+  private static boolean isValidUnicodeText(String name, int maxBytes) {
     for (int index = 0; index < name.length(); ) {
       int codePoint = name.codePointAt(index);
       if (Character.isISOControl(codePoint)
@@ -59,7 +76,7 @@ public final class SessionKey implements Comparable<SessionKey> {
       }
       index += Character.charCount(codePoint);
     }
-    return isValidLength(name.getBytes(StandardCharsets.UTF_8).length);
+    return isValidLength(name.getBytes(StandardCharsets.UTF_8).length, maxBytes);
   }
 
   /** Takes ownership of the result of {@link #getEncoded}. */
@@ -78,23 +95,29 @@ public final class SessionKey implements Comparable<SessionKey> {
       sessionEnd++;
     }
     if (sessionEnd != end
-        || !isValidLength(separator - start)
-        || !isValidLength(end - separator - 1)) {
+        || !isValidLength(separator - start, MAX_NAME_BYTES)
+        || !isValidLength(end - separator - 1, MAX_SESSION_BYTES)) {
       throw createNameError();
     }
     return separator;
   }
 
-  private static boolean isValidLength(int length) {
-    return length >= 1 && length <= MAX_NAME_BYTES;
+  private static boolean isValidLength(int length, int maxBytes) {
+    return length >= 1 && length <= maxBytes;
   }
 
   private static MalformedDataException createNameError() {
-    return new MalformedDataException("principal and session must each be " + NAME_DESCRIPTION);
+    return new MalformedDataException(
+        "principal must be " + NAME_DESCRIPTION + ", and session " + SESSION_DESCRIPTION);
   }
 
   static SessionKey copyOf(byte[] buffer, int start, int separator, int end) {
     return new SessionKey(Arrays.copyOfRange(buffer, start, end), separator - start);
+  }
+
+  /** Returns the key of another session of this principal. */
+  public SessionKey withSession(String session) {
+    return of(getPrincipal(), session);
   }
 
   public byte[] getEncoded() {

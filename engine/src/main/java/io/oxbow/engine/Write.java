@@ -3,9 +3,11 @@ package io.oxbow.engine;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.Invariants;
 import io.oxbow.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +15,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * sender:     format version, role, site, session key, credential id, acknowledged sequence
- * content:    flags, requires (distances back), procedure name (empty if inline), arguments
+ * content:    flags, requires (distances back), [required ids], procedure name (empty if inline),
+ *             arguments
  * acceptance: procedure version, compiled program, sequence, accept time
+ * context:    presence flags, [accepted CSN], [awaited CSN], [link], [observed values]
  * prediction: 0 or outcome code + 1, then the result or the binding reason
  * </pre>
+ *
+ * <p>A field in brackets is present only if its flag is set. Version 1 has no required ids and no
+ * context.
  *
  * <p>Fields that repeat from write to write are adjacent, so that a block compresses well. The
  * content section is exactly what {@link #getContentHash} covers. Wrapping checks the framing; the
@@ -29,8 +36,21 @@ public final class Write {
   /** The limit on the encoded arguments or inline body. */
   public static final int MAX_ARGUMENT_BYTES = 1 << 20;
 
-  private static final int FORMAT_VERSION = 1;
+  /** The most writes of other sessions that a write requires, and the most that it skips. */
+  public static final int MAX_REFERENCE_COUNT = 1024;
+
+  private static final int FORMAT_VERSION = 2;
+
+  // Flags of the content.
   private static final int REJECT_ON_PREDICTED_CONFLICT = 1;
+  private static final int HAS_REQUIRED_IDS = 2;
+
+  // Flags of the context.
+  private static final int HAS_ACCEPTED_CSN = 1;
+  private static final int HAS_AWAITED_CSN = 2;
+  private static final int HAS_LINK = 4;
+  private static final int HAS_OBSERVED = 8;
+
   private static final Role[] ROLES_BY_RANK = Role.values();
   private static final long[] NO_SEQUENCES = {};
 
@@ -42,6 +62,9 @@ public final class Write {
   private final long acceptTimeMillis;
   private final int procedureVersion;
   private final int contentStart;
+  private final int contextStart;
+  private final int contextFlags;
+  private final long acceptedCsn;
   private final int predictionStart;
 
   final int siteStart;
@@ -56,12 +79,21 @@ public final class Write {
   final int argsStart;
   final int argsEnd;
 
+  /**
+   * The observed values lie from here to {@link #getObservedEnd}; the range is empty without any.
+   */
+  final int observedStart;
+
   private Write(byte[] buffer, int offset, int length) {
     this.buffer = buffer;
     start = offset;
     end = offset + length;
     ByteReader reader = new ByteReader(buffer, offset, length);
-    reader.expectVersion(FORMAT_VERSION, "write");
+    int formatVersion = reader.readByte();
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "write has format version " + formatVersion + ", expected 1 to " + FORMAT_VERSION);
+    }
     int roleRank = reader.readByte();
     siteStart = reader.skip(reader.readLength());
     siteEnd = reader.getPosition();
@@ -75,6 +107,7 @@ public final class Write {
     contentStart = reader.getPosition();
     int flags = reader.readByte();
     long requiresDistance = skipRequires(reader);
+    long lastRequiredSequence = (flags & HAS_REQUIRED_IDS) == 0 ? 0 : skipRequiredIds(reader);
     procedureStart = reader.skip(reader.readLength());
     procedureEnd = reader.getPosition();
     argsStart = reader.skip(reader.readLength());
@@ -85,15 +118,30 @@ public final class Write {
     reader.skip(reader.readLength());
     sequence = reader.readVarint();
     acceptTimeMillis = reader.readVarint();
+    contextStart = reader.getPosition();
+    contextFlags = formatVersion == 1 ? 0 : reader.readByte();
+    acceptedCsn = hasField(HAS_ACCEPTED_CSN) ? reader.readVarint() : 0;
+    if (hasField(HAS_AWAITED_CSN)) {
+      checkRange("awaited CSN", reader.readVarint(), Long.MAX_VALUE);
+    }
+    if (hasField(HAS_LINK)) {
+      var _ = WriteLink.readFrom(reader, sequence);
+    }
+    observedStart =
+        hasField(HAS_OBSERVED) ? reader.skip(reader.readLength()) : reader.getPosition();
     predictionStart = reader.getPosition();
     skipPrediction(reader);
 
     checkRange("role", roleRank, ROLES_BY_RANK.length - 1);
-    checkRange("flags", flags, REJECT_ON_PREDICTED_CONFLICT);
+    checkRange(
+        "flags", flags, REJECT_ON_PREDICTED_CONFLICT | (formatVersion == 1 ? 0 : HAS_REQUIRED_IDS));
+    checkRange("context flags", contextFlags, 2 * HAS_OBSERVED - 1);
+    checkRange("accepted CSN", acceptedCsn, Long.MAX_VALUE);
     checkRange("procedure version", version, Integer.MAX_VALUE);
     checkRange("sequence - 1", sequence - 1, Long.MAX_VALUE - 1);
     checkRange("acknowledged sequence", acknowledgedSequence, sequence - 1);
     checkRange("requires distance", requiresDistance, sequence - 1);
+    checkRange("required sequence", lastRequiredSequence, sequence - 1);
     checkRange("site length", siteEnd - siteStart, SessionKey.MAX_NAME_BYTES);
     checkRange("procedure name length", procedureEnd - procedureStart, SessionKey.MAX_NAME_BYTES);
     checkRange("argument length", argsEnd - argsStart, MAX_ARGUMENT_BYTES);
@@ -109,6 +157,10 @@ public final class Write {
     acceptTimeMillis = source.acceptTimeMillis;
     procedureVersion = source.procedureVersion;
     contentStart = source.contentStart - source.start;
+    contextStart = source.contextStart - source.start;
+    contextFlags = source.contextFlags;
+    acceptedCsn = source.acceptedCsn;
+    observedStart = source.observedStart - source.start;
     predictionStart = source.predictionStart - source.start;
     siteStart = source.siteStart - source.start;
     siteEnd = source.siteEnd - source.start;
@@ -152,6 +204,7 @@ public final class Write {
     writer.writeBytes(program == null ? new byte[0] : program);
     writer.writeVarint(request.sequence());
     writer.writeVarint(acceptTimeMillis);
+    writeContext(writer, request);
     writer.writeByte(0);
     writer.writeVarint(0);
     return wrap(writer.toByteArray());
@@ -177,6 +230,53 @@ public final class Write {
     writer.writeByte(execution.getOutcome().getCode() + 1);
     writer.writeBytes(payload == null ? new byte[0] : payload);
     return new Write(this, writer.toByteArray());
+  }
+
+  /** Returns a copy with {@code observed}, a canonical value. This write must have none yet. */
+  public Write withObserved(byte[] observed) {
+    Invariants.check(
+        getFormatVersion() > 1 && !hasField(HAS_OBSERVED), "%s cannot take observed values", this);
+    ByteWriter writer = new ByteWriter(getLength() + observed.length + 5);
+    writer.writeRaw(buffer, start, contextStart - start);
+    writer.writeByte(contextFlags | HAS_OBSERVED);
+    writer.writeRaw(buffer, contextStart + 1, predictionStart - contextStart - 1);
+    writer.writeBytes(observed);
+    writer.writeRaw(buffer, predictionStart, end - predictionStart);
+    return wrap(writer.toByteArray());
+  }
+
+  /** Returns a copy of the observed values, or null. Like the arguments, they may be malformed. */
+  public byte @Nullable [] getObserved() {
+    return observedStart == predictionStart
+        ? null
+        : Arrays.copyOfRange(buffer, observedStart, predictionStart);
+  }
+
+  int getObservedEnd() {
+    return predictionStart;
+  }
+
+  /** Returns 1 for a write that release 0.1.0 accepted. */
+  public int getFormatVersion() {
+    return buffer[start];
+  }
+
+  /** Returns the CSN of the accepting node's published view, or 0 in format version 1. */
+  public long getAcceptedCsn() {
+    return acceptedCsn;
+  }
+
+  /**
+   * Returns a CSN that covers the write's predecessors, if the accepting node's view lacked them,
+   * and otherwise 0. A view before that CSN defers the write.
+   */
+  public long getAwaitedCsn() {
+    return hasField(HAS_AWAITED_CSN) ? createContextReader(HAS_AWAITED_CSN).readVarint() : 0;
+  }
+
+  /** Returns what precedes the write, or null if that is the session's previous sequence. */
+  public @Nullable WriteLink getLink() {
+    return hasField(HAS_LINK) ? WriteLink.readFrom(createContextReader(HAS_LINK), sequence) : null;
   }
 
   /** Returns the array that holds the encoding, at {@link #getOffset}. */
@@ -233,7 +333,7 @@ public final class Write {
   }
 
   public boolean isRejectOnPredictedConflict() {
-    return buffer[contentStart] == REJECT_ON_PREDICTED_CONFLICT;
+    return (buffer[contentStart] & REJECT_ON_PREDICTED_CONFLICT) != 0;
   }
 
   /** Returns the required sequences in descending order. Allocates nothing if there are none. */
@@ -247,6 +347,16 @@ public final class Write {
       sequences[index] = sequence - reader.readVarint();
     }
     return sequences;
+  }
+
+  /** Returns the required writes of other sessions. Allocates nothing if there are none. */
+  public List<WriteId> getRequiredIds() {
+    if ((buffer[contentStart] & HAS_REQUIRED_IDS) == 0) {
+      return List.of();
+    }
+    ByteReader reader = createReader(contentStart + 1);
+    skipRequires(reader);
+    return WriteId.readList(reader, sequence);
   }
 
   public boolean isInline() {
@@ -317,6 +427,19 @@ public final class Write {
     return payload.length == 0 ? null : payload;
   }
 
+  private boolean hasField(int contextFlag) {
+    return (contextFlags & contextFlag) != 0;
+  }
+
+  /** Returns a reader at a field of the context that only varints precede. */
+  private ByteReader createContextReader(int contextFlag) {
+    ByteReader reader = createReader(contextStart + 1);
+    for (int count = Integer.bitCount(contextFlags & (contextFlag - 1)); count > 0; count--) {
+      reader.readVarint();
+    }
+    return reader;
+  }
+
   private ByteReader createReader(int position) {
     return new ByteReader(buffer, position, end - position);
   }
@@ -326,7 +449,10 @@ public final class Write {
   }
 
   private static void writeContent(ByteWriter writer, WriteRequest request) {
-    writer.writeByte(request.rejectOnPredictedConflict() ? REJECT_ON_PREDICTED_CONFLICT : 0);
+    List<WriteId> requiredIds = request.requiredIds();
+    writer.writeByte(
+        (request.rejectOnPredictedConflict() ? REJECT_ON_PREDICTED_CONFLICT : 0)
+            | (requiredIds.isEmpty() ? 0 : HAS_REQUIRED_IDS));
     long[] distances =
         request.requires().isEmpty()
             ? NO_SEQUENCES
@@ -339,9 +465,41 @@ public final class Write {
     for (long distance : distances) {
       writer.writeVarint(distance);
     }
+    if (!requiredIds.isEmpty()) {
+      WriteId.writeList(
+          writer, requiredIds.stream().sorted(WriteId.CANONICAL_ORDER).distinct().toList());
+    }
     String procedure = request.procedure();
     writer.writeString(procedure == null ? "" : procedure);
     writer.writeBytes(request.args());
+  }
+
+  private static void writeContext(ByteWriter writer, WriteRequest request) {
+    WriteLink link = request.link();
+    if (link != null && link.isImpliedBy(request.session(), request.sequence())) {
+      link = null;
+    }
+    writer.writeByte(
+        (request.acceptedCsn() == 0 ? 0 : HAS_ACCEPTED_CSN)
+            | (request.awaitedCsn() == 0 ? 0 : HAS_AWAITED_CSN)
+            | (link == null ? 0 : HAS_LINK));
+    if (request.acceptedCsn() != 0) {
+      writer.writeVarint(request.acceptedCsn());
+    }
+    if (request.awaitedCsn() != 0) {
+      writer.writeVarint(request.awaitedCsn());
+    }
+    if (link != null) {
+      link.writeTo(writer);
+    }
+  }
+
+  /** Returns the highest sequence among the required ids. */
+  private static long skipRequiredIds(ByteReader reader) {
+    return WriteId.readList(reader, Long.MAX_VALUE).stream()
+        .mapToLong(WriteId::sequence)
+        .max()
+        .orElse(0);
   }
 
   /** Checks that the distances ascend from 1, and returns the last one. */

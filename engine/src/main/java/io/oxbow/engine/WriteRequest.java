@@ -13,8 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param args the canonical map of arguments; for an inline write, the canonical map of {@code
  *     check}, {@code update} and {@code merge}
  * @param requires earlier sequences of the session whose rejection rejects this write
+ * @param requiredIds earlier writes of other sessions whose rejection rejects this write
  * @param rejectOnPredictedConflict whether a conflict at accept time is binding
  * @param acknowledgedSequence the sequence through which the client has its verdicts, or 0
+ * @param link what precedes the write, or null for the session's previous sequence
+ * @param acceptedCsn set by the accepting node; see {@link Write#getAcceptedCsn}
+ * @param awaitedCsn set by the accepting node; see {@link Write#getAwaitedCsn}
  * @param program the compiled form, if {@link WriteValidator#compile} has attached it
  */
 public record WriteRequest(
@@ -24,15 +28,31 @@ public record WriteRequest(
     int version,
     byte[] args,
     List<Long> requires,
+    List<WriteId> requiredIds,
     boolean rejectOnPredictedConflict,
     long acknowledgedSequence,
+    @Nullable WriteLink link,
+    long acceptedCsn,
+    long awaitedCsn,
     byte @Nullable [] program) {
   public static final int LATEST_VERSION = 0;
 
   public static WriteRequest createCall(
       String session, long sequence, String procedure, byte[] args) {
     return new WriteRequest(
-        session, sequence, procedure, LATEST_VERSION, args, List.of(), false, 0, null);
+        session,
+        sequence,
+        procedure,
+        LATEST_VERSION,
+        args,
+        List.of(),
+        List.of(),
+        false,
+        0,
+        null,
+        0,
+        0,
+        null);
   }
 
   public static WriteRequest createCall(
@@ -42,7 +62,19 @@ public record WriteRequest(
 
   public static WriteRequest createInline(String session, long sequence, byte[] body) {
     return new WriteRequest(
-        session, sequence, null, LATEST_VERSION, body, List.of(), false, 0, null);
+        session,
+        sequence,
+        null,
+        LATEST_VERSION,
+        body,
+        List.of(),
+        List.of(),
+        false,
+        0,
+        null,
+        0,
+        0,
+        null);
   }
 
   public WriteRequest withVersion(int newVersion) {
@@ -53,8 +85,12 @@ public record WriteRequest(
         newVersion,
         args,
         requires,
+        requiredIds,
         rejectOnPredictedConflict,
         acknowledgedSequence,
+        link,
+        acceptedCsn,
+        awaitedCsn,
         program);
   }
 
@@ -66,8 +102,29 @@ public record WriteRequest(
         version,
         args,
         newRequires,
+        requiredIds,
         rejectOnPredictedConflict,
         acknowledgedSequence,
+        link,
+        acceptedCsn,
+        awaitedCsn,
+        program);
+  }
+
+  public WriteRequest withRequiredIds(List<WriteId> newIds) {
+    return new WriteRequest(
+        session,
+        sequence,
+        procedure,
+        version,
+        args,
+        requires,
+        newIds,
+        rejectOnPredictedConflict,
+        acknowledgedSequence,
+        link,
+        acceptedCsn,
+        awaitedCsn,
         program);
   }
 
@@ -79,8 +136,12 @@ public record WriteRequest(
         version,
         args,
         requires,
+        requiredIds,
         isBinding,
         acknowledgedSequence,
+        link,
+        acceptedCsn,
+        awaitedCsn,
         program);
   }
 
@@ -92,8 +153,46 @@ public record WriteRequest(
         version,
         args,
         requires,
+        requiredIds,
         rejectOnPredictedConflict,
         newSequence,
+        link,
+        acceptedCsn,
+        awaitedCsn,
+        program);
+  }
+
+  public WriteRequest withLink(@Nullable WriteLink newLink) {
+    return new WriteRequest(
+        session,
+        sequence,
+        procedure,
+        version,
+        args,
+        requires,
+        requiredIds,
+        rejectOnPredictedConflict,
+        acknowledgedSequence,
+        newLink,
+        acceptedCsn,
+        awaitedCsn,
+        program);
+  }
+
+  public WriteRequest withCsns(long newAcceptedCsn, long newAwaitedCsn) {
+    return new WriteRequest(
+        session,
+        sequence,
+        procedure,
+        version,
+        args,
+        requires,
+        requiredIds,
+        rejectOnPredictedConflict,
+        acknowledgedSequence,
+        link,
+        newAcceptedCsn,
+        newAwaitedCsn,
         program);
   }
 
@@ -105,8 +204,12 @@ public record WriteRequest(
         version,
         args,
         requires,
+        requiredIds,
         rejectOnPredictedConflict,
         acknowledgedSequence,
+        link,
+        acceptedCsn,
+        awaitedCsn,
         newProgram);
   }
 }

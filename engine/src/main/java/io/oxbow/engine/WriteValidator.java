@@ -8,6 +8,7 @@ import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -138,13 +139,20 @@ public final class WriteValidator {
   }
 
   private static void checkSession(WriteRequest request) throws WriteRefusedException {
-    if (!SessionKey.isValidName(request.session())) {
+    if (!SessionKey.isValidSession(request.session())) {
       throw createRefusal(
-          new InvalidFieldException("session", "must be " + SessionKey.NAME_DESCRIPTION));
+          new InvalidFieldException("session", "must be " + SessionKey.SESSION_DESCRIPTION));
     }
     long sequence = request.sequence();
     if (sequence < 1) {
       throw createRefusal(new InvalidFieldException("sequence", "must be at least 1"));
+    }
+    checkReferences("requires", request.requiredIds(), sequence);
+    WriteLink link = request.link();
+    if (link != null) {
+      WriteId previous = link.previous();
+      checkReferences("previous", previous == null ? List.of() : List.of(previous), sequence);
+      checkReferences("skip", link.skipped(), sequence);
     }
     for (long required : request.requires()) {
       if (required < 1
@@ -159,6 +167,17 @@ public final class WriteValidator {
                     + Write.MAX_REQUIRES_DISTANCE
                     + " sequences before "
                     + sequence));
+      }
+    }
+  }
+
+  private static void checkReferences(String field, List<WriteId> ids, long sequence)
+      throws WriteRefusedException {
+    for (WriteId id : ids) {
+      if (!id.isValidBefore(sequence)) {
+        throw createRefusal(
+            new InvalidFieldException(
+                field, "has " + id + ", which is not before sequence " + sequence));
       }
     }
   }

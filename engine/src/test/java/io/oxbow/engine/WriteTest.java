@@ -42,14 +42,58 @@ class WriteTest {
   }
 
   @Test
-  void storedEncodingAndContentHashDoNotChange() {
-    assertThat(HexFormat.of().formatHex(write.getEncoded()))
-        .isEqualTo(
-            "010001610f7363616e6e65720073657373696f6e097363616e6e65722d3107"
-                + "0002018008046d6f766507070582746f8142"
-                + "0300d00fd209"
-                + "0000");
-    assertThat(write.getContentHash()).isEqualTo(-8039421063212993466L);
+  void version1IsReadWithTheSameContentHash() {
+    String fields =
+        "0001610f7363616e6e65720073657373696f6e097363616e6e65722d3107"
+            + "0002018008046d6f766507070582746f8142"
+            + "0300d00fd209";
+    Write stored = Write.wrap(HexFormat.of().parseHex("01" + fields + "0000"));
+
+    assertThat(HexFormat.of().formatHex(write.getEncoded())).isEqualTo("02" + fields + "000000");
+    assertThat(write.getContentHash())
+        .isEqualTo(stored.getContentHash())
+        .isEqualTo(-8039421063212993466L);
+    assertThat(stored.getSequence()).isEqualTo(2000);
+    assertThat(stored.getAcceptedCsn()).isZero();
+    assertThat(stored.getLink()).isNull();
+    assertThat(stored.getObserved()).isNull();
+  }
+
+  @Test
+  void contextIsStoredOutsideTheContentHash() {
+    WriteLink link = new WriteLink(new WriteId("old", 1998), List.of(new WriteId("old", 1999)));
+    Write copy =
+        Write.create(request.withLink(link).withCsns(3L << 45, 4L << 45), SCANNER, "a", 1)
+            .withObserved(encodeJson("[5]"))
+            .withPrediction(createMerged("1"));
+
+    for (Write stored : List.of(copy, Write.wrap(copy.getEncoded()))) {
+      assertThat(stored.getContentHash()).isEqualTo(write.getContentHash());
+      assertThat(stored.getAcceptedCsn()).isEqualTo(3L << 45);
+      assertThat(stored.getAwaitedCsn()).isEqualTo(4L << 45);
+      assertThat(stored.getLink()).isEqualTo(link);
+      assertThat(stored.getObserved()).isEqualTo(encodeJson("[5]"));
+    }
+  }
+
+  @Test
+  void impliedLinkIsNotStored() {
+    WriteRequest linked = request.withLink(WriteLink.createAfter("session", 1999));
+    assertThat(Write.create(linked, SCANNER, "a", 1234).getEncoded()).isEqualTo(write.getEncoded());
+  }
+
+  @Test
+  void requiredIdsAreHashedAsASet() {
+    WriteId first = new WriteId("x".repeat(SessionKey.MAX_SESSION_BYTES), 3);
+    WriteId second = new WriteId("old", 4);
+    Write stored =
+        Write.create(request.withRequiredIds(List.of(second, first, second)), SCANNER, "a", 1);
+
+    assertThat(stored.getRequiredIds()).containsExactly(first, second);
+    assertThat(stored.getRequires()).containsExactly(1999, 976);
+    assertThat(stored.getContentHash())
+        .isEqualTo(Write.computeContentHash(request.withRequiredIds(List.of(first, second))))
+        .isNotEqualTo(write.getContentHash());
   }
 
   @Test

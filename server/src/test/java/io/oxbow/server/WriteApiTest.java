@@ -46,7 +46,11 @@ final class WriteApiTest extends FleetTestBase {
     assertThat(reply.getToken().csn()).isEqualTo(FakeService.CSN);
     byte[] args = Values.fromJson("{\"quantity\": 5, \"sku\": \"Ä😀\"}");
     WriteRequest expected =
-        new WriteRequest("s", 1, "reserve_stock", 3, args, List.of(4L, 2L), true, 9, null);
+        WriteRequest.createCall("s", 1, "reserve_stock", args)
+            .withVersion(3)
+            .withRequires(List.of(4L, 2L))
+            .withRejectOnPredictedConflict(true)
+            .withAcknowledgedSequence(9);
     assertThat(service.submissions.getFirst())
         .usingRecursiveComparison()
         .isEqualTo(new WriteSubmission(expected, 2, true));
@@ -84,7 +88,7 @@ final class WriteApiTest extends FleetTestBase {
       {call + "\"session\": \"s\"}", "sequence"},
       {call + "\"sequence\": 1}", "session"},
       {call + "\"session\": \"a\\nb\", \"sequence\": 1}", "session"},
-      {call + "\"session\": \"" + "s".repeat(129) + "\", \"sequence\": 1}", "session"},
+      {call + "\"session\": \"" + "s".repeat(161) + "\", \"sequence\": 1}", "session"},
       {call + "\"session\": \"s\", \"sequence\": 0}", "sequence"},
       {call + "\"session\": \"s\", \"sequence\": \"1\"}", "sequence"},
       {call + "\"session\": \"s\", \"sequence\": 1.0}", "sequence"},

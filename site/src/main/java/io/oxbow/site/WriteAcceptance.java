@@ -208,7 +208,7 @@ final class WriteAcceptance {
       write =
           validator.validate(
               replica.getPrefix().getCatalog(),
-              request,
+              request.withCsns(replica.getCsn(), 0),
               context.caller(),
               support.identity().siteName(),
               support.environment().getClock().getWallClockMillis());

@@ -120,7 +120,7 @@ public final class CommitWrites {
       write =
           validator.validate(
               state.getApplied().catalog(),
-              submission.request(),
+              submission.request().withCsns(state.getApplied().csn(), 0),
               context.caller(),
               Catalog.HEADQUARTERS,
               clock.getWallClockMillis());

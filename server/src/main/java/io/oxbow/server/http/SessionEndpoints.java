@@ -26,12 +26,9 @@ final class SessionEndpoints {
   }
 
   static String checkSessionName(String session) {
-    if (!SessionKey.isValidName(session)) {
+    if (!SessionKey.isValidSession(session)) {
       throw RefusedException.createInvalid(
-          "session",
-          "session must be 1 to "
-              + SessionKey.MAX_NAME_BYTES
-              + " bytes without control characters");
+          "session", "session must be " + SessionKey.SESSION_DESCRIPTION);
     }
     return session;
   }

@@ -241,8 +241,12 @@ final class WriteParser {
             version,
             body == null ? NO_ARGS : body,
             requires,
+            List.of(),
             rejectOnPredictedConflict,
             acknowledgedSequence,
+            null,
+            0,
+            0,
             null),
         minCopies,
         writesFollowReads);

@@ -25,6 +25,8 @@ public enum ErrorCode {
   FAILED_PRECONDITION(409, false),
   /** The verdict or the changes are past their retention. */
   EXPIRED(410, false),
+  /** The cursor or session token names a commit after {@code fork_csn}, which a restore lost. */
+  HISTORY_FORKED(410, false),
   TOO_LARGE(413, false),
   /** A rate, connection or in-flight limit was reached. Retry after {@code Retry-After}. */
   OVERLOADED(429, true),

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param code the {@link ErrorCode#getCode code}
  * @param field the offending field, such as {@code args.quantity}
  * @param expectedSequence for {@code sequence_gap}, the first sequence to resend
+ * @param forkCsn for {@code history_forked}, the last CSN that the restore kept
  */
 public record Problem(
     int status,
@@ -15,7 +16,18 @@ public record Problem(
     String detail,
     @Nullable String field,
     boolean retrySafe,
-    @Nullable Long expectedSequence) {
+    @Nullable Long expectedSequence,
+    @Nullable Long forkCsn) {
+  public Problem(
+      int status,
+      String code,
+      String detail,
+      @Nullable String field,
+      boolean retrySafe,
+      @Nullable Long expectedSequence) {
+    this(status, code, detail, field, retrySafe, expectedSequence, null);
+  }
+
   public boolean hasCode(ErrorCode errorCode) {
     return errorCode.getCode().equals(code);
   }

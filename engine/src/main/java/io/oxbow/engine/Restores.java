@@ -1,0 +1,36 @@
+package io.oxbow.engine;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The restores that led to a history. Immutable and thread-safe. */
+public final class Restores {
+  public static final Restores NONE = new Restores(new TreeMap<>());
+
+  private final NavigableMap<Long, RestoreRecord> recordsByStartCsn;
+
+  private Restores(NavigableMap<Long, RestoreRecord> recordsByStartCsn) {
+    this.recordsByStartCsn = recordsByStartCsn;
+  }
+
+  /** Returns a copy in which the encoded {@link RestoreRecord} is added or replaced. */
+  Restores withRecord(byte[] value) {
+    RestoreRecord record = RestoreRecord.decode(value);
+    NavigableMap<Long, RestoreRecord> records = new TreeMap<>(recordsByStartCsn);
+    records.put(record.getStartCsn(), record);
+    return new Restores(records);
+  }
+
+  /** Returns the restore that started the current history, or null for a founded history. */
+  public @Nullable RestoreRecord findLatest() {
+    return recordsByStartCsn.isEmpty() ? null : recordsByStartCsn.lastEntry().getValue();
+  }
+
+  /** Returns the first restore since {@code csn} was issued, or null if there was none. */
+  public @Nullable RestoreRecord findFirstAfter(long csn) {
+    Map.Entry<Long, RestoreRecord> next = recordsByStartCsn.higherEntry(csn);
+    return next == null ? null : next.getValue();
+  }
+}

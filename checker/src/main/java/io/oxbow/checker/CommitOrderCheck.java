@@ -29,14 +29,16 @@ final class CommitOrderCheck implements AutoCloseable {
 
   private final CheckResult result;
   private final EventSorter sorter;
+  private final LinkCheck linkCheck;
   private final ModelState state = new ModelState();
   private final FreightModel model = new FreightModel(state);
   private @Nullable Write currentWrite;
   private @Nullable Verdict lastVerdict;
 
-  CommitOrderCheck(CheckResult result, EventSorter sorter) {
+  CommitOrderCheck(CheckResult result, EventSorter sorter, LinkCheck linkCheck) {
     this.result = result;
     this.sorter = sorter;
+    this.linkCheck = linkCheck;
   }
 
   void addExecution(
@@ -94,10 +96,10 @@ final class CommitOrderCheck implements AutoCloseable {
     if (verdict.outcome() == Outcome.MERGED) {
       result.incrementCount(Counter.MERGED_WRITES);
     }
+    ModelResult rejection = linkCheck.findRejection(write, verdict, isDependencyRejected);
+    linkCheck.visitVerdict(verdict);
     ModelResult expected =
-        isDependencyRejected
-            ? ModelResult.DEPENDENCY_REJECTED
-            : model.executeOperation(write.operation(), verdict.csn());
+        rejection != null ? rejection : model.executeOperation(write.operation(), verdict.csn());
     if (!expected.matchesVerdict(verdict)) {
       result.addViolation(
           Check.SERIAL_EXECUTION,

@@ -30,6 +30,7 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
 
   private final CheckResult result = new CheckResult();
   private final FaultCheck faultCheck = new FaultCheck(result);
+  private final LinkCheck linkCheck = new LinkCheck(result);
   private final CommitOrderCheck commitOrderCheck;
   private final SessionOrderCheck sessionOrderCheck;
   private final ByteWriter encodingBuffer = new ByteWriter(256);
@@ -46,10 +47,10 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
 
   HistoryChecker(@Nullable Path spillDirectory, long sortBufferBytes) {
     commitOrderCheck =
-        new CommitOrderCheck(result, new EventSorter(spillDirectory, sortBufferBytes));
+        new CommitOrderCheck(result, new EventSorter(spillDirectory, sortBufferBytes), linkCheck);
     sessionOrderCheck =
         new SessionOrderCheck(
-            result, new EventSorter(spillDirectory, sortBufferBytes), commitOrderCheck);
+            result, new EventSorter(spillDirectory, sortBufferBytes), commitOrderCheck, linkCheck);
   }
 
   /** Checks the history that {@code files} hold together. */
@@ -98,6 +99,9 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
       case Write write -> sessionOrderCheck.addWrite(write, encoded);
       case Verdict verdict -> sessionOrderCheck.addVerdict(verdict, encoded);
       case Acknowledgement acknowledgement -> sessionOrderCheck.addAcknowledgement(acknowledgement);
+      case HistoryEvent.Link link -> linkCheck.addLink(link);
+      case HistoryEvent.Requirement requirement -> linkCheck.addRequirement(requirement);
+      case HistoryEvent.Skip skip -> linkCheck.addSkip(skip);
       case Read read -> {
         result.incrementCount(Counter.READS);
         sessionOrderCheck.addRead(read, encoded);

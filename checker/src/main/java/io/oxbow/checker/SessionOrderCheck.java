@@ -45,13 +45,19 @@ final class SessionOrderCheck implements AutoCloseable {
   private final CheckResult result;
   private final EventSorter sorter;
   private final CommitOrderCheck commitOrderCheck;
+  private final LinkCheck linkCheck;
   private final Map<String, Session> sessionsByName = new HashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private @Nullable SessionCursor cursor;
 
-  SessionOrderCheck(CheckResult result, EventSorter sorter, CommitOrderCheck commitOrderCheck) {
+  SessionOrderCheck(
+      CheckResult result,
+      EventSorter sorter,
+      CommitOrderCheck commitOrderCheck,
+      LinkCheck linkCheck) {
     this.result = result;
     this.sorter = sorter;
+    this.linkCheck = linkCheck;
     this.commitOrderCheck = commitOrderCheck;
   }
 
@@ -148,7 +154,8 @@ final class SessionOrderCheck implements AutoCloseable {
     void visitWrite(EncodedEvent encoded) {
       closeWrite();
       Write write = (Write) encoded.event();
-      if (write.sequence() != lastSequence + 1) {
+      if (write.sequence() <= lastSequence
+          || (write.sequence() > lastSequence + 1 && !linkCheck.hasLink(write))) {
         throw new MalformedDataException(
             "the history is incomplete: %s follows sequence %d".formatted(write, lastSequence));
       }
@@ -171,11 +178,13 @@ final class SessionOrderCheck implements AutoCloseable {
           || verdict.isCommitted() == (verdict.outcome() == Outcome.CONFLICT)) {
         result.addViolation(Check.EXACTLY_ONE_VERDICT, "status contradicts outcome: " + verdict);
       }
-      if (verdict.csn() <= lastCsn) {
-        result.addViolation(
-            Check.SESSION_GUARANTEES, verdict + " precedes its predecessor at CSN " + lastCsn);
+      if (!linkCheck.isSkipped(session.name, lastSequence)) {
+        if (verdict.csn() <= lastCsn) {
+          result.addViolation(
+              Check.SESSION_GUARANTEES, verdict + " precedes its predecessor at CSN " + lastCsn);
+        }
+        lastCsn = verdict.csn();
       }
-      lastCsn = verdict.csn();
       rejectedSequences.set((int) lastSequence, !verdict.isCommitted());
       commitOrderCheck.addExecution(
           verdict.csn(), openWrite, encoded, isDependencyRejected((Write) openWrite.event()));
@@ -201,13 +210,14 @@ final class SessionOrderCheck implements AutoCloseable {
         return;
       }
       Write write = (Write) openWrite.event();
-      if (openVerdict == null && write.sequence() <= session.acknowledgedSequence) {
+      boolean isSkipped = linkCheck.isSkipped(session.name, write.sequence());
+      if (openVerdict == null && !isSkipped && write.sequence() <= session.acknowledgedSequence) {
         result.addViolation(Check.EXACTLY_ONE_VERDICT, "no verdict for acknowledged " + write);
       }
       if (write.sequence() <= session.lastExclusiveReadSequence + 1) {
         exclusiveReadCheck.applyWrite(
             write,
-            isDependencyRejected(write),
+            isDependencyRejected(write) || (isSkipped && openVerdict == null),
             openVerdict == null ? Long.MAX_VALUE : openVerdict.csn());
       }
       openWrite = null;

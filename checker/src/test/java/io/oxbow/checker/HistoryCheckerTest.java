@@ -266,7 +266,7 @@ final class HistoryCheckerTest {
     bytes[4]++;
     Files.write(files.get(1), bytes);
     assertThatThrownBy(() -> HistoryChecker.checkFiles(files, directory))
-        .hasMessageContaining("format version 3");
+        .hasMessageContaining("format version 4");
   }
 
   private static void writeFile(Path file, List<HistoryEvent> content) throws IOException {

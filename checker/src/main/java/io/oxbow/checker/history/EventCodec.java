@@ -5,14 +5,17 @@ import io.oxbow.checker.history.HistoryEvent.DiskLoss;
 import io.oxbow.checker.history.HistoryEvent.Extent;
 import io.oxbow.checker.history.HistoryEvent.FailedRequest;
 import io.oxbow.checker.history.HistoryEvent.FinalStatus;
+import io.oxbow.checker.history.HistoryEvent.Link;
 import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
 import io.oxbow.checker.history.HistoryEvent.MissingWrite;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.Refusal;
 import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
+import io.oxbow.checker.history.HistoryEvent.Requirement;
 import io.oxbow.checker.history.HistoryEvent.SessionContext;
 import io.oxbow.checker.history.HistoryEvent.SiteOutage;
+import io.oxbow.checker.history.HistoryEvent.Skip;
 import io.oxbow.checker.history.HistoryEvent.Stall;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
@@ -42,6 +45,9 @@ public final class EventCodec {
   private static final int VERSION_1_MISSING_VERDICT = 12;
   private static final int MISSING_VERDICT = 13;
   private static final int FAILED_REQUEST = 14;
+  private static final int LINK = 15;
+  private static final int REQUIREMENT = 16;
+  private static final int SKIP = 17;
   private static final List<Outcome> OUTCOMES =
       List.of(Outcome.APPLIED, Outcome.MERGED, Outcome.CONFLICT, Outcome.DEFERRED);
   private static final List<Extent> EXTENTS = List.of(Extent.KEY, Extent.PREFIX, Extent.PAGE);
@@ -58,6 +64,17 @@ public final class EventCodec {
         write.requires().forEach(output::writeVarint);
         writeFlag(output, write.isExclusive());
       }
+      case Link(String session, long sequence, String previousSession, long previousSequence) -> {
+        writeHeader(output, LINK, session, sequence);
+        output.writeString(previousSession);
+        output.writeVarint(previousSequence);
+      }
+      case Requirement requirement -> {
+        writeHeader(output, REQUIREMENT, requirement.session(), requirement.sequence());
+        output.writeString(requirement.requiredSession());
+        output.writeVarint(requirement.requiredSequence());
+      }
+      case Skip(String session, long sequence) -> writeHeader(output, SKIP, session, sequence);
       case Acknowledgement(String session, long sequence) ->
           writeHeader(output, ACKNOWLEDGEMENT, session, sequence);
       case Verdict verdict -> {
@@ -127,6 +144,10 @@ public final class EventCodec {
               new Operation(ValueCodec.readText(input), ValueCodec.readMap(input)),
               readList(input, ByteReader::readVarint),
               readFlag(input));
+      case LINK -> new Link(name, input.readVarint(), input.readString(), input.readVarint());
+      case REQUIREMENT ->
+          new Requirement(name, input.readVarint(), input.readString(), input.readVarint());
+      case SKIP -> new Skip(name, input.readVarint());
       case ACKNOWLEDGEMENT -> new Acknowledgement(name, input.readVarint());
       case VERDICT ->
           new Verdict(

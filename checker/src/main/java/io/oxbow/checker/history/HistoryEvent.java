@@ -19,7 +19,27 @@ public sealed interface HistoryEvent {
       String session, long sequence, Operation operation, List<Long> requires, boolean isExclusive)
       implements HistoryEvent {}
 
-  /** A node acknowledged this write, and so all earlier ones of the session. */
+  /**
+   * A write was sent with a predecessor other than the previous sequence of its session. Only such
+   * a write may follow a gap in its session's sequences, or start a session above sequence 1.
+   *
+   * @param previousSequence 0 if no write precedes it
+   */
+  record Link(String session, long sequence, String previousSession, long previousSequence)
+      implements HistoryEvent {
+    public static Link createFirst(String session, long sequence) {
+      return new Link(session, sequence, "", 0);
+    }
+  }
+
+  /** A write requires one of another session. {@link Write#requires} lists those of its own. */
+  record Requirement(String session, long sequence, String requiredSession, long requiredSequence)
+      implements HistoryEvent {}
+
+  /** A client skipped this write. It needs no verdict, and a copy of it may still run, late. */
+  record Skip(String session, long sequence) implements HistoryEvent {}
+
+  /** A node acknowledged this write, and so the session's earlier ones that were not skipped. */
   record Acknowledgement(String session, long sequence) implements HistoryEvent {}
 
   /**

@@ -24,7 +24,7 @@ public final class HistoryWriter implements AutoCloseable {
   public static final String FILE_SUFFIX = ".history";
 
   static final int MAGIC = 0x4f584248;
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   private static final int BLOCK_BYTES = 256 << 10;
   private static final int MAX_QUEUED_BLOCKS = 1_024;
 

@@ -151,6 +151,18 @@ final class Replica implements AutoCloseable {
     return publishedVector;
   }
 
+  PublishedView readPublishedView() {
+    List<Entry> entries = new ArrayList<>();
+    VersionVector cursor = getCommittedVector();
+    for (Entry entry; (entry = tail.readEntryAfter(cursor)) != null; ) {
+      if (publishedVector.covers(entry.originId(), entry.timestamp())) {
+        entries.add(entry);
+      }
+      cursor = cursor.advance(entry.originId(), entry.timestamp());
+    }
+    return new PublishedView(prefix.getState(), prefix, entries, runner, view);
+  }
+
   /** Returns whether the published view includes every write that {@code vector} covers. */
   boolean isPublished(VersionVector vector) {
     return publishedVector.dominates(vector.subtract(getCommittedVector()));

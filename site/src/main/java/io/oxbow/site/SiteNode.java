@@ -189,6 +189,11 @@ public final class SiteNode implements NodeService {
     return replica.getPrefix().getCatalog();
   }
 
+  /** Returns the published view for inspection. It reads the whole tail from the disk. */
+  public PublishedView readPublishedView() {
+    return replica.readPublishedView();
+  }
+
   @Override
   public void close() {
     reconciler.close();

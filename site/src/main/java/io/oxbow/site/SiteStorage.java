@@ -28,8 +28,11 @@ final class SiteStorage implements AutoCloseable {
   private static final long MIN_SEGMENT_BYTES = 4 << 10;
   private static final int SWEEP_KEYS_PER_CALL = 2000;
 
-  /** Tombstones outlast the log by this many calls, so that peers get incremental snapshots. */
-  private static final int TOMBSTONE_DELAY_CALLS = 600;
+  /**
+   * Tombstones outlast the log by this many calls, so that peers get incremental snapshots, or by
+   * log.retention_millis if that is shorter.
+   */
+  private static final int MAX_TOMBSTONE_DELAY_CALLS = 600;
 
   private final Disk disk;
   private final SiteSettings settings;
@@ -114,7 +117,8 @@ final class SiteStorage implements AutoCloseable {
 
   /** Truncates the logs and sweeps tombstones, on {@code storeLoop}. Call it once a second. */
   void maintain(Replica replica, boolean receivingSnapshot, EventLoop storeLoop) {
-    if (++callCount % TOMBSTONE_DELAY_CALLS == 0) {
+    int delayCalls = Math.clamp(settings.logRetentionMillis() / 1000, 1, MAX_TOMBSTONE_DELAY_CALLS);
+    if (++callCount % delayCalls == 0) {
       sweepCsn = nextSweepCsn;
       nextSweepCsn = replica.getCommitLog().getStartCsn();
     }

@@ -3,6 +3,7 @@ package io.oxbow.commit.effects;
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.feed.ChunkEncoder;
+import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.ReplicatedLog;
@@ -15,6 +16,7 @@ import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.runtime.Metrics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +27,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * from its first index. It runs on its own loop.
  */
 public final class EffectPublisher {
-  /** A command that changes more is left to each member, which bounds a message. */
+  /**
+   * A command that changes more than this, or than a generation holds, is left to each member,
+   * which bounds a message.
+   */
   private static final long MAX_COMMAND_CHANGE_BYTES = 4 << 20;
 
   /** Commands that await encoding keep their cache segments on the heap. */
@@ -38,6 +43,8 @@ public final class EffectPublisher {
   private final CommitState state;
   private final ReplicatedLog log;
   private final int minCommandBytes;
+  private final long maxChangeBytes;
+  private final Metrics.Counter withheldCommands;
   private final Set<MessageLink> links = new LinkedHashSet<>();
   private final AtomicLong pendingChangeBytes = new AtomicLong();
   private volatile boolean hasLinks;
@@ -56,11 +63,17 @@ public final class EffectPublisher {
       MessageLink.Timeouts timeouts,
       CommitState state,
       ReplicatedLog log,
-      int minCommandBytes) {
+      PipelineSettings settings) {
     this.loop = environment.createLoop("commit-effects");
     this.state = state;
     this.log = log;
-    this.minCommandBytes = minCommandBytes;
+    minCommandBytes = settings.sharedCommandBytes();
+    maxChangeBytes = Math.min(MAX_COMMAND_CHANGE_BYTES, settings.generationBytes());
+    withheldCommands =
+        environment
+            .getMetrics()
+            .getCounter(
+                "commit_withheld_commands", "Commands whose effects the leader did not send");
     MessageLink.listen(environment, loop, timeouts, Channel.EFFECTS, _ -> new Handler());
   }
 
@@ -76,9 +89,10 @@ public final class EffectPublisher {
   /** Sends the effects of {@code command}, or a notice that they are withheld. Executor loop. */
   public void publishEffects(AppliedCommand command) {
     CommandEffects.Builder effects = CommandEffects.newBuilder().setIndex(command.after().index());
-    if (command.changeBytes() > MAX_COMMAND_CHANGE_BYTES
+    if (command.changeBytes() > maxChangeBytes
         || pendingChangeBytes.get() > MAX_PENDING_CHANGE_BYTES
         || !command.after().catalog().equals(command.before().catalog())) {
+      withheldCommands.increment();
       loop.execute(() -> sendEffects(effects));
       return;
     }

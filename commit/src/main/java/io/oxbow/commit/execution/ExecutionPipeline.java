@@ -110,11 +110,7 @@ public final class ExecutionPipeline {
             environment, settings, retention, state, components.feedLog(), components.log());
     publisher =
         new EffectPublisher(
-            environment,
-            components.linkTimeouts(),
-            state,
-            components.log(),
-            settings.sharedCommandBytes());
+            environment, components.linkTimeouts(), state, components.log(), settings);
     subscriber =
         new EffectSubscriber(
             environment,

@@ -11,11 +11,17 @@
   <description>Public types of the HTTP API, shared by the server and the Java client.</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <!-- On Android, Jackson finds a record's components by its constructor's parameter names. -->
+    <maven.compiler.parameters>true</maven.compiler.parameters>
   </properties>
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.module</groupId>
+      <artifactId>jackson-module-android-record</artifactId>
     </dependency>
   </dependencies>
 </project>

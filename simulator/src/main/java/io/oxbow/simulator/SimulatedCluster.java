@@ -44,6 +44,7 @@ final class SimulatedCluster {
   private final boolean hasPeerSites;
   private final CsnMonitor csnMonitor = new CsnMonitor();
   private final Map<String, NodeService> services = new LinkedHashMap<>();
+  private final List<String> memberNames = new ArrayList<>(COMMIT_NODES);
 
   /** With {@code hasPeerSites}, the last two sites form one replica set. */
   SimulatedCluster(
@@ -63,6 +64,10 @@ final class SimulatedCluster {
     for (String site : SITES) {
       getNodeNames(site).forEach(name -> simulation.addNode(name, site));
     }
+    setWanDelays();
+  }
+
+  private void setWanDelays() {
     for (SimulatedNode first : simulation.getNodes()) {
       for (SimulatedNode second : simulation.getNodes()) {
         if (!first.getSite().equals(second.getSite())) {
@@ -76,6 +81,35 @@ final class SimulatedCluster {
     return site.equals(Catalog.HEADQUARTERS)
         ? COMMIT_NODES
         : Stream.of("-a", "-b", "-c").map(suffix -> site + suffix).toList();
+  }
+
+  /** Returns the commit nodes in the topology, which starts with {@link #COMMIT_NODES}. */
+  List<String> getMemberNames() {
+    return List.copyOf(memberNames);
+  }
+
+  /** Adds a commit node with an empty disk to the topology, and starts it. */
+  void addMember(String name) {
+    simulation.addNode(name, Catalog.HEADQUARTERS);
+    memberNames.add(name);
+    setWanDelays();
+    startNode(name);
+  }
+
+  /** Stops a commit node, and removes it from the topology. */
+  void removeMember(String name) {
+    memberNames.remove(name);
+    simulation.getNode(name).kill();
+  }
+
+  /** Returns the nodes in the topology. */
+  List<SimulatedNode> getNodes() {
+    return simulation.getNodes().stream()
+        .filter(
+            node ->
+                !node.getSite().equals(Catalog.HEADQUARTERS)
+                    || memberNames.contains(node.getName()))
+        .toList();
   }
 
   CsnMonitor getCsnMonitor() {
@@ -149,7 +183,7 @@ final class SimulatedCluster {
   private NodeService createService(SimulatedNode node, Environment environment) {
     if (node.getSite().equals(Catalog.HEADQUARTERS)) {
       return new CommitNode(
-          environment, node.getDisk(), node.getName(), () -> COMMIT_NODES, commitSettings);
+          environment, node.getDisk(), node.getName(), this::getMemberNames, commitSettings);
     }
     List<SiteIdentity.Peer> peers = new ArrayList<>();
     for (String site : SITES) {
@@ -161,7 +195,7 @@ final class SimulatedCluster {
       }
     }
     SiteIdentity identity =
-        new SiteIdentity(node.getName(), node.getSite(), peers, () -> COMMIT_NODES);
+        new SiteIdentity(node.getName(), node.getSite(), peers, this::getMemberNames);
     SiteNode service = new SiteNode(environment, node.getDisk(), identity, siteSettings);
     csnMonitor.watchNode(node.getName(), service, environment.getMainLoop());
     return service;

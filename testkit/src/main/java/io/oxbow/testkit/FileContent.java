@@ -8,10 +8,15 @@ import java.util.random.RandomGenerator;
 
 /** A simulated file: what reads see, what is durable, and the changes between the two. */
 final class FileContent {
+  private static final int SECTOR_BYTES = 512;
+
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private Image cached = new Image();
   private Image durable = new Image();
   private boolean scratch;
+
+  /** The index of the sector that cannot be read, or -1. */
+  private int badSectorIndex = -1;
 
   /** Returns a file that no crash can reach, so that it need not record its changes. */
   static FileContent createScratch() {
@@ -28,8 +33,33 @@ final class FileContent {
     System.arraycopy(cached.bytes, position, target, offset, length);
   }
 
-  void write(int position, byte[] bytes) {
-    addChange(new Write(position, bytes));
+  void write(int position, byte[] source, int offset, int length) {
+    if (scratch) {
+      cached.write(position, source, offset, length);
+    } else {
+      addChange(new Write(position, Arrays.copyOfRange(source, offset, offset + length)));
+    }
+  }
+
+  void markSectorBad(int position) {
+    badSectorIndex = position / SECTOR_BYTES;
+  }
+
+  boolean hasBadSector(int position, int length) {
+    return length > 0
+        && position / SECTOR_BYTES <= badSectorIndex
+        && badSectorIndex <= (position + length - 1) / SECTOR_BYTES;
+  }
+
+  void zeroSector(int position) {
+    int start = position - position % SECTOR_BYTES;
+    for (Image image : List.of(cached, durable)) {
+      Arrays.fill(
+          image.bytes,
+          Math.min(start, image.size),
+          Math.min(start + SECTOR_BYTES, image.size),
+          (byte) 0);
+    }
   }
 
   void truncate(int size) {
@@ -89,8 +119,7 @@ final class FileContent {
   private record Write(int position, byte[] bytes) implements Change {
     @Override
     public void accept(Image image) {
-      image.resize(Math.max(image.size, position + bytes.length));
-      System.arraycopy(bytes, 0, image.bytes, position, bytes.length);
+      image.write(position, bytes, 0, bytes.length);
     }
 
     /** Keeps a prefix or a suffix, cut at any byte, which is harsher than a real sector. */
@@ -112,6 +141,11 @@ final class FileContent {
   private static final class Image {
     private byte[] bytes = new byte[0];
     private int size;
+
+    void write(int position, byte[] source, int offset, int length) {
+      resize(Math.max(size, position + length));
+      System.arraycopy(source, offset, bytes, position, length);
+    }
 
     void resize(int newSize) {
       if (newSize > bytes.length) {

@@ -1,6 +1,7 @@
 package io.oxbow.testkit;
 
 import io.oxbow.runtime.ByteReader;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.KeyValueStore;
 import io.oxbow.storage.SegmentLog;
 import io.oxbow.storage.SegmentLogOptions;
@@ -21,6 +22,7 @@ import org.pcollections.TreePMap;
 final class MemoryStore implements KeyValueStore {
   private static final SegmentLogOptions LOG_OPTIONS = new SegmentLogOptions(1 << 20, 0);
   private static final int WRITES_PER_BACKGROUND_FLUSH = 16;
+  private static final int READS_PER_BAD_SECTOR_READ = 64;
 
   private final SimulatedDisk disk;
   private final String name;
@@ -29,6 +31,7 @@ final class MemoryStore implements KeyValueStore {
   private TreePMap<byte[], byte[]> entries = TreePMap.empty(Arrays::compareUnsigned);
   private int openSnapshotCount;
   private boolean closed;
+  private boolean hasBadSector;
 
   MemoryStore(SimulatedDisk disk, String name, RandomGenerator random) {
     this.disk = disk;
@@ -46,6 +49,11 @@ final class MemoryStore implements KeyValueStore {
 
   boolean isClosed() {
     return closed;
+  }
+
+  /** Makes one of the later reads fail, as one that misses the block cache would. */
+  void markSectorBad() {
+    hasBadSector = true;
   }
 
   int getOpenSnapshotCount() {
@@ -157,6 +165,9 @@ final class MemoryStore implements KeyValueStore {
 
   private byte @Nullable [] readValue(Map<byte[], byte[]> source, byte[] key) {
     checkOpen();
+    if (hasBadSector && random.nextInt(READS_PER_BAD_SECTOR_READ) == 0) {
+      throw new DamagedDataException("cannot read store " + name + ": Input/output error");
+    }
     byte[] value = source.get(key);
     return value == null ? null : value.clone();
   }

@@ -1,6 +1,7 @@
 package io.oxbow.testkit;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.DiskFile;
 import io.oxbow.storage.KeyValueStore;
@@ -9,8 +10,8 @@ import io.oxbow.storage.StoreOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -25,10 +26,24 @@ public final class SimulatedDisk implements Disk {
   private static final long UNLIMITED_BYTES = 1L << 50;
   private static final double[] KEEP_PROBABILITIES = {0, 0, 0.5, 0.9};
 
+  /** What {@link #damageRandomFile} does to a file. */
+  public enum Damage {
+    BIT_FLIP,
+    ZEROED_SECTOR,
+    /** Reads of one sector fail with EIO. */
+    BAD_SECTOR,
+    /** The file loses its end. Stop the node first. */
+    TRUNCATION,
+    /** Stop the node first. */
+    DELETION
+  }
+
   private final SplittableRandom random;
   private final List<MemoryStore> stores = new ArrayList<>();
   private DirectoryContent root = new DirectoryContent();
   private Runnable crashListener = () -> {};
+  private Runnable syncListener = () -> {};
+
   private long capacityBytes = UNLIMITED_BYTES;
   private long operationsUntilCrash;
   private @Nullable String deletionSuffix;
@@ -94,14 +109,41 @@ public final class SimulatedDisk implements Disk {
   /** Flips a bit in a file under {@code pathPrefix}, and returns its path, or null without one. */
   @CanIgnoreReturnValue
   public @Nullable String flipRandomBit(String pathPrefix) {
+    return damageRandomFile(pathPrefix, Damage.BIT_FLIP);
+  }
+
+  /** Damages a file under {@code pathPrefix}, and returns its path, or null without one. */
+  @CanIgnoreReturnValue
+  public @Nullable String damageRandomFile(String pathPrefix, Damage damage) {
     SortedMap<String, Long> sizes = getFileSizes(pathPrefix);
     sizes.values().removeIf(size -> size == 0);
     if (sizes.isEmpty()) {
       return null;
     }
-    var file = List.copyOf(sizes.entrySet()).get(random.nextInt(sizes.size()));
-    flipBit(file.getKey(), random.nextLong(file.getValue() * Byte.SIZE));
-    return file.getKey();
+    String path = List.copyOf(sizes.keySet()).get(random.nextInt(sizes.size()));
+    FileContent file = (FileContent) Objects.requireNonNull(findEntry(path));
+    long bitIndex = random.nextLong((long) file.getSize() * Byte.SIZE);
+    int position = (int) (bitIndex / Byte.SIZE);
+    switch (damage) {
+      case BIT_FLIP -> file.flipBit(bitIndex);
+      case ZEROED_SECTOR -> file.zeroSector(position);
+      case BAD_SECTOR -> {
+        file.markSectorBad(position);
+        stores.stream()
+            .filter(store -> path.startsWith(store.getName() + "/"))
+            .forEach(MemoryStore::markSectorBad);
+      }
+      case TRUNCATION -> {
+        file.truncate(position);
+        file.sync();
+      }
+      case DELETION -> {
+        DirectoryContent parent = getDirectory(Disk.getParent(path));
+        parent.changeEntries(entries -> entries.remove(getName(path)));
+        parent.sync();
+      }
+    }
+    return path;
   }
 
   /** Returns an independent disk with the present content of the files. */
@@ -223,6 +265,7 @@ public final class SimulatedDisk implements Disk {
   public void syncDirectory(String directory) {
     countOperation();
     getDirectory(directory).sync();
+    syncListener.run();
   }
 
   @Override
@@ -267,6 +310,10 @@ public final class SimulatedDisk implements Disk {
 
   void setCrashListener(Runnable listener) {
     crashListener = listener;
+  }
+
+  void setSyncListener(Runnable listener) {
+    syncListener = listener;
   }
 
   /** Completes a crash that {@link #crashAfterOperations} started. */
@@ -351,6 +398,9 @@ public final class SimulatedDisk implements Disk {
         if (position + length > getSizeBytes()) {
           throw createError(length + " bytes at offset " + position + " exceed " + path);
         }
+        if (content.hasBadSector((int) position, length)) {
+          throw new DamagedDataException("cannot read " + path + ": Input/output error");
+        }
         content.read((int) position, target, offset, length);
       }
     }
@@ -363,8 +413,7 @@ public final class SimulatedDisk implements Disk {
         throw createError("cannot write " + path + ": No space left on device");
       }
       if (length > 0) {
-        content.write(
-            Math.toIntExact(position), Arrays.copyOfRange(source, offset, offset + length));
+        content.write(Math.toIntExact(position), source, offset, length);
       }
     }
 
@@ -395,6 +444,7 @@ public final class SimulatedDisk implements Disk {
       checkOpen();
       countOperation();
       syncCount++;
+      syncListener.run();
       if (nextSyncFails) {
         nextSyncFails = false;
         content.failSync();

@@ -23,6 +23,10 @@ final class SimulatedLoop implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
+    process.runAfterBlockedSync(() -> addTask(task));
+  }
+
+  private void addTask(Runnable task) {
     tasks.add(task);
     if (tasks.size() == 1) {
       scheduleFirstTask();
@@ -55,6 +59,10 @@ final class SimulatedLoop implements EventLoop {
 
   private void runFirstTask() {
     tasks.element().run();
+    process.runAfterBlockedSync(this::finishFirstTask);
+  }
+
+  private void finishFirstTask() {
     tasks.remove();
     if (!tasks.isEmpty()) {
       scheduleFirstTask();

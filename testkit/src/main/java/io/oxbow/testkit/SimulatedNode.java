@@ -19,6 +19,7 @@ public final class SimulatedNode {
   private @Nullable SimulatedProcess process;
   private @Nullable Consumer<Throwable> failureHandler;
   private boolean powered = true;
+  private boolean diskBlocked;
   private long wallClockOffsetMillis;
   private long backgroundDelayMillis;
   private long yieldMillis;
@@ -30,6 +31,12 @@ public final class SimulatedNode {
     this.random = random;
     disk = new SimulatedDisk(random.nextLong());
     disk.setCrashListener(() -> endProcess(false));
+    disk.setSyncListener(
+        () -> {
+          if (diskBlocked && process != null) {
+            process.blockTask();
+          }
+        });
   }
 
   public String getName() {
@@ -106,6 +113,14 @@ public final class SimulatedNode {
   /** Moves the wall clock, backwards for a negative {@code deltaMillis}. */
   public void jumpWallClock(long deltaMillis) {
     wallClockOffsetMillis += deltaMillis;
+  }
+
+  /** While {@code blocked}, a sync does not return, which stalls the loop that called it. */
+  public void setDiskBlocked(boolean blocked) {
+    diskBlocked = blocked;
+    if (!blocked && process != null) {
+      process.unblockTasks();
+    }
   }
 
   /** Adds {@code delayMillis} to every task off the main loop, as a slow disk does. */

@@ -29,6 +29,9 @@ final class SimulatedProcess implements Environment, Clock {
   private final SimulatedSockets sockets;
   private final EventLoop mainLoop;
   private final List<Runnable> suspendedTasks = new ArrayList<>();
+  private final List<Runnable> blockedActions = new ArrayList<>();
+  private boolean isTaskRunning;
+  private boolean isTaskBlocked;
   private boolean paused;
   private boolean ended;
 
@@ -85,7 +88,7 @@ final class SimulatedProcess implements Environment, Clock {
 
   @Override
   public Executor createWorkerPool(String name, int threadCount) {
-    return task -> scheduleTask(drawBackgroundDelayNanos(), task);
+    return task -> runAfterBlockedSync(() -> scheduleTask(drawBackgroundDelayNanos(), task));
   }
 
   @Override
@@ -103,6 +106,28 @@ final class SimulatedProcess implements Environment, Clock {
     if (!ended) {
       simulation.scheduleNanos(delayNanos, () -> runTask(task));
     }
+  }
+
+  /**
+   * Marks the running task as blocked in a sync. One thread cannot suspend it, so it runs to its
+   * end; its loop, and the tasks that it submits from here on, wait for {@link #unblockTasks}.
+   */
+  void blockTask() {
+    isTaskBlocked = isTaskRunning;
+  }
+
+  /** Runs {@code action} now, unless the running task is blocked. */
+  void runAfterBlockedSync(Runnable action) {
+    if (isTaskBlocked) {
+      blockedActions.add(action);
+    } else {
+      action.run();
+    }
+  }
+
+  void unblockTasks() {
+    blockedActions.forEach(action -> scheduleTask(0, action));
+    blockedActions.clear();
   }
 
   boolean isPaused() {
@@ -131,10 +156,14 @@ final class SimulatedProcess implements Environment, Clock {
       suspendedTasks.add(task);
       return;
     }
+    isTaskRunning = true;
     try {
       task.run();
     } catch (RuntimeException | SimulatedCrash e) {
       stopNode(e);
+    } finally {
+      isTaskRunning = false;
+      isTaskBlocked = false;
     }
   }
 

@@ -1,7 +1,6 @@
 package io.oxbow.testkit;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +21,7 @@ public final class Simulation {
   private final SplittableRandom scenarioRandom;
   private final SimulatedNetwork network;
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
   private long nowNanos;
   private long nextSequence;
   private long traceHash;
@@ -140,5 +137,12 @@ public final class Simulation {
     return "at " + getNowMillis() + " ms of seed " + seed;
   }
 
-  private record Event(long timeNanos, long sequence, Runnable task) {}
+  private record Event(long timeNanos, long sequence, Runnable task) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return timeNanos != other.timeNanos
+          ? Long.compare(timeNanos, other.timeNanos)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
 }

@@ -9,6 +9,7 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Link;
 import io.oxbow.runtime.LinkListener;
+import io.oxbow.storage.DamagedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,39 @@ final class SimulationTest {
     node.resume();
     simulation.runFor(100);
     assertThat(order).containsExactly("task", "early", "late");
+  }
+
+  @Test
+  void blockedDiskStallsOnlyTheLoopThatSyncs() {
+    SimulatedNode node = simulation.getNode("a");
+    EventLoop mainLoop = node.getEnvironment().getMainLoop();
+    EventLoop syncLoop = node.getEnvironment().createLoop("sync");
+    List<String> events = new ArrayList<>();
+    node.setDiskBlocked(true);
+    syncLoop.execute(
+        () -> {
+          node.getDisk().openFile("file").sync();
+          mainLoop.execute(() -> events.add("synced"));
+        });
+    syncLoop.execute(() -> events.add("next task"));
+    mainLoop.schedule(50, () -> events.add("timer"));
+    simulation.runFor(1000);
+    assertThat(events).containsExactly("timer");
+
+    node.setDiskBlocked(false);
+    simulation.runFor(100);
+    assertThat(events).containsExactlyInAnyOrder("timer", "synced", "next task");
+  }
+
+  @Test
+  void badSectorFailsReadsAlsoAfterAPowerLoss() {
+    SimulatedDisk disk = simulation.getNode("a").getDisk();
+    disk.replaceSmallFile("file", 1, new byte[100]);
+    disk.damageRandomFile("", SimulatedDisk.Damage.BAD_SECTOR);
+    disk.crash();
+    assertThatThrownBy(() -> disk.readSmallFile("file", 1))
+        .isInstanceOf(DamagedDataException.class)
+        .hasMessageContaining("Input/output error");
   }
 
   @Test

@@ -150,17 +150,64 @@ class CommandLineTest {
 
     Path exported = files.resolve("resume.jsonl");
     runForJson("export resume --output %s --dir %s", exported, directory);
-    assertThat(Files.readAllLines(exported))
-        .hasSize(recordCount)
-        .startsWith("{\"partition\":\"resume\",\"key\":\"stock/S0\",\"value\":{\"available\":8}}");
+    List<String> lines = Files.readAllLines(exported);
+    assertThat(lines).hasSize(recordCount);
+    assertThat(lines.getFirst())
+        .matches("\\{.*\"key\":\"stock/S0\",\"value\":\\{\"available\":8[,}].*");
+
     Path copy = files.resolve("copy.jsonl");
     runForJson("import %s --partition copy --dir %s", exported, directory);
     runForJson("export copy --output %s --dir %s", copy, directory);
-    assertThat(
-            Files.readString(copy)
-                .replace("\"copy\"", "\"resume\"")
-                .equals(Files.readString(exported)))
-        .isTrue();
+    assertThat(removeCopySpecificFields(copy).equals(removeCopySpecificFields(exported))).isTrue();
+  }
+
+  @Test
+  void importOfEditedExportKeepsConcurrentChangesAndOtherFields() throws Exception {
+    String create =
+        "write create_pallet partition=global pallet_id=%s location=yard --wait 60s --dir %s";
+    String move =
+        "write move_pallet partition=global pallet_id=E2 from=yard to=gate --wait 60s --dir %s";
+    String scan = "scan global --prefix pallet/E --view latest --dir %s";
+    String load = "import %s --key {key} --dir %s";
+    runForJson(create, "E1", directory);
+    runForJson(create, "E2", directory);
+    runForJson(
+        "write claim_pallet partition=global pallet_id=E1 holder=ana --wait 60s --dir %s",
+        directory);
+    Path file = files.resolve("pallets.csv");
+    runForJson(
+        "export global --prefix pallet/E --fields location --output %s --dir %s", file, directory);
+    runForJson(move, directory);
+
+    Files.writeString(file, Files.readString(file).replace("E1,yard", "E1,rack"));
+    assertThat(runForJson(load, file, directory).path("unedited_count").asInt()).isOne();
+    Files.writeString(file, Files.readString(file).replace("E2,yard", "E2,rack"));
+    assertThat(runForError(load, file, directory)).contains("pallet/E2 was changed");
+
+    JsonNode records = runForJson(scan, directory).path("records");
+    assertThat(records.findValuesAsText("location")).containsExactly("rack", "gate");
+    assertThat(records.at("/0/value/holder").asText()).isEqualTo("ana");
+  }
+
+  @Test
+  void importCallsProcedureOnceForEachRow() throws Exception {
+    String load = "import %s --procedure book_dock --partition global --dir %s";
+    String rows =
+        """
+        Booking ID;Dock;Start;End
+        101;D7;2027-03-01T08:00:00Z;2027-03-01T09:00:00Z
+        102;D7;2027-03-01T08:30:00Z;2027-03-01T09:30:00Z
+        103;D7;2027-03-01T09:00:00Z;2027-03-01T10:00:00Z
+        """;
+    Path file = Files.writeString(files.resolve("bookings.csv"), rows + "104;D7;noon;later");
+    assertThat(runForError(load, file, directory)).contains("line 5: args.end");
+    Files.writeString(file, rows);
+    for (String expectedOutput : List.of("Imported 2 rows", "An earlier run had imported 2")) {
+      Commands.Result result = runCommand(load, file, directory);
+      assertThat(result.exitCode()).isOne();
+      assertThat(result.output()).contains(expectedOutput, "1 were rejected");
+      assertThat(result.errors()).contains("line 3: dock_unavailable");
+    }
   }
 
   @Test
@@ -206,8 +253,14 @@ class CommandLineTest {
       long available =
           1_000_000 - rows.stream().filter(row -> row.contains(",reservation/")).count();
       assertThat(rows.stream().filter(row -> row.matches("busy,stock/S(0|9999),.*")))
+          .map(row -> row.substring(0, row.lastIndexOf(',')))
           .containsExactly("busy,stock/S0," + available, "busy,stock/S9999," + available);
     }
+  }
+
+  private static String removeCopySpecificFields(Path export) throws Exception {
+    return Files.readString(export)
+        .replaceAll("\"(partition|exported_version|count_id)\":[^,}]*", "");
   }
 
   private static void startDetachedCluster(String options) {

@@ -38,12 +38,13 @@ final class ChunkSpool implements Closeable {
 
   ChunkSpool() throws IOException, NoSuchAlgorithmException {}
 
-  void addChunk(Chunker.Chunk chunk) {
+  void addChunk(Chunk chunk) {
     try {
-      output.writeUTF(chunk.partition());
-      output.writeInt(chunk.recordCount());
-      output.writeInt(chunk.recordsJson().length);
-      output.write(chunk.recordsJson());
+      output.writeLong(chunk.lineNumber());
+      output.writeInt(chunk.rowCount());
+      output.writeInt(chunk.argumentsJson().length);
+      output.write(chunk.argumentsJson());
+      output.writeBoolean(chunk.isDependent());
       chunkCount++;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -56,15 +57,15 @@ final class ChunkSpool implements Closeable {
     return HexFormat.of().formatHex(digest.digest(salt.getBytes(UTF_8)), 0, DIGEST_PREFIX_BYTES);
   }
 
-  void readChunks(Consumer<Chunker.Chunk> consumer) throws IOException {
+  void readChunks(Consumer<Chunk> consumer) throws IOException {
     DataInputStream input =
         new DataInputStream(new BufferedInputStream(Channels.newInputStream(file.position(0))));
     for (long index = 0; index < chunkCount; index++) {
-      String partition = input.readUTF();
-      int recordCount = input.readInt();
-      byte[] recordsJson = new byte[input.readInt()];
-      input.readFully(recordsJson);
-      consumer.accept(new Chunker.Chunk(partition, recordsJson, recordCount));
+      long lineNumber = input.readLong();
+      int rowCount = input.readInt();
+      byte[] argumentsJson = new byte[input.readInt()];
+      input.readFully(argumentsJson);
+      consumer.accept(new Chunk(lineNumber, rowCount, argumentsJson, input.readBoolean()));
     }
   }
 

@@ -2,14 +2,17 @@ package io.oxbow.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.oxbow.api.BatchReply;
 import io.oxbow.api.Problem;
+import io.oxbow.api.Protocol;
+import io.oxbow.api.Reason;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
+import io.oxbow.cli.TextTable;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.cluster.fleet.Polling;
 import java.time.Duration;
@@ -17,78 +20,74 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One of an import's parallel sessions. Sends its chunk n as write n. Each write requires the one
- * before it, so the committed chunks are always a prefix, and the session itself is the restart
- * checkpoint.
+ * One of an import's sessions. Sends its chunk n as write n, so the session itself is the restart
+ * checkpoint. A chunk of records requires the one before it, so the committed ones are a prefix.
+ * Calls are independent: those of an earlier run are sent again, only to fetch their verdicts.
  *
  * <p>The reading thread calls it. One batch is in flight on another thread meanwhile.
  */
-final class ChunkUploader implements Consumer<Chunker.Chunk> {
+final class ChunkUploader {
+  /** Called on any thread. */
+  interface Listener {
+    void onCommitted(Chunk chunk, boolean isFromEarlierRun);
+
+    void onRejected(Chunk chunk, Reason reason);
+  }
+
+  private record PendingChunk(Chunk chunk, long sequence) {}
+
   private static final int MAX_BATCH_BYTES = 1 << 20;
-  private static final int MAX_BATCH_CHUNKS = 256;
   private static final Duration VERDICT_WAIT = Duration.ofSeconds(30);
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
 
   private final OxbowClient client;
   private final String session;
-  private final long committedSequence;
-  private final LongConsumer progress;
-  private List<WriteBody> batch = new ArrayList<>();
+  private final ImportPlan plan;
+  private final long decidedSequence;
+  private final Listener listener;
+  private List<PendingChunk> batch = new ArrayList<>();
   private int batchBytes;
   private long sequence;
-  private long batchRecordCount;
-  private long skippedRecordCount;
   private CompletableFuture<?> inFlight = CompletableFuture.completedFuture(null);
 
-  /** {@code progress} receives the number of records in each committed or skipped group. */
-  ChunkUploader(OxbowClient client, String session, long committedSequence, LongConsumer progress) {
+  /** An earlier run got the verdicts through {@code decidedSequence}. */
+  ChunkUploader(
+      OxbowClient client,
+      ImportPlan plan,
+      String session,
+      long decidedSequence,
+      Listener listener) {
     this.client = client;
+    this.plan = plan;
     this.session = session;
-    this.committedSequence = committedSequence;
-    this.progress = progress;
+    this.decidedSequence = decidedSequence;
+    this.listener = listener;
   }
 
-  @Override
-  public void accept(Chunker.Chunk chunk) {
-    if (++sequence <= committedSequence) {
-      skippedRecordCount += chunk.recordCount();
-      progress.accept(chunk.recordCount());
+  void addChunk(Chunk chunk) {
+    if (++sequence <= decidedSequence && !plan.isCallPerRow()) {
+      listener.onCommitted(chunk, true);
       return;
     }
-    batchRecordCount += chunk.recordCount();
-    ObjectNode arguments =
-        JsonNodeFactory.instance.objectNode().put("partition", chunk.partition());
-    arguments.putRawValue("records", new RawValue(new String(chunk.recordsJson(), UTF_8)));
-    List<Long> requires = sequence == 1 ? null : List.of(sequence - 1);
-    batch.add(
-        new WriteBody(
-            session, sequence, "put_records", arguments, requires, null, null, null, null));
-    batchBytes += chunk.recordsJson().length;
-    if (batchBytes >= MAX_BATCH_BYTES || batch.size() == MAX_BATCH_CHUNKS) {
+    batch.add(new PendingChunk(chunk, sequence));
+    batchBytes += chunk.argumentsJson().length;
+    if (batchBytes >= MAX_BATCH_BYTES || batch.size() == Protocol.MAX_BATCH_WRITES) {
       startBatch();
     }
   }
 
-  /** Returns once every chunk has committed. */
-  void finishUpload() {
+  /** Returns once every chunk has its verdict. */
+  void awaitVerdicts() {
     startBatch();
     awaitBatch();
   }
 
-  /** Returns how many records an earlier run had committed. */
-  long getSkippedRecordCount() {
-    return skippedRecordCount;
-  }
-
   private void startBatch() {
     awaitBatch();
-    List<WriteBody> remaining = batch;
-    long recordCount = batchRecordCount;
-    batchRecordCount = 0;
+    List<PendingChunk> remaining = batch;
     batch = new ArrayList<>();
     batchBytes = 0;
     inFlight =
@@ -100,7 +99,6 @@ final class ChunkUploader implements Consumer<Chunker.Chunk> {
                         + RETRY_TIMEOUT.toSeconds()
                         + " s; run the command again to resume");
               }
-              progress.accept(recordCount);
             },
             Thread.ofPlatform().daemon()::start);
   }
@@ -113,12 +111,13 @@ final class ChunkUploader implements Consumer<Chunker.Chunk> {
     }
   }
 
-  /** Removes the writes that have committed, and returns whether none remains. */
-  private boolean commitWrites(List<WriteBody> remaining) {
+  /** Removes the chunks that have their verdicts, and returns whether none remains. */
+  private boolean commitWrites(List<PendingChunk> remaining) {
     if (remaining.isEmpty()) {
       return true;
     }
-    for (BatchReply.Result result : client.sendBatch(remaining, VERDICT_WAIT).results()) {
+    List<WriteBody> bodies = remaining.stream().map(this::createBody).toList();
+    for (BatchReply.Result result : client.sendBatch(bodies, VERDICT_WAIT).results()) {
       Problem problem = result.error();
       WriteReply reply = result.write();
       if (problem != null && !problem.retrySafe()) {
@@ -127,11 +126,41 @@ final class ChunkUploader implements Consumer<Chunker.Chunk> {
       if (reply == null || !reply.hasVerdict()) {
         return false;
       }
-      if (reply.reason() != null) {
-        throw new CommandException("the import was rejected: " + reply.reason().message());
-      }
-      remaining.removeFirst();
+      reportVerdict(remaining.removeFirst(), reply.reason());
     }
     return true;
+  }
+
+  private void reportVerdict(PendingChunk pending, @Nullable Reason reason) {
+    if (reason == null) {
+      listener.onCommitted(pending.chunk(), pending.sequence() <= decidedSequence);
+    } else if (plan.isCallPerRow()) {
+      listener.onRejected(pending.chunk(), reason);
+    } else {
+      String advice =
+          reason.code().equals("record_changed")
+              ? "; export that record again, or pass --overwrite"
+              : "";
+      throw new CommandException(
+          "the import was rejected: " + TextTable.escapeControls(reason.message()) + advice);
+    }
+  }
+
+  private WriteBody createBody(PendingChunk pending) {
+    JsonNode arguments =
+        JsonNodeFactory.instance.rawValueNode(
+            new RawValue(new String(pending.chunk().argumentsJson(), UTF_8)));
+    List<Long> requires =
+        plan.isCallPerRow() || pending.sequence() == 1 ? null : List.of(pending.sequence() - 1);
+    return new WriteBody(
+        session,
+        pending.sequence(),
+        plan.getProcedure(),
+        arguments,
+        requires,
+        null,
+        null,
+        null,
+        null);
   }
 }

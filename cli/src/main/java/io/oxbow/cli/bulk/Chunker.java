@@ -1,67 +1,111 @@
 package io.oxbow.cli.bulk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.ByteArrayOutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups records into the arguments of {@code put_records} writes. Equal inputs give equal chunks
  * in equal order, which lets a restarted import skip chunks by their number.
  */
-final class Chunker implements Consumer<ImportRecord> {
+final class Chunker {
+  static final String PROCEDURE = "put_records";
+
+  /** The freight rules refuse a booking whose {@code dock/} entry is not stored yet. */
+  private static final String DEPENDENT_KEY_PREFIX = "booking/";
 
   /** Small enough that a chunk does not delay the live writes behind it. */
   private static final int MAX_CHUNK_RECORDS = 1000;
 
+  /** A row with some fields does not show the size of the record that its write must read. */
+  private static final int MAX_CHUNK_PARTIAL_RECORDS = 32;
+
   private static final int MAX_CHUNK_BYTES = 128 << 10;
   private static final int MAX_BUFFERED_BYTES = 64 << 20;
 
-  /** {@code recordsJson} is an object of values by key. */
-  record Chunk(String partition, byte[] recordsJson, int recordCount) {}
+  /** What all records of a chunk have in common. */
+  private record Group(String partition, boolean keepsOtherFields, boolean isDependent) {}
 
+  /** The entries of the two JSON objects, without their braces. */
   private static final class Buffer {
-    private final ByteArrayOutputStream json = new ByteArrayOutputStream();
-
+    private final ByteArrayOutputStream records = new ByteArrayOutputStream();
+    private final ByteArrayOutputStream digests = new ByteArrayOutputStream();
+    private final long lineNumber;
     private int recordCount;
+
+    Buffer(long lineNumber) {
+      this.lineNumber = lineNumber;
+    }
+
+    int getByteCount() {
+      return records.size() + digests.size();
+    }
   }
 
   private final Consumer<Chunk> consumer;
-  private final Map<String, Buffer> buffersByPartition = new LinkedHashMap<>();
+  private final Map<Group, Buffer> buffers = new LinkedHashMap<>();
   private long bufferedBytes;
 
   Chunker(Consumer<Chunk> consumer) {
     this.consumer = consumer;
   }
 
-  @Override
-  public void accept(ImportRecord record) {
-    Buffer buffer = buffersByPartition.computeIfAbsent(record.partition(), _ -> new Buffer());
-    bufferedBytes -= buffer.json.size();
-    buffer.json.write(buffer.recordCount++ == 0 ? '{' : ',');
-    buffer.json.write('"');
-    buffer.json.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(record.key()));
-    buffer.json.write('"');
-    buffer.json.write(':');
-    buffer.json.writeBytes(record.value());
-    bufferedBytes += buffer.json.size();
-    if (buffer.recordCount == MAX_CHUNK_RECORDS || buffer.json.size() >= MAX_CHUNK_BYTES) {
-      buffersByPartition.remove(record.partition());
-      emitChunk(record.partition(), buffer);
+  /** With {@code expectedVersion}, the write is rejected if the stored record has another. */
+  void addRecord(ImportRecord record, @Nullable ExportedVersion expectedVersion) {
+    Group group =
+        new Group(
+            record.partition(),
+            expectedVersion != null && expectedVersion.isPartial(),
+            record.key().startsWith(DEPENDENT_KEY_PREFIX));
+    Buffer buffer = buffers.computeIfAbsent(group, _ -> new Buffer(record.lineNumber()));
+    bufferedBytes -= buffer.getByteCount();
+    appendEntry(buffer.records, record.key(), record.value());
+    if (expectedVersion != null) {
+      String digest = '"' + expectedVersion.recordDigest() + '"';
+      appendEntry(buffer.digests, record.key(), digest.getBytes(UTF_8));
+    }
+    bufferedBytes += buffer.getByteCount();
+    int maxRecordCount = group.keepsOtherFields() ? MAX_CHUNK_PARTIAL_RECORDS : MAX_CHUNK_RECORDS;
+    if (++buffer.recordCount == maxRecordCount || buffer.getByteCount() >= MAX_CHUNK_BYTES) {
+      buffers.remove(group);
+      emitChunk(group, buffer);
     } else if (bufferedBytes >= MAX_BUFFERED_BYTES) {
       flushChunks();
     }
   }
 
   void flushChunks() {
-    buffersByPartition.forEach(this::emitChunk);
-    buffersByPartition.clear();
+    buffers.forEach(this::emitChunk);
+    buffers.clear();
   }
 
-  private void emitChunk(String partition, Buffer buffer) {
-    bufferedBytes -= buffer.json.size();
-    buffer.json.write('}');
-    consumer.accept(new Chunk(partition, buffer.json.toByteArray(), buffer.recordCount));
+  private static void appendEntry(ByteArrayOutputStream entries, String key, byte[] value) {
+    if (entries.size() > 0) {
+      entries.write(',');
+    }
+    entries.write('"');
+    entries.writeBytes(JsonStringEncoder.getInstance().quoteAsUTF8(key));
+    entries.write('"');
+    entries.write(':');
+    entries.writeBytes(value);
+  }
+
+  private void emitChunk(Group group, Buffer buffer) {
+    bufferedBytes -= buffer.getByteCount();
+    String arguments =
+        "{\"partition\":\"%s\",\"records\":{%s},\"expected_digests\":{%s},\"keep_other_fields\":%b}"
+            .formatted(
+                group.partition(),
+                buffer.records.toString(UTF_8),
+                buffer.digests.toString(UTF_8),
+                group.keepsOtherFields());
+    consumer.accept(
+        new Chunk(
+            buffer.lineNumber, buffer.recordCount, arguments.getBytes(UTF_8), group.isDependent()));
   }
 }

@@ -2,17 +2,12 @@ package io.oxbow.cli.bulk;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
-import java.nio.charset.Charset;
-import java.nio.file.Path;
 import java.util.Iterator;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import org.apache.commons.io.ByteOrderMark;
-import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a CSV file's rows, with the line on which each starts. */
@@ -30,26 +25,19 @@ final class CsvRows implements Closeable {
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
 
-  /** A byte order mark overrides {@code encoding}. */
-  CsvRows(Path file, Charset encoding, char delimiter) throws IOException {
-    BOMInputStream input =
-        BOMInputStream.builder()
-            .setPath(file)
-            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
-            .get();
-    Charset charset = input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : encoding;
+  CsvRows(TextFile file, char delimiter) throws IOException {
     parser =
         CSVFormat.RFC4180
             .builder()
             .setDelimiter(delimiter)
             .setIgnoreSurroundingSpaces(delimiter != '\t')
             .get()
-            .parse(new InputStreamReader(input, charset));
+            .parse(file.openReader());
     records = parser.iterator();
   }
 
   /** Returns null at the end of the file. */
-  @Nullable Row readRow() {
+  @Nullable Row readRow() throws IOException {
     long lineNumber = parser.getCurrentLineNumber() + 1;
     try {
       return records.hasNext() ? new Row(lineNumber, records.next().values()) : null;
@@ -58,7 +46,7 @@ final class CsvRows implements Closeable {
         throw new InputException(
             lineNumber, "a quote is not closed, or text follows a closing quote");
       }
-      throw e;
+      throw e.getCause();
     }
   }
 

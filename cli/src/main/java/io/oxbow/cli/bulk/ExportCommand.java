@@ -122,7 +122,8 @@ public final class ExportCommand implements Callable<Integer> {
     if (withBom) {
       writer.write('\uFEFF');
     }
-    RecordWriter records = new RecordWriter(writer, getFormat(), partition, fields);
+    String clusterId = connection.createClient().getStatus().clusterId();
+    RecordWriter records = new RecordWriter(writer, getFormat(), clusterId, partition, fields);
     snapshot.readRecords(records);
     writer.flush();
     return records.getRecordCount();

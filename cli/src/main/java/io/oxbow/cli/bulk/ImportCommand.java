@@ -2,29 +2,23 @@ package io.oxbow.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.oxbow.api.ErrorCode;
-import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
-import io.oxbow.client.RefusedException;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -35,18 +29,11 @@ import picocli.CommandLine.Parameters;
 /** {@code oxbow import}. */
 @Command(
     name = "import",
-    description = "Loads records from CSV or JSON Lines. Run it again to resume.",
+    description = "Loads records or calls from CSV or JSON Lines. Run it again to resume.",
     footer =
         "%nExample: oxbow import stock.csv --partition region-01 --key 'stock/{sku}'"
             + " --type available=integer")
 public final class ImportCommand implements Callable<Integer> {
-  /** Chunks take turns in a session per commit node, since one node parses too slowly. */
-  private static final int SESSION_COUNT = 5;
-
-  private record Summary(long recordCount, long importedCount, double seconds) {}
-
-  private record Checkpoint(String session, long committedSequence) {}
-
   @Parameters(paramLabel = "FILE", description = "A .csv, .tsv or .jsonl file.")
   private Path file;
 
@@ -61,6 +48,23 @@ public final class ImportCommand implements Callable<Integer> {
       paramLabel = "TEMPLATE",
       description = "Such as stock/{sku}. Default: the fields key and value, as exported.")
   private @Nullable String key;
+
+  @Option(
+      names = "--procedure",
+      paramLabel = "NAME",
+      description = "Calls it for each row, with the fields as its arguments.")
+  private @Nullable String procedure;
+
+  @Option(
+      names = "--locale",
+      paramLabel = "TAG",
+      description = "How a CSV file spells numbers, such as en-US or de-DE.")
+  private @Nullable String localeTag;
+
+  @Option(
+      names = "--overwrite",
+      description = "Restores an export's values, also in records that have changed since.")
+  private boolean overwrite;
 
   @Option(
       names = "--type",
@@ -89,142 +93,103 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, NoSuchAlgorithmException {
-    ProgressMeter meter = new ProgressMeter(output);
-    RecordSource source = createSource();
+    checkOptions();
     try {
-      if (dryRun) {
-        printRecords(source);
-      } else {
-        importRecords(source, meter);
-      }
+      return procedure == null ? importRecords() : importCalls(procedure);
     } catch (InputException e) {
       throw new CommandException(file + " " + TextTable.escapeControls(e.getMessage() + ""), e);
     }
-    return ExitCode.OK;
   }
 
-  private RecordSource createSource() {
+  private void checkOptions() {
     if (!Files.isRegularFile(file)) {
       throw new CommandException(
           file + (Files.exists(file) ? " is not a regular file" : " does not exist"));
     }
+    if (procedure != null && (key != null || overwrite)) {
+      throw new CommandException("--procedure excludes --key and --overwrite");
+    }
+    if ((!types.isEmpty() || localeTag != null)
+        && (getFormat() == FileFormat.JSONL || (key == null && procedure == null))) {
+      throw new CommandException(
+          "--type and --locale apply only to a CSV file with --key or --procedure");
+    }
+  }
+
+  private int importRecords() throws IOException, NoSuchAlgorithmException {
     ImportLayout layout =
         new ImportLayout(
-            new KeyTemplate(partition), key == null ? null : new KeyTemplate(key), types, encoding);
+            new KeyTemplate(partition), key == null ? null : new KeyTemplate(key), types, Set.of());
     if (layout.getKeyTemplate().getFieldNames().isEmpty()) {
       throw new CommandException("--key " + key + " names no field, as stock/{sku} does");
     }
-    FileFormat actualFormat = format == null ? FileFormat.fromFileName(file) : format;
-    if (!types.isEmpty() && (actualFormat == FileFormat.JSONL || key == null)) {
-      throw new CommandException("--type applies only to a CSV file with --key");
+    RecordSource source = createSource(layout);
+    if (dryRun) {
+      return printRows(source, InputCheck.checkRecords(source, (_, _) -> {}));
     }
-    return switch (actualFormat) {
-      case CSV -> new CsvSource(file, layout);
-      case JSONL -> new JsonLinesSource(file, layout);
+    OxbowClient client = connection.createClient();
+    return importRows(
+        source,
+        new RecordImportPlan(new CallValidator(client), client.getStatus().clusterId(), overwrite));
+  }
+
+  private int importCalls(String name) throws IOException, NoSuchAlgorithmException {
+    CallImportPlan plan = new CallImportPlan(new CallValidator(connection.createClient()), name);
+    RecordSource source = createSource(plan.createLayout(new KeyTemplate(partition), types));
+    return dryRun
+        ? printRows(source, plan.createChunks(source, _ -> {}))
+        : importRows(source, plan);
+  }
+
+  private FileFormat getFormat() {
+    return format == null ? FileFormat.fromFileName(file) : format;
+  }
+
+  private RecordSource createSource(ImportLayout layout) {
+    Locale locale = localeTag == null ? null : Locale.forLanguageTag(localeTag.replace('_', '-'));
+    if (locale != null
+        && (locale.getLanguage().isEmpty()
+            || Locale.availableLocales().noneMatch(locale::equals))) {
+      throw new CommandException(
+          "--locale " + localeTag + " is not a locale such as en-US or de-DE");
+    }
+    return switch (getFormat()) {
+      case CSV -> new CsvSource(new TextFile(file, encoding), layout, locale);
+      case JSONL -> new JsonLinesSource(new TextFile(file, encoding), layout);
     };
   }
 
-  private void printRecords(RecordSource source) throws IOException {
-    long recordCount = InputCheck.checkRecords(source, _ -> {});
+  private int printRows(RecordSource source, long rowCount) throws IOException {
     source.readRecords(
         record ->
             output
                 .getWriter()
                 .append(record.partition() + "/" + record.key() + "  ")
                 .append(new String(record.value(), UTF_8) + "\n"));
-    output.printResult(recordCount + " records are valid.", new Summary(recordCount, 0, 0));
+    output.printResult(
+        rowCount + " records are valid.", new ImportReport.Summary(rowCount, 0, 0, 0, 0));
+    return ExitCode.OK;
   }
 
-  private void importRecords(RecordSource source, ProgressMeter meter)
+  private int importRows(RecordSource source, ImportPlan plan)
       throws IOException, NoSuchAlgorithmException {
-    ClientOptions options = connection.createOptions();
-    // A wrong address or token should not wait for the check of a large file.
-    new OxbowClient(options).getStatus();
+    ProgressMeter meter = new ProgressMeter(output);
+    RecordSource meteredSource =
+        consumer ->
+            source.readRecords(
+                record -> {
+                  consumer.accept(record);
+                  if (record.lineNumber() % 100_000 == 0) {
+                    meter.reportProgress("Checked %,d lines", record.lineNumber());
+                  }
+                });
     try (ChunkSpool spool = new ChunkSpool()) {
-      Chunker chunker = new Chunker(spool::addChunk);
-      long totalCount =
-          InputCheck.checkRecords(
-              source,
-              record -> {
-                chunker.accept(record);
-                if (record.lineNumber() % 100_000 == 0) {
-                  meter.reportProgress("Checked %,d lines", record.lineNumber());
-                }
-              });
-      chunker.flushChunks();
-      AtomicLong committedCount = new AtomicLong();
-      LongConsumer progress =
-          count ->
-              meter.reportProgress(
-                  "Committed %,d of %,d records", committedCount.addAndGet(count), totalCount);
-      long skippedCount =
-          uploadChunks(options.setFailoverTimeout(Duration.ofSeconds(10)), spool, progress);
-      printSummary(new Summary(totalCount, totalCount - skippedCount, meter.getElapsedSeconds()));
-    }
-  }
-
-  /** Returns how many records an earlier run had committed. Changed records are a new import. */
-  private long uploadChunks(ClientOptions options, ChunkSpool spool, LongConsumer progress)
-      throws IOException {
-    String importId = spool.finishWriting(SESSION_COUNT + " " + runName);
-    Deque<ChunkUploader> uploaders = new ArrayDeque<>();
-    for (int index = 0; index < SESSION_COUNT; index++) {
-      OxbowClient client = new OxbowClient(options.rotateNodes());
-      Checkpoint checkpoint = findCheckpoint(client, importId + "-" + index);
-      uploaders.add(
-          new ChunkUploader(
-              client, checkpoint.session(), checkpoint.committedSequence(), progress));
-    }
-    spool.readChunks(
-        chunk -> {
-          uploaders.element().accept(chunk);
-          uploaders.add(uploaders.remove());
-        });
-    uploaders.forEach(ChunkUploader::finishUpload);
-    return uploaders.stream().mapToLong(ChunkUploader::getSkippedRecordCount).sum();
-  }
-
-  private void printSummary(Summary summary) {
-    long skippedCount = summary.recordCount() - summary.importedCount();
-    String text =
-        String.format(
-            Locale.ROOT,
-            "Imported %,d records in %.1f s.",
-            summary.importedCount(),
-            summary.seconds());
-    if (skippedCount > 0) {
-      text +=
-          String.format(
-              Locale.ROOT,
-              " An earlier run had imported %,d; to load them again, pass --run with a new name.",
-              skippedCount);
-    }
-    output.printResult(text, summary);
-  }
-
-  /** A rejected chunk ends its session for good, so the next attempt starts another. */
-  private static Checkpoint findCheckpoint(OxbowClient client, String importId) {
-    for (int attempt = 1; ; attempt++) {
-      String session = "import-" + importId + "-" + attempt;
-      long sequence = client.getSessionState(session).verdictSequence();
-      if (sequence == 0 || !isRejected(client, session, sequence)) {
-        return new Checkpoint(session, sequence);
-      }
-    }
-  }
-
-  private static boolean isRejected(OxbowClient client, String session, long sequence) {
-    try {
-      return client
-          .getWrite(session, sequence, Duration.ZERO)
-          .filter(reply -> reply.status() == WriteReply.Status.REJECTED)
-          .isPresent();
-    } catch (RefusedException e) {
-      if (e.hasCode(ErrorCode.EXPIRED)) {
-        throw new CommandException(
-            "this file was imported too long ago to resume; pass --run with a new name", e);
-      }
-      throw e;
+      ImportReport report =
+          new ImportReport(output, meter, plan.createChunks(meteredSource, spool::addChunk));
+      ClientOptions options = connection.createOptions().setFailoverTimeout(Duration.ofSeconds(10));
+      ImportUpload.uploadChunks(options, plan, spool, runName, report);
+      report.printSummary();
+      return report.hasRejections() ? ExitCode.SOFTWARE : ExitCode.OK;
     }
   }
 }

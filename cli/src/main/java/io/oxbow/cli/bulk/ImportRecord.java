@@ -1,8 +1,17 @@
 package io.oxbow.cli.bulk;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * One record of an input file.
+ * One row of an input file: a record, or the arguments of a call.
  *
+ * @param key empty for a call
  * @param value a JSON object in UTF-8
+ * @param exportedVersion null unless {@code export} wrote the row
  */
-record ImportRecord(long lineNumber, String partition, String key, byte[] value) {}
+record ImportRecord(
+    long lineNumber,
+    String partition,
+    String key,
+    byte[] value,
+    @Nullable ExportedVersion exportedVersion) {}

@@ -2,14 +2,17 @@ package io.oxbow.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.oxbow.engine.PutRecords;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.MalformedDataException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
@@ -21,10 +24,10 @@ final class InputCheck {
   private InputCheck() {}
 
   /**
-   * Passes each valid record to {@code consumer}, and returns their number. It needs 16 bytes of
-   * memory for each, to find duplicates.
+   * Passes each valid record and its canonical value to {@code consumer}, and returns their number.
+   * It needs 16 bytes of memory for each, to find duplicates.
    */
-  static long checkRecords(RecordSource source, Consumer<ImportRecord> consumer)
+  static long checkRecords(RecordSource source, BiConsumer<ImportRecord, byte[]> consumer)
       throws IOException {
     LongStream.Builder hashes = LongStream.builder();
     Set<String> validPartitions = new HashSet<>();
@@ -35,9 +38,10 @@ final class InputCheck {
           if (validPartitions.add(record.partition())) {
             checkPartition(record);
           }
-          checkKeyAndValue(record);
+          byte[] value = encodeValue(record);
+          checkKeyAndValue(record, value);
           hashes.add(hashAddress(record));
-          consumer.accept(record);
+          consumer.accept(record, value);
         });
     long[] sortedHashes = hashes.build().toArray();
     Arrays.parallelSort(sortedHashes);
@@ -61,15 +65,26 @@ final class InputCheck {
     }
   }
 
-  private static void checkKeyAndValue(ImportRecord record) {
-    if (record.key().getBytes(UTF_8).length > RecordKey.MAX_KEY_BYTES
-        || hasControlCharacter(record.key())) {
+  /** Returns the row's value in the server's encoding, which has the server's limits. */
+  static byte[] encodeValue(ImportRecord record) {
+    try {
+      return Values.fromJson(new String(record.value(), UTF_8));
+    } catch (MalformedDataException e) {
+      throw new InputException(record.lineNumber(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void checkKeyAndValue(ImportRecord record, byte[] value) {
+    if (record.exportedVersion() == null && hasInvalidCharacter(record.key())) {
       throw new InputException(
-          record.lineNumber(),
-          "the key has a control character or more than " + RecordKey.MAX_KEY_BYTES + " bytes");
+          record.lineNumber(), "the key has a control character or an unpaired surrogate");
     }
     if (record.value()[0] != '{') {
       throw new InputException(record.lineNumber(), "value is missing or is not a JSON object");
+    }
+    String problem = PutRecords.findProblem(record.key(), value);
+    if (problem != null) {
+      throw new InputException(record.lineNumber(), "the record " + problem);
     }
     if (record.value().length > MAX_RECORD_BYTES) {
       throw new InputException(
@@ -79,13 +94,10 @@ final class InputCheck {
     }
   }
 
-  private static boolean hasControlCharacter(String text) {
-    for (int index = 0; index < text.length(); index++) {
-      if (Character.isISOControl(text.charAt(index))) {
-        return true;
-      }
-    }
-    return false;
+  private static boolean hasInvalidCharacter(String text) {
+    return text.codePoints()
+        .anyMatch(
+            code -> Character.isISOControl(code) || Character.getType(code) == Character.SURROGATE);
   }
 
   /** Equal hashes are only candidates, so a second pass compares their keys. */

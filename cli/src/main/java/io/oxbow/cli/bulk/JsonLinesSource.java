@@ -6,23 +6,19 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.oxbow.cli.JsonInput;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads records from a file with one JSON object on each line. */
 final class JsonLinesSource implements RecordSource {
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
-
   private record Line(long number, int length, ObjectNode row) {}
 
-  private final Path file;
+  private final TextFile file;
   private final ImportLayout layout;
   private final List<String> addressFields;
 
-  JsonLinesSource(Path file, ImportLayout layout) {
+  JsonLinesSource(TextFile file, ImportLayout layout) {
     this.file = file;
     this.layout = layout;
     this.addressFields = layout.listAddressFields();
@@ -37,17 +33,20 @@ final class JsonLinesSource implements RecordSource {
   }
 
   private void parseLines(Consumer<Line> sink) throws IOException {
-    try (BufferedReader reader =
-        new BufferedReader(new InputStreamReader(Files.newInputStream(file), layout.encoding()))) {
+    try (BufferedReader reader = new BufferedReader(file.openReader())) {
       long lineNumber = 0;
       for (String line = reader.readLine(); line != null; line = reader.readLine()) {
         lineNumber++;
-        layout.checkDecoded(lineNumber, line);
-        String text = line.startsWith(BYTE_ORDER_MARK) ? line.substring(1) : line;
-        if (!text.isBlank()) {
-          sink.accept(new Line(lineNumber, text.length(), parseLine(lineNumber, text)));
+        if (!line.isBlank()) {
+          sink.accept(
+              new Line(
+                  lineNumber,
+                  line.length(),
+                  parseLine(lineNumber, SpreadsheetText.trimCell(line))));
         }
       }
+    } catch (CharacterCodingException _) {
+      throw file.createDecodingError();
     }
   }
 
@@ -69,9 +68,13 @@ final class JsonLinesSource implements RecordSource {
         layout.partition().expandFields(lineNumber, field -> getText(lineNumber, row, field));
     String key =
         layout.getKeyTemplate().expandFields(lineNumber, field -> getText(lineNumber, row, field));
+    ExportedVersion version =
+        ExportedVersion.parseText(lineNumber, getText(lineNumber, row, ExportedVersion.FIELD_NAME));
+    row.remove(ExportedVersion.FIELD_NAME);
     JsonNode value =
         layout.key() == null ? row.get(ImportLayout.EXPORTED_VALUE) : row.remove(addressFields);
-    return new ImportRecord(lineNumber, partition, key, JsonInput.MAPPER.writeValueAsBytes(value));
+    return new ImportRecord(
+        lineNumber, partition, key, JsonInput.MAPPER.writeValueAsBytes(value), version);
   }
 
   private static String getText(long lineNumber, ObjectNode row, String field) {

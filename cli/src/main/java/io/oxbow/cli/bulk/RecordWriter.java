@@ -4,17 +4,21 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import io.oxbow.cli.JsonInput;
+import io.oxbow.engine.value.MapValues;
+import io.oxbow.engine.value.Values;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.commons.csv.CSVFormat;
 
 /** Writes a partition's records in an export format. The caller flushes and closes the writer. */
 final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
   private final Writer writer;
+  private final String clusterId;
   private final String partition;
   private final List<String> fields;
   private final FileFormat format;
@@ -23,9 +27,11 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
   private long recordCount;
 
   /** A CSV file has a column for each of {@code fields}, or without any, one of JSON values. */
-  RecordWriter(Writer writer, FileFormat format, String partition, List<String> fields)
+  RecordWriter(
+      Writer writer, FileFormat format, String clusterId, String partition, List<String> fields)
       throws IOException {
     this.writer = writer;
+    this.clusterId = clusterId;
     this.partition = partition;
     this.fields = fields;
     this.format = format;
@@ -37,6 +43,7 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
     if (format == FileFormat.CSV) {
       List<String> header = new ArrayList<>(List.of("partition", "key"));
       header.addAll(fields.isEmpty() ? List.of(ImportLayout.EXPORTED_VALUE) : fields);
+      header.add(ExportedVersion.FIELD_NAME);
       CSVFormat.RFC4180.printRecord(
           writer, header.stream().map(SpreadsheetText::protectText).toArray());
     }
@@ -65,6 +72,7 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
     generator.writeStringField("key", entry.key());
     generator.writeFieldName(ImportLayout.EXPORTED_VALUE);
     entry.value().serialize(generator, serializers);
+    generator.writeStringField(ExportedVersion.FIELD_NAME, formatVersion(entry));
     generator.writeEndObject();
     generator.writeRaw('\n');
     generator.flush();
@@ -85,6 +93,19 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
         row.add(value.isNull() || value.isMissingNode() ? "" : value.toString());
       }
     }
+    row.add(formatVersion(entry));
     return row;
+  }
+
+  private String formatVersion(PartitionSnapshot.Entry entry) {
+    byte[] record = Values.fromJson(entry.value().toString());
+    byte[] row = record;
+    if (!fields.isEmpty()) {
+      Map<String, byte[]> values = MapValues.splitMap(record);
+      values.keySet().retainAll(fields);
+      fields.forEach(field -> values.putIfAbsent(field, Values.fromJava(null)));
+      row = MapValues.joinMap(values);
+    }
+    return ExportedVersion.create(clusterId, partition, entry.key(), record, row).formatText();
   }
 }

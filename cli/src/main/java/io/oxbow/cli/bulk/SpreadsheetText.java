@@ -17,6 +17,28 @@ final class SpreadsheetText {
     return INTERPRETED.matcher(text).matches() ? "'" + text : text;
   }
 
+  /**
+   * Also trims no-break spaces, which spreadsheets keep from pasted text, and the byte order marks
+   * of concatenated files.
+   */
+  static String trimCell(String cell) {
+    int start = 0;
+    int end = cell.length();
+    while (start < end && isSpace(cell.charAt(start))) {
+      start++;
+    }
+    while (end > start && isSpace(cell.charAt(end - 1))) {
+      end--;
+    }
+    return cell.substring(start, end);
+  }
+
+  private static boolean isSpace(char character) {
+    return Character.isWhitespace(character)
+        || Character.isSpaceChar(character)
+        || character == '\uFEFF';
+  }
+
   /** The inverse of {@link #protectText}. */
   static String unprotectText(String cell) {
     return cell.startsWith("'") && INTERPRETED.matcher(cell.substring(1)).matches()

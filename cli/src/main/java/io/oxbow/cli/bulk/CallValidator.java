@@ -1,0 +1,62 @@
+package io.oxbow.cli.bulk;
+
+import io.oxbow.cli.CommandException;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.View;
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ProcedureRecord;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.WriteValidator;
+import io.oxbow.engine.procedure.ParameterList;
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
+
+/**
+ * Checks calls before they are sent, with a commit node's own validator and a copy of its catalog.
+ * Owned by one thread.
+ */
+final class CallValidator {
+  private static final Caller CALLER = new Caller("import", "import", Role.ADMIN, Caller.ANY_SITE);
+
+  private final WriteValidator validator = new WriteValidator();
+  private final Catalog catalog;
+
+  CallValidator(OxbowClient client) {
+    Catalog.Builder builder = Catalog.EMPTY.toBuilder();
+    client
+        .scanRecords(Catalog.SYSTEM_PARTITION, "", View.LATEST)
+        .forEach(
+            record ->
+                builder.applyRecord(
+                    RecordKey.of(Catalog.SYSTEM_PARTITION, record.key()),
+                    record.version(),
+                    Values.fromJson(record.value().toString())));
+    catalog = builder.build();
+  }
+
+  ParameterList getParameters(String procedure) {
+    ProcedureRecord record = catalog.getProcedure(procedure, WriteRequest.LATEST_VERSION);
+    if (record == null) {
+      throw new CommandException("--procedure " + procedure + " is not registered");
+    }
+    return new ParameterList(
+        ValueNode.decode("definition", record.definition()).getField("parameters"));
+  }
+
+  /**
+   * Throws {@link InputException} if a commit node would refuse the canonical {@code arguments}.
+   */
+  void checkCall(long lineNumber, String procedure, byte[] arguments) {
+    try {
+      WriteRequest request = WriteRequest.createCall("import", 1, procedure, arguments);
+      validator.validate(
+          catalog, request, CALLER, Catalog.HEADQUARTERS, System.currentTimeMillis());
+    } catch (WriteRefusedException e) {
+      throw new InputException(lineNumber, String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.oxbow.cli.bulk;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.WriteReply;
+import io.oxbow.cli.CommandException;
+import io.oxbow.client.ClientOptions;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.RefusedException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Sends an import's chunks in sessions that are named after their content, so that it resumes. */
+final class ImportUpload {
+  /** Records take turns in a session per commit node, since one node parses too slowly. */
+  private static final int RECORD_SESSION_COUNT = 5;
+
+  private record Checkpoint(String session, long decidedSequence) {}
+
+  private ImportUpload() {}
+
+  /** Returns once every chunk has its verdict. Changed chunks are a new import. */
+  static void uploadChunks(
+      ClientOptions options,
+      ImportPlan plan,
+      ChunkSpool spool,
+      String runName,
+      ChunkUploader.Listener listener)
+      throws IOException {
+    int sessionCount = plan.isCallPerRow() ? 1 : RECORD_SESSION_COUNT;
+    String importId = spool.finishWriting(plan.getProcedure() + " " + runName);
+    Deque<ChunkUploader> uploaders = new ArrayDeque<>();
+    for (int index = 0; index < sessionCount; index++) {
+      OxbowClient client = new OxbowClient(options.rotateNodes());
+      Checkpoint checkpoint = findCheckpoint(client, plan, importId + "-" + index);
+      uploaders.add(
+          new ChunkUploader(
+              client, plan, checkpoint.session(), checkpoint.decidedSequence(), listener));
+    }
+    for (boolean isDependent : new boolean[] {false, true}) {
+      spool.readChunks(
+          chunk -> {
+            if (chunk.isDependent() == isDependent) {
+              uploaders.element().addChunk(chunk);
+              uploaders.add(uploaders.remove());
+            }
+          });
+      uploaders.forEach(ChunkUploader::awaitVerdicts);
+    }
+  }
+
+  /** A rejected chunk of records ends its session for good, so the next attempt starts another. */
+  private static Checkpoint findCheckpoint(OxbowClient client, ImportPlan plan, String importId) {
+    for (int attempt = 1; ; attempt++) {
+      String session = "import-" + importId + "-" + attempt;
+      long sequence = client.getSessionState(session).verdictSequence();
+      if (sequence == 0 || !isRejected(client, session, sequence) || plan.isCallPerRow()) {
+        return new Checkpoint(session, sequence);
+      }
+    }
+  }
+
+  private static boolean isRejected(OxbowClient client, String session, long sequence) {
+    try {
+      return client
+          .getWrite(session, sequence, Duration.ZERO)
+          .filter(reply -> reply.status() == WriteReply.Status.REJECTED)
+          .isPresent();
+    } catch (RefusedException e) {
+      if (e.hasCode(ErrorCode.EXPIRED)) {
+        throw new CommandException(
+            "this file was imported too long ago to resume; pass --run with a new name", e);
+      }
+      throw e;
+    }
+  }
+}

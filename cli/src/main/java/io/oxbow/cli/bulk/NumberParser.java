@@ -1,0 +1,63 @@
+package io.oxbow.cli.bulk;
+
+import java.math.BigDecimal;
+import java.text.DecimalFormat;
+import java.text.NumberFormat;
+import java.text.ParsePosition;
+import java.util.List;
+import java.util.Locale;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads numbers as spreadsheets spell them. Owned by one thread. */
+final class NumberParser {
+  /** Between them, they have each pair of decimal and grouping separators in common use. */
+  private static final List<Locale> CANDIDATE_LOCALES =
+      List.of(Locale.US, Locale.GERMANY, Locale.FRANCE, Locale.of("de", "CH"));
+
+  private static final Pattern LEADING_ZERO = Pattern.compile("-?0");
+
+  private final List<DecimalFormat> formats;
+
+  /** Without a {@code locale}, a cell may have a meaning in each of several. */
+  NumberParser(@Nullable Locale locale) {
+    formats =
+        (locale == null ? CANDIDATE_LOCALES : List.of(locale))
+            .stream().map(NumberParser::createFormat).toList();
+  }
+
+  /** Returns each value that {@code cell} may mean: none for text, and two if it is ambiguous. */
+  SortedSet<BigDecimal> parseCandidates(String cell) {
+    String text = cell.startsWith("+") ? cell.substring(1) : cell;
+    SortedSet<BigDecimal> candidates = new TreeSet<>();
+    for (DecimalFormat format : formats) {
+      // The separator of 0.125 cannot be a grouping separator.
+      format.setGroupingUsed(!LEADING_ZERO.matcher(text).lookingAt());
+      ParsePosition position = new ParsePosition(0);
+      if (format.parse(localizeSymbols(text, format), position) instanceof BigDecimal number
+          && position.getIndex() == text.length()) {
+        candidates.add(number);
+      }
+    }
+    return candidates;
+  }
+
+  /** Locale data has typographic spaces, apostrophes and minus signs, which keyboards lack. */
+  private static String localizeSymbols(String text, DecimalFormat format) {
+    char grouping = format.getDecimalFormatSymbols().getGroupingSeparator();
+    String localized =
+        text.replace('-', format.getDecimalFormatSymbols().getMinusSign()).replace('\'', '\u2019');
+    return Character.isSpaceChar(grouping)
+        ? localized.replace(' ', grouping).replace('\u00A0', grouping).replace('\u202F', grouping)
+        : localized;
+  }
+
+  private static DecimalFormat createFormat(Locale locale) {
+    DecimalFormat format = (DecimalFormat) NumberFormat.getNumberInstance(locale);
+    format.setParseBigDecimal(true);
+    format.setStrict(true);
+    return format;
+  }
+}

@@ -1,0 +1,54 @@
+package io.oxbow.cli.bulk;
+
+import io.oxbow.engine.value.Values;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Stores each row as a record. A row that returns to the record from which it was exported is sent
+ * only if the user edited it, and applies only if nobody else has changed that record.
+ *
+ * @param overwrite whether to ignore the exported versions
+ */
+record RecordImportPlan(CallValidator validator, String clusterId, boolean overwrite)
+    implements ImportPlan {
+  @Override
+  public String getProcedure() {
+    return Chunker.PROCEDURE;
+  }
+
+  @Override
+  public boolean isCallPerRow() {
+    return false;
+  }
+
+  @Override
+  public long createChunks(RecordSource source, Consumer<Chunk> sink) throws IOException {
+    Chunker chunker = new Chunker(sink);
+    Set<String> checkedPartitions = new HashSet<>();
+    long rowCount =
+        InputCheck.checkRecords(
+            source,
+            (record, canonicalValue) -> {
+              if (checkedPartitions.add(record.partition())) {
+                validator.checkCall(
+                    record.lineNumber(),
+                    Chunker.PROCEDURE,
+                    Values.fromJava(Map.of("partition", record.partition(), "records", Map.of())));
+              }
+              ExportedVersion version = record.exportedVersion();
+              if (overwrite
+                  || version == null
+                  || !version.hasAddress(clusterId, record.partition(), record.key())) {
+                chunker.addRecord(record, null);
+              } else if (version.isEdited(canonicalValue)) {
+                chunker.addRecord(record, version);
+              }
+            });
+    chunker.flushChunks();
+    return rowCount;
+  }
+}

@@ -13,6 +13,8 @@ public enum ErrorCode {
   UNAUTHORIZED(401, false),
   /** The caller's role or site lacks the right. */
   FORBIDDEN(403, false),
+  /** The write pins a procedure version that was superseded and is not kept open. */
+  VERSION_CLOSED(403, false),
   NOT_FOUND(404, false),
   METHOD_NOT_ALLOWED(405, false),
   /** The node lacks the session's previous write. Resend from {@code expected_sequence}. */

@@ -72,7 +72,7 @@ final class ScriptedSite {
     position =
         Position.newBuilder()
             .setHistoryId(TestGroup.HISTORY_ID)
-            .setSubscriptionVersion(site.version())
+            .setSubscriptionVersion(site.history().subscriptionVersion())
             .addAllPartitions(site.getHeldPartitions())
             .build();
     installState("hq-1");

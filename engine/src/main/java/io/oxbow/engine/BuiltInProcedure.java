@@ -80,10 +80,14 @@ abstract class BuiltInProcedure {
               new PutRecords(),
               new RecordProcedures.ClearException(),
               new CatalogProcedures.RegisterProcedure(),
-              new CatalogProcedures.PutSite(),
-              new CatalogProcedures.RemoveSite(),
-              new CatalogProcedures.SetRevocation("revoke", true),
-              new CatalogProcedures.SetRevocation("reinstate", false))) {
+              new CatalogProcedures.SetVersionState("open_procedure_version", true),
+              new CatalogProcedures.SetVersionState("close_procedure_version", false),
+              new CatalogProcedures.Revoke(),
+              new CatalogProcedures.Reinstate(),
+              new TopologyProcedures.ApplyTopology(),
+              new TopologyProcedures.PutSite(),
+              new TopologyProcedures.RemoveSite(),
+              new Seal.MarkApplied())) {
         procedures.put(procedure.name, procedure);
       }
       return new NameIndex<>(procedures);

@@ -1,15 +1,30 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.value.ValueNode;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The decoded {@code _system} partition: sites, procedure versions and revocations. Immutable and
- * thread-safe. Its records are {@code site/NAME}, {@code procedure/NAME/VERSION}, {@code
- * revocation/credential/ID} and {@code revocation/principal/NAME}.
+ * The decoded {@code _system} partition. Immutable and thread-safe. Its records are:
+ *
+ * <ul>
+ *   <li>{@code topology}: a {@link TopologyRecord}.
+ *   <li>{@code site/NAME} and {@code retired_site/NAME}: a {@link SiteRecord}.
+ *   <li>{@code procedure/NAME/VERSION}: a {@link ProcedureRecord}.
+ *   <li>{@code procedure_state/NAME/VERSION}: the {@link VersionState} of a superseded version.
+ *   <li>{@code revocation/credential/ID} and {@code revocation/principal/NAME}: a {@link
+ *       Revocation}.
+ * </ul>
  */
 public final class Catalog {
   public static final String SYSTEM_PARTITION = "_system";
@@ -17,7 +32,19 @@ public final class Catalog {
   /** The site and replica set of the commit nodes. It has no record and may use any partition. */
   public static final String HEADQUARTERS = "hq";
 
+  /** A node's principal is this prefix and its name. */
+  public static final String NODE_PRINCIPAL_PREFIX = "node:";
+
+  /** The code of the refusal, the rejection and the exception cause for a closed version. */
+  static final String VERSION_CLOSED = "version_closed";
+
+  /** In a record's value, the CSN of the write that stored it, which that write cannot know. */
+  static final long OWN_CSN = -1;
+
+  static final String TOPOLOGY_KEY = "topology";
   static final String SITE_PREFIX = "site/";
+  static final String RETIRED_SITE_PREFIX = "retired_site/";
+  static final String VERSION_STATE_PREFIX = "procedure_state/";
   static final String PROCEDURE_PREFIX = "procedure/";
   static final String REVOKED_CREDENTIAL_PREFIX = "revocation/credential/";
   static final String REVOKED_PRINCIPAL_PREFIX = "revocation/principal/";
@@ -30,8 +57,16 @@ public final class Catalog {
   private final List<SiteRecord> sites;
   private final NameIndex<SiteRecord> sitesByName;
   private final NameIndex<NavigableMap<Integer, ProcedureRecord>> procedureVersions;
-  private final NameIndex<Boolean> revokedCredentials;
-  private final NameIndex<Boolean> revokedPrincipals;
+  private final List<ProcedureRecord> latestProcedures;
+  private final NameIndex<VersionState[]> supersededVersions;
+  private final NameIndex<Revocation> revokedCredentials;
+  private final NameIndex<Revocation> revokedPrincipals;
+  private final Map<String, List<SiteRecord>> sitesByReplicaSet;
+  private final Map<String, String> sitesByNode = new HashMap<>();
+  private final Set<String> partitions = new HashSet<>();
+
+  /** The last CSN that revoked a credential or closed a procedure version, or 0. */
+  private final long fleetCutoffCsn;
 
   private Catalog(Builder records) {
     this.records = records;
@@ -44,8 +79,48 @@ public final class Catalog {
           .put(procedure.version(), procedure);
     }
     procedureVersions = new NameIndex<>(versions);
+    latestProcedures = versions.values().stream().map(each -> each.lastEntry().getValue()).toList();
     revokedCredentials = new NameIndex<>(records.revokedCredentials);
     revokedPrincipals = new NameIndex<>(records.revokedPrincipals);
+    Map<String, VersionState[]> states = records.collectVersionStates(versions);
+    supersededVersions = new NameIndex<>(states);
+    fleetCutoffCsn =
+        LongStream.concat(
+                states.values().stream()
+                    .flatMap(Arrays::stream)
+                    .filter(state -> !state.isOpen())
+                    .mapToLong(VersionState::cutoffCsn),
+                Stream.concat(
+                        records.revokedCredentials.values().stream(),
+                        records.revokedPrincipals.values().stream())
+                    .mapToLong(Revocation::cutoffCsn))
+            .max()
+            .orElse(0);
+    sitesByReplicaSet =
+        sites.stream()
+            .collect(
+                Collectors.groupingBy(SiteRecord::replicaSet, Collectors.toUnmodifiableList()));
+    for (SiteRecord site : sites) {
+      indexNodes(site);
+      partitions.addAll(site.subscriptions().getNames());
+      partitions.addAll(site.writablePartitions().getNames());
+    }
+    records.retiredSites.values().forEach(this::indexNodes);
+  }
+
+  private void indexNodes(SiteRecord site) {
+    site.nodes().forEach(node -> sitesByNode.put(node, site.name()));
+    site.history().removedNodes().forEach(node -> sitesByNode.put(node, site.name()));
+  }
+
+  static RecordKey createKey(String name) {
+    return RecordKey.of(SYSTEM_PARTITION, name);
+  }
+
+  /** Reads a CSN from the value of a record that was written at {@code version}. */
+  static long decodeCsn(ValueNode field, long version) {
+    long csn = field.getLong(OWN_CSN, Long.MAX_VALUE);
+    return csn == OWN_CSN ? version : csn;
   }
 
   /** Returns the name of the internal partition that {@code replicaSet} holds. */
@@ -87,7 +162,71 @@ public final class Catalog {
 
   /** Returns the sites of {@code replicaSet}, ordered by name. */
   public List<SiteRecord> getReplicaSetMembers(String replicaSet) {
-    return sites.stream().filter(site -> site.replicaSet().equals(replicaSet)).toList();
+    return sitesByReplicaSet.getOrDefault(replicaSet, List.of());
+  }
+
+  /** Returns the last entry of a site that was retired, and otherwise null. */
+  public @Nullable SiteRecord getRetiredSite(String name) {
+    return records.retiredSites.get(name);
+  }
+
+  /** Returns whether {@code replicaSet} had sites, and all of them were retired. */
+  public boolean isReplicaSetRetired(String replicaSet) {
+    return getReplicaSetMembers(replicaSet).isEmpty()
+        && records.retiredSites.values().stream()
+            .anyMatch(site -> site.replicaSet().equals(replicaSet));
+  }
+
+  /** Returns the site, retired or not, that has or had the node {@code nodeName}, or null. */
+  public @Nullable String findSiteOfNode(String nodeName) {
+    return sitesByNode.get(nodeName);
+  }
+
+  /** Returns whether some site subscribes to {@code partition} or may write it. */
+  public boolean hasPartition(String partition) {
+    return partitions.contains(partition);
+  }
+
+  /** Returns the revision from which a topology file must have been edited; 0 before the first. */
+  public long getTopologyRevision() {
+    return records.topology.revision();
+  }
+
+  public Restores getRestores() {
+    return records.restores;
+  }
+
+  /** Returns the latest version of each procedure, ordered by name. */
+  public List<ProcedureRecord> getLatestProcedures() {
+    return latestProcedures;
+  }
+
+  TopologyRecord getTopology() {
+    return records.topology;
+  }
+
+  /** Returns a CSN since which the subscriptions of {@code replicaSet} have not changed. */
+  public long getSubscriptionVersion(String replicaSet) {
+    long version = Long.MAX_VALUE;
+    for (SiteRecord site : getReplicaSetMembers(replicaSet)) {
+      version = Math.min(version, site.history().subscriptionVersion());
+    }
+    return version;
+  }
+
+  /**
+   * Returns the CSN past which {@code replicaSet} has to be {@linkplain Seal sealed}: the last that
+   * took a permission away from one of its sites. It is 0 if none did.
+   */
+  public long getRequestedSealCsn(String replicaSet) {
+    long requestedCsn = 0;
+    for (SiteRecord site : getReplicaSetMembers(replicaSet)) {
+      long cutoffCsn = Math.max(fleetCutoffCsn, site.history().getCutoffCsn());
+      if (cutoffCsn > site.history().registrationCsn()) {
+        requestedCsn = Math.max(requestedCsn, cutoffCsn);
+      }
+    }
+    return requestedCsn;
   }
 
   /** Returns {@link SiteRecord#getHeldPartitions}, or an empty list for an unknown site. */
@@ -120,16 +259,40 @@ public final class Catalog {
     return versions == null ? null : versions.get(write.getProcedureVersion());
   }
 
+  /** Returns whether nodes accept new writes for a registered version of a procedure. */
+  public boolean isVersionOpen(String name, int version) {
+    return selectState(supersededVersions.get(name), version).isOpen();
+  }
+
+  VersionState getVersionState(Write write) {
+    return selectState(
+        supersededVersions.get(write.getBuffer(), write.procedureStart, write.procedureEnd),
+        write.getProcedureVersion());
+  }
+
+  private static VersionState selectState(VersionState @Nullable [] superseded, int version) {
+    return superseded == null || version < 1 || version > superseded.length
+        ? VersionState.OPEN
+        : superseded[version - 1];
+  }
+
   public boolean isRevoked(Caller caller) {
     return records.revokedCredentials.containsKey(caller.credentialId())
         || records.revokedPrincipals.containsKey(caller.principal());
   }
 
-  /** Returns whether the credential or the principal of {@code write} is revoked. */
-  public boolean isRevoked(Write write) {
-    byte[] buffer = write.getBuffer();
-    return revokedCredentials.get(buffer, write.credentialStart, write.credentialEnd) != null
-        || revokedPrincipals.get(buffer, write.principalStart, write.principalEnd) != null;
+  @Nullable Revocation findCredentialRevocation(Write write) {
+    return revokedCredentials.get(write.getBuffer(), write.credentialStart, write.credentialEnd);
+  }
+
+  @Nullable Revocation findPrincipalRevocation(Write write) {
+    return revokedPrincipals.get(write.getBuffer(), write.principalStart, write.principalEnd);
+  }
+
+  @Nullable Revocation findRevocation(String recordName) {
+    return recordName.startsWith(REVOKED_PRINCIPAL_PREFIX)
+        ? revokedPrincipals.get(recordName.substring(REVOKED_PRINCIPAL_PREFIX.length()))
+        : revokedCredentials.get(recordName.substring(REVOKED_CREDENTIAL_PREFIX.length()));
   }
 
   /** Returns the site that accepted {@code write}, like {@link #getSite} but with no allocation. */
@@ -141,8 +304,13 @@ public final class Catalog {
   public static final class Builder {
     private final Map<String, SiteRecord> sites = new TreeMap<>();
     private final Map<String, ProcedureRecord> procedures = new TreeMap<>();
-    private final Map<String, Boolean> revokedCredentials = new TreeMap<>();
-    private final Map<String, Boolean> revokedPrincipals = new TreeMap<>();
+    private final Map<String, SiteRecord> retiredSites = new TreeMap<>();
+    private final Map<String, Long> procedureCsns = new TreeMap<>();
+    private final Map<String, VersionState> versionStates = new TreeMap<>();
+    private final Map<String, Revocation> revokedCredentials = new TreeMap<>();
+    private final Map<String, Revocation> revokedPrincipals = new TreeMap<>();
+    private TopologyRecord topology = TopologyRecord.EMPTY;
+    private Restores restores = Restores.NONE;
 
     private Builder() {}
 
@@ -160,10 +328,38 @@ public final class Catalog {
             name,
             PROCEDURE_PREFIX,
             value == null ? null : ProcedureRecord.decode(value));
+        update(procedureCsns, name, PROCEDURE_PREFIX, value == null ? null : version);
+      } else if (name.startsWith(VERSION_STATE_PREFIX)) {
+        update(
+            versionStates,
+            name,
+            VERSION_STATE_PREFIX,
+            value == null ? null : VersionState.decode(value, version));
+      } else if (name.startsWith(RETIRED_SITE_PREFIX)) {
+        update(
+            retiredSites,
+            name,
+            RETIRED_SITE_PREFIX,
+            value == null ? null : SiteRecord.decode(value, version));
+      } else if (name.startsWith(RestoreRecord.KEY_PREFIX) && value != null) {
+        restores = restores.withRecord(value);
+      } else if (name.equals(TOPOLOGY_KEY)) {
+        topology =
+            value == null
+                ? TopologyRecord.EMPTY
+                : TopologyRecord.decode(ValueNode.decode(TOPOLOGY_KEY, value));
       } else if (name.startsWith(REVOKED_CREDENTIAL_PREFIX)) {
-        update(revokedCredentials, name, REVOKED_CREDENTIAL_PREFIX, value == null ? null : true);
+        update(
+            revokedCredentials,
+            name,
+            REVOKED_CREDENTIAL_PREFIX,
+            value == null ? null : Revocation.decode(value, version));
       } else if (name.startsWith(REVOKED_PRINCIPAL_PREFIX)) {
-        update(revokedPrincipals, name, REVOKED_PRINCIPAL_PREFIX, value == null ? null : true);
+        update(
+            revokedPrincipals,
+            name,
+            REVOKED_PRINCIPAL_PREFIX,
+            value == null ? null : Revocation.decode(value, version));
       }
     }
 
@@ -171,10 +367,37 @@ public final class Catalog {
       return new Catalog(copy());
     }
 
+    /** Returns the states of each procedure's superseded versions, from version 1. */
+    private Map<String, VersionState[]> collectVersionStates(
+        Map<String, NavigableMap<Integer, ProcedureRecord>> versionsByName) {
+      Map<String, VersionState[]> statesByName = new TreeMap<>();
+      versionsByName.forEach(
+          (name, versions) -> {
+            VersionState[] states = new VersionState[versions.lastKey() - 1];
+            Arrays.setAll(states, index -> getSupersededState(name, index + 1));
+            if (states.length > 0) {
+              statesByName.put(name, states);
+            }
+          });
+      return statesByName;
+    }
+
+    /** A version that release 0.1.0 superseded has no record, and its successor closed it. */
+    private VersionState getSupersededState(String name, int version) {
+      long successorCsn = procedureCsns.getOrDefault(name + "/" + (version + 1), 0L);
+      return versionStates.getOrDefault(
+          name + "/" + version, new VersionState(successorCsn, false));
+    }
+
     private Builder copy() {
       Builder copy = new Builder();
       copy.sites.putAll(sites);
       copy.procedures.putAll(procedures);
+      copy.retiredSites.putAll(retiredSites);
+      copy.procedureCsns.putAll(procedureCsns);
+      copy.versionStates.putAll(versionStates);
+      copy.topology = topology;
+      copy.restores = restores;
       copy.revokedCredentials.putAll(revokedCredentials);
       copy.revokedPrincipals.putAll(revokedPrincipals);
       return copy;

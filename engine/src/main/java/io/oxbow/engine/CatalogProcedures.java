@@ -2,23 +2,32 @@ package io.oxbow.engine;
 
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.InvalidFieldException;
+import io.oxbow.engine.value.Timestamps;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The built-in procedures that change the {@link Catalog}. Only the commit group runs them. */
+/** The built-in procedures that change the {@link Catalog}'s procedures and revocations. */
 final class CatalogProcedures {
   private CatalogProcedures() {}
 
+  /** A procedure that only an admin may call, and only at a commit node. */
   abstract static class CatalogProcedure extends BuiltInProcedure {
-    CatalogProcedure(String name, Role requiredRole, String parametersJson) {
-      super(name, requiredRole, parametersJson);
+    CatalogProcedure(String name, String parametersJson) {
+      super(name, Role.ADMIN, parametersJson);
+    }
+
+    /** Returns whether release 0.1.0 logged {@code write}, which must replay with its effects. */
+    static boolean isVersion1(Write write) {
+      return write.getFormatVersion() == 1;
     }
 
     @Override
@@ -27,17 +36,20 @@ final class CatalogProcedures {
     }
   }
 
-  private static RecordKey createSystemKey(String key) {
-    return RecordKey.of(Catalog.SYSTEM_PARTITION, key);
-  }
-
-  /** Stores the next version of a procedure, unless the latest one has the same definition. */
+  /**
+   * Stores the next version of a procedure, unless the latest one has the same definition. The
+   * version that it supersedes is closed, unless {@code keep_previous_open} is true.
+   */
   static final class RegisterProcedure extends CatalogProcedure {
     private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_]{0,63}");
     private static final int MAX_DEFINITION_BYTES = 128 << 10;
 
     RegisterProcedure() {
-      super(REGISTER_PROCEDURE, Role.ADMIN, "{\"definition\": \"object\"}");
+      super(
+          REGISTER_PROCEDURE,
+          """
+          {"definition": "object", "keep_previous_open": {"type": "bool", "optional": true}}
+          """);
     }
 
     @Override
@@ -54,7 +66,8 @@ final class CatalogProcedures {
 
     @Override
     Execution execute(Catalog catalog, Write write, RecordReader reader) {
-      ValueNode definition = decodeArguments(write).getField("definition");
+      ValueNode arguments = decodeArguments(write);
+      ValueNode definition = arguments.getField("definition");
       String name = definition.getField("name").getString();
       byte[] source = Values.fromJava(definition.value());
       ProcedureRecord latest = catalog.getProcedure(name, WriteRequest.LATEST_VERSION);
@@ -78,8 +91,13 @@ final class CatalogProcedures {
                   Values.toJavaMap(program)));
       // Every node decodes this record, and would stop if it could not.
       ProcedureRecord.decode(record);
-      return Execution.createApplied(
-          createResult(name, version), ProcedureRecord.createKey(name, version), record);
+      SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
+      effects.put(ProcedureRecord.createKey(name, version), record);
+      if (latest != null && !isVersion1(write)) {
+        boolean isOpen = arguments.getField("keep_previous_open").withDefault(false).getBoolean();
+        effects.put(VersionState.createKey(name, latest.version()), VersionState.encode(isOpen));
+      }
+      return Execution.createSuccess(Outcome.APPLIED, createResult(name, version), effects);
     }
 
     private static byte[] createResult(String name, int version) {
@@ -87,103 +105,62 @@ final class CatalogProcedures {
     }
   }
 
-  /** Adds or changes a site, and keeps the subscriptions of its replica set equal. */
-  static final class PutSite extends CatalogProcedure {
-    PutSite() {
-      super(
-          "put_site",
-          Role.ADMIN,
-          """
-          {"site": %1$s, "replica_set": {"type": "partition", "access": "none", "optional": true},
-           "subscriptions": {"type": "list", "max": 4096, "items": %1$s},
-           "writable_partitions": {"type": "list", "max": 4096, "items": %1$s}}
-          """
-              .formatted("{\"type\": \"partition\", \"access\": \"none\"}"));
-    }
+  /** Opens or closes a superseded version of a procedure. */
+  static final class SetVersionState extends CatalogProcedure {
+    private final boolean isOpen;
 
-    @Override
-    void checkArguments(Catalog catalog, Write write) {
-      ValueNode arguments = decodeArguments(write);
-      for (String field : List.of("site", "replica_set")) {
-        if (Catalog.HEADQUARTERS.equals(arguments.getField(field).value())) {
-          throw arguments.getField(field).createError("must not be the reserved name 'hq'");
-        }
-      }
-    }
-
-    @Override
-    Execution execute(Catalog catalog, Write write, RecordReader reader) {
-      SiteRecord site = SiteRecord.decode(write.getArgs(), 0);
-      SiteRecord previous = catalog.getSite(site.name());
-      if (previous != null && !previous.replicaSet().equals(site.replicaSet())) {
-        return Execution.createConflict(
-            "replica_set_immutable",
-            "site '" + site.name() + "' belongs to replica set '" + previous.replicaSet() + "'",
-            Map.of("replica_set", previous.replicaSet()));
-      }
-      SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
-      if (previous == null || !Arrays.equals(previous.encode(), site.encode())) {
-        effects.put(createSystemKey(Catalog.SITE_PREFIX + site.name()), site.encode());
-      }
-      for (SiteRecord member : catalog.getReplicaSetMembers(site.replicaSet())) {
-        if (member.name().equals(site.name())
-            || member.subscriptions().equals(site.subscriptions())) {
-          continue;
-        }
-        if (previous == null) {
-          return Execution.createConflict(
-              "subscription_mismatch",
-              "a site that joins replica set '"
-                  + site.replicaSet()
-                  + "' must have its subscriptions",
-              Map.of("site", member.name()));
-        }
-        SiteRecord changed =
-            new SiteRecord(
-                member.name(),
-                member.replicaSet(),
-                site.subscriptions(),
-                member.writablePartitions(),
-                0);
-        effects.put(createSystemKey(Catalog.SITE_PREFIX + member.name()), changed.encode());
-      }
-      return Execution.createSuccess(Outcome.APPLIED, null, effects);
-    }
-  }
-
-  /** Removes a site. Its writes that commit afterwards are rejected as forbidden. */
-  static final class RemoveSite extends CatalogProcedure {
-    RemoveSite() {
-      super("remove_site", Role.ADMIN, "{\"site\": \"name\"}");
-    }
-
-    @Override
-    Execution execute(Catalog catalog, Write write, RecordReader reader) {
-      String site = decodeArguments(write).getField("site").getString();
-      return catalog.getSite(site) == null
-          ? Execution.createConflict(
-              "unknown_site", "site '" + site + "' is not registered", Map.of("site", site))
-          : Execution.createApplied(null, createSystemKey(Catalog.SITE_PREFIX + site), null);
-    }
-  }
-
-  /** Revokes a credential or a principal, or undoes that. */
-  static final class SetRevocation extends CatalogProcedure {
-    private final boolean isRevoked;
-
-    SetRevocation(String name, boolean isRevoked) {
+    SetVersionState(String name, boolean isOpen) {
       super(
           name,
-          Role.ADMIN,
           """
-          {"credential_id": {"type": "name", "optional": true},
-           "principal": {"type": "name", "optional": true}}
+          {"name": "name", "version": {"type": "int", "min": 1, "max": 2147483647}}
           """);
-      this.isRevoked = isRevoked;
+      this.isOpen = isOpen;
     }
 
     @Override
-    void checkArguments(Catalog catalog, Write write) {
+    Execution execute(Catalog catalog, Write write, RecordReader reader) {
+      ValueNode arguments = decodeArguments(write);
+      String name = arguments.getField("name").getString();
+      int version = (int) arguments.getField("version").getLong(1, Integer.MAX_VALUE);
+      if (catalog.getProcedure(name, version) == null) {
+        return Execution.createConflict(
+            WriteValidator.UNKNOWN_PROCEDURE,
+            "procedure '" + name + "' has no version " + version,
+            Map.of());
+      }
+      if (catalog.isVersionOpen(name, version) == isOpen) {
+        return Execution.NO_CHANGE;
+      }
+      if (catalog.getProcedure(name, version + 1) == null) {
+        return Execution.createConflict(
+            "latest_version",
+            "version "
+                + version
+                + " is the latest of procedure '"
+                + name
+                + "', and cannot be closed",
+            Map.of());
+      }
+      return Execution.createApplied(
+          null, VersionState.createKey(name, version), VersionState.encode(isOpen));
+    }
+  }
+
+  /** A procedure whose arguments name one credential or one principal. */
+  abstract static class RevocationProcedure extends CatalogProcedure {
+    RevocationProcedure(String name, String furtherParametersJson) {
+      super(
+          name,
+          """
+          {%s "credential_id": {"type": "name", "optional": true},
+           "principal": {"type": "name", "optional": true}}
+          """
+              .formatted(furtherParametersJson));
+    }
+
+    @Override
+    final void checkArguments(Catalog catalog, Write write) {
       ValueNode arguments = decodeArguments(write);
       if (arguments.getField("credential_id").isPresent()
           == arguments.getField("principal").isPresent()) {
@@ -191,16 +168,63 @@ final class CatalogProcedures {
       }
     }
 
+    static String getRecordName(ValueNode arguments) {
+      ValueNode principal = arguments.getField("principal");
+      return principal.isPresent()
+          ? Catalog.REVOKED_PRINCIPAL_PREFIX + principal.getString()
+          : Catalog.REVOKED_CREDENTIAL_PREFIX + arguments.getField("credential_id").getString();
+    }
+  }
+
+  /** Revokes a credential or a principal. A repetition can reject more writes, never fewer. */
+  static final class Revoke extends RevocationProcedure {
+    Revoke() {
+      super(
+          "revoke",
+          """
+          "since": {"type": "timestamp", "optional": true},
+          "all_pending_writes": {"type": "bool", "optional": true},
+          """);
+    }
+
     @Override
     Execution execute(Catalog catalog, Write write, RecordReader reader) {
       ValueNode arguments = decodeArguments(write);
-      ValueNode principal = arguments.getField("principal");
-      String key =
-          principal.isPresent()
-              ? Catalog.REVOKED_PRINCIPAL_PREFIX + principal.getString()
-              : Catalog.REVOKED_CREDENTIAL_PREFIX + arguments.getField("credential_id").getString();
-      byte[] record = Values.fromJava(Map.of("accept_time_millis", write.getAcceptTimeMillis()));
-      return Execution.createApplied(null, createSystemKey(key), isRevoked ? record : null);
+      String recordName = getRecordName(arguments);
+      Revocation previous =
+          Objects.requireNonNullElse(
+              catalog.findRevocation(recordName),
+              new Revocation(Catalog.OWN_CSN, Revocation.NO_TIME));
+      boolean rejectsAll =
+          isVersion1(write)
+              || arguments.getField("all_pending_writes").withDefault(false).getBoolean();
+      Revocation revocation =
+          new Revocation(
+              rejectsAll ? 0 : previous.cutoffCsn(),
+              Math.min(previous.sinceMillis(), parseMillis(arguments.getField("since"))));
+      return Execution.createApplied(
+          null, Catalog.createKey(recordName), revocation.encode(write.getAcceptTimeMillis()));
+    }
+
+    private static long parseMillis(ValueNode timestamp) {
+      if (!timestamp.isPresent()) {
+        return Revocation.NO_TIME;
+      }
+      byte[] text = timestamp.getString().getBytes(StandardCharsets.UTF_8);
+      return TimeUnit.NANOSECONDS.toMillis(Timestamps.parseNanos(text, 0, text.length));
+    }
+  }
+
+  /** Ends a revocation. */
+  static final class Reinstate extends RevocationProcedure {
+    Reinstate() {
+      super("reinstate", "");
+    }
+
+    @Override
+    Execution execute(Catalog catalog, Write write, RecordReader reader) {
+      return Execution.createApplied(
+          null, Catalog.createKey(getRecordName(decodeArguments(write))), null);
     }
   }
 }

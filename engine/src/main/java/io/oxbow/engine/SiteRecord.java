@@ -1,22 +1,40 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * A site's entry in the {@link Catalog}. All sites of a replica set have equal subscriptions.
  *
- * @param version the CSN that last changed the entry
+ * @param nodes the names of its nodes, sorted; empty if the site was registered without them
  */
 public record SiteRecord(
     String name,
     String replicaSet,
     PartitionSet subscriptions,
     PartitionSet writablePartitions,
-    long version) {
+    List<String> nodes,
+    SiteHistory history) {
+
+  /** Creates an entry without nodes or removed rights, which was written at {@code version}. */
+  public SiteRecord(
+      String name,
+      String replicaSet,
+      PartitionSet subscriptions,
+      PartitionSet writablePartitions,
+      long version) {
+    this(
+        name,
+        replicaSet,
+        subscriptions,
+        writablePartitions,
+        List.of(),
+        new SiteHistory(0, version, Map.of(), Map.of(), List.of()));
+  }
 
   /** Returns the subscriptions, {@code _system} and the replica set's partition, sorted. */
   public List<String> getHeldPartitions() {
@@ -32,32 +50,77 @@ public record SiteRecord(
     return subscriptions.contains(partition) || writablePartitions.contains(partition);
   }
 
-  /** Returns the record's value, which is also valid as the arguments of {@code put_site}. */
+  /** Returns the arguments of {@code put_site}, which release 0.1.0 stored as the record. */
   public byte[] encode() {
-    return Values.fromJava(
-        Map.of(
-            "site",
-            name,
-            "replica_set",
-            replicaSet,
-            "subscriptions",
-            subscriptions.getNames(),
-            "writable_partitions",
-            writablePartitions.getNames()));
+    return Values.fromJava(describeArguments());
+  }
+
+  /** Returns the entry with the rights that were removed after {@code csn} added back. */
+  SiteRecord withRightsRemovedAfter(long csn) {
+    return new SiteRecord(
+        name,
+        replicaSet,
+        restorePartitions(subscriptions, history.removedSubscriptions(), csn),
+        restorePartitions(writablePartitions, history.removedWritablePartitions(), csn),
+        nodes,
+        history);
+  }
+
+  SiteRecord withSubscriptions(PartitionSet newSubscriptions) {
+    return new SiteRecord(name, replicaSet, newSubscriptions, writablePartitions, nodes, history);
+  }
+
+  SiteRecord withNodes(List<String> newNodes) {
+    return new SiteRecord(name, replicaSet, subscriptions, writablePartitions, newNodes, history);
+  }
+
+  /** Returns the value of the catalog record of this entry with {@code newHistory}. */
+  byte[] encodeRecord(SiteHistory newHistory) {
+    Map<String, Object> fields = describeArguments();
+    fields.putAll(newHistory.describeFields());
+    return Values.fromJava(fields);
   }
 
   static SiteRecord decode(byte[] value, long version) {
-    var fields = Values.toJavaMap(value);
-    String name = (String) Objects.requireNonNull(fields.get("site"));
-    return new SiteRecord(
-        name,
-        (String) Objects.requireNonNullElse(fields.get("replica_set"), name),
-        toPartitionSet(Objects.requireNonNull(fields.get("subscriptions"))),
-        toPartitionSet(Objects.requireNonNull(fields.get("writable_partitions"))),
-        version);
+    return decode(ValueNode.decode("site", value), version);
   }
 
-  private static PartitionSet toPartitionSet(Object names) {
-    return new PartitionSet(((List<?>) names).stream().map(String.class::cast).toList());
+  static SiteRecord decode(ValueNode fields, long version) {
+    String name = fields.getField("site").getString();
+    return new SiteRecord(
+        name,
+        fields.getField("replica_set").withDefault(name).getString(),
+        new PartitionSet(decodeNames(fields.getField("subscriptions"))),
+        new PartitionSet(decodeNames(fields.getField("writable_partitions"))),
+        decodeNames(fields.getField("nodes")),
+        SiteHistory.decode(fields, version));
+  }
+
+  static List<String> decodeNames(ValueNode list) {
+    return list.getElements().stream().map(ValueNode::getString).distinct().sorted().toList();
+  }
+
+  private Map<String, Object> describeArguments() {
+    Map<String, Object> fields = new TreeMap<>();
+    fields.put("site", name);
+    fields.put("replica_set", replicaSet);
+    fields.put("subscriptions", subscriptions.getNames());
+    fields.put("writable_partitions", writablePartitions.getNames());
+    if (!nodes.isEmpty()) {
+      fields.put("nodes", nodes);
+    }
+    return fields;
+  }
+
+  private static PartitionSet restorePartitions(
+      PartitionSet current, Map<String, Long> removalCsns, long afterCsn) {
+    List<String> names = new ArrayList<>(current.getNames());
+    removalCsns.forEach(
+        (partition, removalCsn) -> {
+          if (removalCsn > afterCsn) {
+            names.add(partition);
+          }
+        });
+    return new PartitionSet(names);
   }
 }

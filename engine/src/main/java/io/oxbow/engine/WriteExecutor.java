@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs writes deterministically. An instance reuses its buffers and belongs to one thread.
@@ -57,21 +58,56 @@ public final class WriteExecutor {
               RecordKey.of(Catalog.SYSTEM_PARTITION, Catalog.SITE_PREFIX + write.getSite()),
               reader);
     }
-    if (catalog.isRevoked(write)) {
-      return createConflict(Execution.FORBIDDEN, "the write's credential or principal is revoked");
+    CutoffRule cutoff = CutoffRule.findRule(catalog, write, site, isCommitGroup ? reader : null);
+    return cutoff == null
+        ? executeWithRights(catalog, write, site, reader)
+        : executeAfterChange(catalog, write, site, reader, cutoff);
+  }
+
+  private Execution executeAfterChange(
+      Catalog catalog,
+      Write write,
+      @Nullable SiteRecord site,
+      RecordReader reader,
+      CutoffRule cutoff) {
+    Execution rejection = cutoff.findRejection();
+    if (rejection != null) {
+      return rejection;
     }
+    SiteRecord formerRights = cutoff.findFormerRights();
+    if (!isCommitGroup) {
+      return executeWithRights(catalog, write, formerRights == null ? site : formerRights, reader);
+    }
+    // Only a run with the current rights shows whether the write needs a former one.
+    Execution execution = executeWithRights(catalog, write, site, reader);
+    return formerRights != null && execution.isForbidden()
+        ? cutoff.addCauses(executeWithRights(catalog, write, formerRights, reader), true)
+        : cutoff.addCauses(execution, false);
+  }
+
+  private Execution executeWithRights(
+      Catalog catalog, Write write, @Nullable SiteRecord site, RecordReader reader) {
     transaction.reset(site, reader, write.getAcceptTimeMillis());
     try {
       return dispatch(catalog, write, reader);
     } catch (InvalidFieldException e) {
+      readRightsAtSite(write, reader);
       return Execution.createConflict(
           e.isForbidden() ? Execution.FORBIDDEN : WriteValidator.INVALID_ARGUMENT,
           Objects.requireNonNull(e.getMessage()),
           Map.of("field", e.getPath()));
     } catch (AbortException e) {
+      readRightsAtSite(write, reader);
       return createConflict(e.getCode(), Objects.requireNonNull(e.getMessage()));
     } catch (Transaction.DeferredException e) {
       return Execution.DEFERRED;
+    }
+  }
+
+  /** Makes a failed write run again when a right that its accepting node knew of arrives here. */
+  private void readRightsAtSite(Write write, RecordReader reader) {
+    if (!isCommitGroup) {
+      reader.read(Catalog.createKey(Catalog.SITE_PREFIX + write.getSite()));
     }
   }
 

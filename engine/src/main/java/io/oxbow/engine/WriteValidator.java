@@ -66,6 +66,9 @@ public final class WriteValidator {
       checkRole(caller, Role.ADMIN);
       return Write.create(compile(clamped).withVersion(0), caller, site, acceptTimeMillis);
     }
+    if (name.equals(Seal.MARKER_PROCEDURE)) {
+      throw createForbidden("procedure '" + name + "' is reserved for nodes");
+    }
     BuiltInProcedure builtIn = BuiltInProcedure.find(name);
     if (builtIn != null && request.version() == WriteRequest.LATEST_VERSION) {
       checkRole(caller, builtIn.getRequiredRole());
@@ -74,6 +77,14 @@ public final class WriteValidator {
       return write;
     }
     ProcedureRecord record = findProcedure(catalog, name, request.version());
+    if (request.version() != WriteRequest.LATEST_VERSION
+        && !catalog.isVersionOpen(name, record.version())) {
+      throw new WriteRefusedException(
+          Kind.FORBIDDEN,
+          Catalog.VERSION_CLOSED,
+          "version",
+          CutoffRule.describeClosedVersion(name, record.version()));
+    }
     Write write =
         Write.create(clamped.withVersion(record.version()), caller, site, acceptTimeMillis);
     checkArguments(catalog, write, record.procedure(), null);

@@ -32,6 +32,7 @@ class CatalogTest {
 
     assertThat(formatJson(store.commit(pending).getResult())).isEqualTo("10");
     assertThat(formatJson(store.commit(retry).getResult())).isEqualTo("20");
+    store.commitCall("open_procedure_version", "{`name`:`constant`,`version`:1}");
     assertThat(
             formatJson(store.commit(store.accept(request.withVersion(1), ADMIN, "hq")).getResult()))
         .isEqualTo("10");
@@ -69,7 +70,7 @@ class CatalogTest {
   void replicaSetKeepsOneSubscription() throws Exception {
     putSite("a", "set", "`q`,`P`");
     assertThat(putSite("a", "set", "`P`,`q`,`q`").getEffectCount()).isZero();
-    assertThat(store.catalog.getSite("a").version()).isOne();
+    assertThat(store.catalog.getSubscriptionVersion("set")).isOne();
     assertThat(store.catalog.getHeldPartitions("a"))
         .containsExactly("P", "_set.set", "_system", "q");
     assertRejected(putSite("b", "set", "`q`"), "subscription_mismatch");

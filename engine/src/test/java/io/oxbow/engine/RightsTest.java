@@ -53,7 +53,7 @@ class RightsTest {
     }
     assertRejected(
         store.commitInline("{`check`:`read('_sessions', 'k') == null || true`}"), "forbidden");
-    assertThat(store.readKeys).isEmpty();
+    assertThat(store.readKeys).containsOnly("_system/site/a");
   }
 
   @Test
@@ -72,10 +72,11 @@ class RightsTest {
 
   @Test
   void rightsAreCheckedAgainAtCommit() throws Exception {
-    Write write = acceptCreate("`partition`:`remote`");
     store.commitCall(
         "put_site", "{`site`:`a`,`subscriptions`:[`own`],`writable_partitions`:[`own`]}");
-    assertRejected(store.commit(write), "forbidden");
+    WriteRequest request =
+        createCall("create", "{`partition`:`remote`}").withVersion(1).withCsns(store.csn, 0);
+    assertRejected(store.commit(Write.create(request, SCANNER, "a", 0)), "forbidden");
     Write ownWrite = acceptCreate("`partition`:`own`");
     store.commitCall("remove_site", "{`site`:`a`}");
     assertRejected(store.commit(ownWrite), "forbidden");
@@ -86,7 +87,7 @@ class RightsTest {
   void revocationAppliesAtAcceptAndAtCommit() throws Exception {
     Write write = acceptCreate("`partition`:`own`");
     for (String subject : List.of("{`principal`:`scanner`}", "{`credential_id`:`scanner-1`}")) {
-      store.commitCall("revoke", subject);
+      store.commitCall("revoke", subject.replace("}", ",`all_pending_writes`:true}"));
       assertRefused(Kind.FORBIDDEN, null, createCall("noop", "{}"), SCANNER, "a");
       assertRejected(store.commit(write), "forbidden");
       store.commitCall("reinstate", subject);

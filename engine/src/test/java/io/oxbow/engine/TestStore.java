@@ -19,7 +19,7 @@ final class TestStore {
   Catalog catalog = Catalog.EMPTY;
   private final WriteValidator validator = new WriteValidator();
   private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
-  private long csn;
+  long csn;
 
   static byte[] encodeJson(String json) {
     return Values.fromJson(json.replace('`', '"'));
@@ -44,7 +44,7 @@ final class TestStore {
   }
 
   Write accept(WriteRequest request, Caller caller, String site) throws WriteRefusedException {
-    return validator.validate(catalog, request, caller, site, ACCEPT_TIME_MILLIS);
+    return validator.validate(catalog, request.withCsns(csn, 0), caller, site, ACCEPT_TIME_MILLIS);
   }
 
   Execution commit(Write write) {

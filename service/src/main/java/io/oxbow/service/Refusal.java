@@ -23,7 +23,10 @@ public record Refusal(ErrorCode code, String message, @Nullable String field, lo
               cause.getCode().equals(ErrorCode.UNKNOWN_PROCEDURE.getCode())
                   ? ErrorCode.UNKNOWN_PROCEDURE
                   : ErrorCode.INVALID;
-          case FORBIDDEN -> ErrorCode.FORBIDDEN;
+          case FORBIDDEN ->
+              cause.getCode().equals(ErrorCode.VERSION_CLOSED.getCode())
+                  ? ErrorCode.VERSION_CLOSED
+                  : ErrorCode.FORBIDDEN;
           case TOO_LARGE -> ErrorCode.TOO_LARGE;
         };
     return new Refusal(code, String.valueOf(cause.getMessage()), cause.getField(), 0);

@@ -93,7 +93,7 @@ final class Subscription {
       ended = true;
       link.close();
     } else if (!sameHistory
-        || position.getSubscriptionVersion() != site.version()
+        || position.getSubscriptionVersion() < getSubscriptionVersion(site)
         || (!started && !position.getPartitionsList().equals(site.getHeldPartitions()))) {
       requireSnapshot();
     } else {
@@ -156,10 +156,14 @@ final class Subscription {
         Position.newBuilder()
             .setHistoryId(historyId)
             .setCsn(getSourceCsn())
-            .setSubscriptionVersion(site.version())
+            .setSubscriptionVersion(getSubscriptionVersion(site))
             .addAllPartitions(site.getHeldPartitions());
     link.send(
         Envelope.newBuilder().setSnapshotRequired(SnapshotRequired.newBuilder().setTarget(target)));
+  }
+
+  private long getSubscriptionVersion(SiteRecord site) {
+    return context.source().getState().catalog().getSubscriptionVersion(site.replicaSet());
   }
 
   private long getSourceCsn() {

@@ -1,0 +1,141 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica set's progress in proving that it holds no more writes from before it applied a CSN.
+ *
+ * <p>While a seal is requested, each node of the set logs one <em>marker</em> per round: a write
+ * that is ordered after all writes that the node holds. A round ends when the markers of all nodes
+ * have committed. The set is sealed past the least CSN of one round's markers once the next round
+ * has ended too. The second round collects the write of a node that lost its disk before the first,
+ * and whose only other copy reached a peer after that peer's first marker.
+ *
+ * <p>The record is in the set's own partition, so markers change neither the catalog nor other
+ * sets' feeds.
+ *
+ * @param round the number of rounds that have ended
+ * @param markerCsns the CSN that each node had applied when it logged its marker of this round
+ * @param previousRoundCsn the least such CSN of the previous round
+ * @param sealedCsn the set is sealed past this CSN
+ */
+public record Seal(
+    long round, Map<String, Long> markerCsns, long previousRoundCsn, long sealedCsn) {
+  /** The built-in procedure of markers. No client can call it. */
+  static final String MARKER_PROCEDURE = "_mark_applied";
+
+  private static final Seal INITIAL = new Seal(0, Map.of(), 0, 0);
+
+  /** Returns the seal of {@code replicaSet} in the state of {@code reader}. */
+  public static Seal readFrom(RecordReader reader, String replicaSet) {
+    return decode(reader.read(createKey(replicaSet)));
+  }
+
+  /** Returns whether {@code nodeName} has to log a marker, given the state that it has applied. */
+  public boolean needsMarker(Catalog catalog, String replicaSet, String nodeName) {
+    if (catalog.getRequestedSealCsn(replicaSet) <= sealedCsn) {
+      return false;
+    }
+    List<String> nodes = listNodes(catalog, replicaSet);
+    // Only a marker ends a round, so one is repeated after the last blocking node was removed.
+    return nodes.contains(nodeName)
+        && (!markerCsns.containsKey(nodeName) || markerCsns.keySet().containsAll(nodes));
+  }
+
+  /** Returns the marker of {@code nodeName} for this round. */
+  public WriteRequest createMarker(String session, long sequence, String nodeName) {
+    return WriteRequest.createCall(
+        session, sequence, MARKER_PROCEDURE, Map.of("node", nodeName, "round", round));
+  }
+
+  /** Returns the nodes whose marker of this round has not committed. */
+  public List<String> listBlockingNodes(Catalog catalog, String replicaSet) {
+    return listNodes(catalog, replicaSet).stream()
+        .filter(node -> !markerCsns.containsKey(node))
+        .toList();
+  }
+
+  /** Returns no node if a site was registered without its nodes, since then no round can end. */
+  private static List<String> listNodes(Catalog catalog, String replicaSet) {
+    List<SiteRecord> sites = catalog.getReplicaSetMembers(replicaSet);
+    return sites.stream().anyMatch(site -> site.nodes().isEmpty())
+        ? List.of()
+        : sites.stream().flatMap(site -> site.nodes().stream()).toList();
+  }
+
+  private Seal withMarker(List<String> nodes, String nodeName, long appliedCsn) {
+    Map<String, Long> markers = new TreeMap<>(markerCsns);
+    markers.put(nodeName, appliedCsn);
+    markers.keySet().retainAll(nodes);
+    return markers.size() < nodes.size()
+        ? new Seal(round, markers, previousRoundCsn, sealedCsn)
+        : new Seal(
+            round + 1,
+            Map.of(),
+            Collections.min(markers.values()),
+            Math.max(sealedCsn, previousRoundCsn));
+  }
+
+  private static RecordKey createKey(String replicaSet) {
+    return RecordKey.of(Catalog.getSetPartition(replicaSet), "marker");
+  }
+
+  private byte[] encode() {
+    return Values.fromJava(
+        Map.of(
+            "round", round,
+            "marker_csns", markerCsns,
+            "previous_round_csn", previousRoundCsn,
+            "sealed_csn", sealedCsn));
+  }
+
+  private static Seal decode(byte @Nullable [] value) {
+    if (value == null) {
+      return INITIAL;
+    }
+    ValueNode fields = ValueNode.decode("seal", value);
+    Map<String, Long> markers = new TreeMap<>();
+    fields
+        .getField("marker_csns")
+        .getFields()
+        .forEach((node, csn) -> markers.put(node, csn.getLong(0, Long.MAX_VALUE)));
+    return new Seal(
+        fields.getField("round").getLong(0, Long.MAX_VALUE),
+        markers,
+        fields.getField("previous_round_csn").getLong(0, Long.MAX_VALUE),
+        fields.getField("sealed_csn").getLong(0, Long.MAX_VALUE));
+  }
+
+  /** Counts a marker, unless it is of another round or of a node that its site does not have. */
+  static final class MarkApplied extends BuiltInProcedure {
+    MarkApplied() {
+      super(MARKER_PROCEDURE, Role.SCANNER, "{\"node\": \"name\", \"round\": \"int\"}");
+    }
+
+    @Override
+    Execution execute(Catalog catalog, Write write, RecordReader reader) {
+      ValueNode arguments = decodeArguments(write);
+      String nodeName = arguments.getField("node").getString();
+      SiteRecord site = catalog.getAcceptingSite(write);
+      if (site == null || !site.nodes().contains(nodeName)) {
+        return Execution.NO_CHANGE;
+      }
+      List<String> nodes = listNodes(catalog, site.replicaSet());
+      Seal seal = readFrom(reader, site.replicaSet());
+      long round = arguments.getField("round").getLong(Long.MIN_VALUE, Long.MAX_VALUE);
+      if (nodes.isEmpty() || round != seal.round()) {
+        return Execution.NO_CHANGE;
+      }
+      return Execution.createApplied(
+          null,
+          createKey(site.replicaSet()),
+          seal.withMarker(nodes, nodeName, write.getAcceptedCsn()).encode());
+    }
+  }
+}

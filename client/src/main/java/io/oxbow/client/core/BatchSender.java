@@ -1,0 +1,315 @@
+package io.oxbow.client.core;
+
+import io.oxbow.api.BatchReply;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Problem;
+import io.oxbow.api.Protocol;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Sends a chain's writes in order, one batch at a time, and decides what each refusal means.
+ *
+ * <p>A refused write is reported and skipped only if no node can hold it. Otherwise it may still
+ * commit, for example at the cut-off site that acknowledged it, so it blocks its chain until a node
+ * takes it or its verdict arrives.
+ */
+final class BatchSender {
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_BLOCKED_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** IDLE leads to SENDING or BACKING_OFF, and those lead back to it. Any state can stop. */
+  private enum State {
+    IDLE,
+    SENDING,
+    BACKING_OFF,
+    STOPPED
+  }
+
+  private record Batch(List<PendingWrite> writes, long bytes) {
+    PendingWrite getFirst() {
+      return writes.get(0);
+    }
+
+    long getLastSequence() {
+      return writes.get(writes.size() - 1).sequence;
+    }
+  }
+
+  private final WriteQueue queue;
+  private final WriteChain chain;
+  private final NodePool pool;
+  private final BatchBudget budget = new BatchBudget();
+  private State state = State.IDLE;
+  private Cancellable nextStep = Cancellable.NONE;
+  private long nextSequence;
+  private long inFlightSequence;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+
+  BatchSender(WriteQueue queue, WriteChain chain) {
+    this.queue = queue;
+    this.chain = chain;
+    this.pool = queue.core.pool;
+  }
+
+  boolean isIdle() {
+    return state == State.IDLE;
+  }
+
+  /** Returns the last sequence of the batch that has no result yet, or 0. */
+  long getInFlightSequence() {
+    return inFlightSequence;
+  }
+
+  void resendFrom(long sequence) {
+    rewindTo(sequence);
+    sendNextBatch();
+  }
+
+  void cancelBackoff() {
+    if (state == State.BACKING_OFF) {
+      nextStep.cancel();
+      state = State.IDLE;
+      sendNextBatch();
+    }
+  }
+
+  void stop() {
+    nextStep.cancel();
+    state = State.STOPPED;
+  }
+
+  /** Sends the next batch, unless one is in flight or the sender is backing off. */
+  void sendNextBatch() {
+    if (state != State.IDLE) {
+      return;
+    }
+    if (chain.findWriteAfter(nextSequence - 1) == null) {
+      budget.recordIdle();
+      return;
+    }
+    Credential credential = queue.findCredential();
+    if (credential == null) {
+      startBackoff(WriteQueue.POLL_INTERVAL_NANOS);
+      return;
+    }
+    try {
+      Batch batch = takeBatch();
+      if (!batch.writes().isEmpty()) {
+        queue.storeAttempt(batch.getLastSequence());
+        sendBatch(batch, credential);
+      }
+    } catch (IOException e) {
+      retryLater(Failure.ofCause(e));
+    }
+  }
+
+  private Batch takeBatch() throws IOException {
+    List<PendingWrite> writes = new ArrayList<>(1);
+    long bytes = 0;
+    for (PendingWrite write = chain.findWriteAfter(nextSequence - 1);
+        write != null && writes.size() < Protocol.MAX_BATCH_WRITES;
+        write = chain.findWriteAfter(write.sequence)) {
+      if (write.isResolved || dropIfDependencyRefused(write)) {
+        continue;
+      }
+      int writeBytes = write.stored.body().length();
+      if (!writes.isEmpty() && bytes + writeBytes > budget.getLimitBytes()) {
+        break;
+      }
+      writes.add(write);
+      bytes += writeBytes;
+    }
+    return new Batch(writes, bytes);
+  }
+
+  private boolean dropIfDependencyRefused(PendingWrite write) throws IOException {
+    for (long required : write.stored.requires()) {
+      if (queue.state.wasRefused(required) && !write.mayBeHeld()) {
+        String detail = "required sequence " + required + " was refused";
+        queue.dropWrite(
+            write.stored,
+            new Problem(409, "dependency_rejected", detail, "requires", false, null),
+            /* isSkipped= */ true);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void sendBatch(Batch batch, Credential credential) {
+    List<OutgoingWrite> writes = new ArrayList<>(batch.writes().size());
+    long acknowledgedSequence = chain.getOldestSequence() - 1;
+    for (PendingWrite write : batch.writes()) {
+      writes.add(new OutgoingWrite(write.stored, acknowledgedSequence));
+    }
+    int unansweredNode =
+        batch.getFirst().refusalCount == 0 ? -1 : batch.getFirst().findUnansweredNode();
+    state = State.SENDING;
+    inFlightSequence = batch.getLastSequence();
+    nextSequence = inFlightSequence + 1;
+    nextStep =
+        pool.sendRequest(
+            new Request.SubmitWrites(writes, budget.getTransferNanos(batch.bytes())),
+            credential,
+            unansweredNode < 0 ? pool.getCurrentIndex() : unansweredNode,
+            result -> handleResult(batch, result));
+  }
+
+  private void handleResult(Batch batch, Result<BatchReply> result) {
+    if (!result.unansweredNodes().isEmpty()) {
+      batch
+          .writes()
+          .forEach(
+              write ->
+                  write.addUnansweredNodes(result.unansweredNodes(), pool.scheduler.getNanos()));
+      queue.markHeld(batch.getLastSequence());
+    }
+    try {
+      if (result.value() == null) {
+        handleFailure(batch, result);
+      } else {
+        budget.recordAnswer(batch.bytes(), result.latencyNanos());
+        handleReply(batch, result.value().results(), result.nodeIndex());
+      }
+    } catch (IOException e) {
+      retryLater(Failure.ofCause(e));
+    }
+    inFlightSequence = 0;
+    chain.follower.followWrites();
+    if (state == State.SENDING) {
+      state = State.IDLE;
+      sendNextBatch();
+    }
+  }
+
+  private void handleFailure(Batch batch, Result<BatchReply> result) throws IOException {
+    rewindTo(batch.getFirst().sequence);
+    Problem problem = result.findProblem();
+    if (problem == null || !Refusals.isAboutBody(problem)) {
+      if (!result.unansweredNodes().isEmpty()) {
+        budget.recordTimeout(batch.bytes());
+      }
+      retryLater(Objects.requireNonNull(result.failure()));
+    } else if (batch.writes().size() > 1) {
+      // One write can make the whole request too large or too deep. Halving isolates it.
+      budget.recordRefusedBatch(batch.bytes());
+    } else if (chain.findUnresolvedWrite(batch.getFirst().sequence) != null) {
+      handleProblem(batch.getFirst(), problem, result.nodeIndex());
+    }
+  }
+
+  private void handleReply(Batch batch, List<BatchReply.Result> results, int nodeIndex)
+      throws IOException {
+    int firstErrorIndex = -1;
+    for (int index = 0; index < batch.writes().size(); index++) {
+      PendingWrite write = chain.findUnresolvedWrite(batch.writes().get(index).sequence);
+      Problem problem = results.get(index).error();
+      if (problem != null && firstErrorIndex < 0) {
+        firstErrorIndex = index;
+      }
+      if (write == null) {
+        continue;
+      }
+      if (problem == null) {
+        chain.applyAcknowledgement(write, Objects.requireNonNull(results.get(index).write()));
+      } else if (problem.hasCode(ErrorCode.EXPIRED)) {
+        chain.applyExpiry(write, problem);
+      } else if (problem.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
+        write.markOutcomeUnknown();
+        queue.markHeld(write.sequence);
+      }
+    }
+    if (firstErrorIndex < 0) {
+      backoffNanos = MIN_BACKOFF_NANOS;
+      return;
+    }
+    // The later errors follow from the first.
+    PendingWrite write = batch.writes().get(firstErrorIndex);
+    rewindTo(write.sequence);
+    budget.recordRefusedWrite();
+    if (chain.findUnresolvedWrite(write.sequence) != null) {
+      handleProblem(write, Objects.requireNonNull(results.get(firstErrorIndex).error()), nodeIndex);
+    }
+  }
+
+  private void handleProblem(PendingWrite write, Problem problem, int nodeIndex)
+      throws IOException {
+    if (Refusals.isAboutWrite(problem)) {
+      handleRefusal(write, problem, nodeIndex);
+    } else if (problem.hasCode(ErrorCode.SEQUENCE_REUSED)) {
+      handleReusedId(write, problem);
+    } else if (!problem.hasCode(ErrorCode.SEQUENCE_GAP) || !rewindToGap(write, problem)) {
+      // Inside a batch, a node's own failure is a result, which the exchange does not see.
+      pool.switchToNextNode(nodeIndex);
+      retryLater(Failure.ofProblem(problem));
+    }
+  }
+
+  private void handleRefusal(PendingWrite write, Problem problem, int nodeIndex)
+      throws IOException {
+    budget.recordRefusedWrite();
+    write.recordRefusal(nodeIndex, problem, pool.scheduler.getNanos());
+    if (Refusals.followsFromBytes(problem) || !write.mayBeHeld()) {
+      queue.dropWrite(write.stored, problem, /* isSkipped= */ true);
+      return;
+    }
+    if (write.findUnansweredNode() >= 0 && write.refusalCount <= 2 * pool.nodeNames.size()) {
+      // Ask the nodes that may hold it, before later writes lose their order behind it.
+      startBackoff(MAX_BACKOFF_NANOS);
+      return;
+    }
+    queue.closeChain(write.stored);
+    if (write.blockingProblem == null) {
+      queue.core.observer.onError(Failure.ofProblem(problem));
+    }
+    write.blockingProblem = problem;
+    startBackoff(MAX_BLOCKED_BACKOFF_NANOS);
+  }
+
+  private void handleReusedId(PendingWrite write, Problem problem) throws IOException {
+    Problem noopCause = write.stored.noopCause();
+    if (noopCause != null && write.verdict == null) {
+      // The noop may be tentative here while the write commits elsewhere. The verdict decides.
+      write.isContested = true;
+      nextSequence = Math.max(nextSequence, write.sequence + 1);
+    } else {
+      queue.dropWrite(
+          write.stored, noopCause == null ? problem : noopCause, /* isSkipped= */ false);
+    }
+  }
+
+  /** Returns false if the outbox has no earlier write that could fill the gap. */
+  private boolean rewindToGap(PendingWrite write, Problem problem) {
+    long sequence = Objects.requireNonNull(chain.findFirstUnresolved()).sequence;
+    Long expectedSequence = problem.expectedSequence();
+    if (expectedSequence != null && "sequence".equals(problem.field())) {
+      sequence = Math.max(sequence, expectedSequence);
+    }
+    if (sequence >= write.sequence) {
+      return false;
+    }
+    rewindTo(sequence);
+    startBackoff(MAX_BACKOFF_NANOS);
+    return true;
+  }
+
+  private void rewindTo(long sequence) {
+    nextSequence = Math.min(nextSequence, sequence);
+  }
+
+  private void retryLater(Failure failure) {
+    startBackoff(MAX_BACKOFF_NANOS);
+    queue.core.observer.onError(failure);
+  }
+
+  private void startBackoff(long maxNanos) {
+    state = State.BACKING_OFF;
+    nextStep = pool.scheduler.scheduleTask(Math.min(backoffNanos, maxNanos), this::cancelBackoff);
+    backoffNanos = Math.min(2 * backoffNanos, maxNanos);
+  }
+}

@@ -1,0 +1,170 @@
+package io.oxbow.client.core;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A site's nodes, which of them the client uses, and its session tokens. After a failover it
+ * returns to the first ready node of the list, so that a site's scanners meet on one node again.
+ */
+public final class NodePool {
+  public static final Duration DEFAULT_FAILOVER_TIMEOUT = Duration.ofMillis(200);
+  public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Bounds the unmerged session tokens, of which a request may carry 64. */
+  private static final int MAX_CONCURRENT_REQUESTS = 32;
+
+  private static final int MAX_LATE_ATTEMPTS_PER_NODE = 2;
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A node that refuses the token still passes the readiness probe. */
+  private static final long UNAUTHORIZED_PROBE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  final List<String> nodeNames;
+  final Transport transport;
+  final Scheduler scheduler;
+  final FailoverTimeout failoverTimeout;
+  final long requestTimeoutNanos;
+
+  private final Supplier<Credential> credentials;
+  private final long probeTimeoutNanos;
+  private final Map<@Nullable String, SessionTokens> tokensByPrincipal = new HashMap<>();
+  private final Queue<Exchange<?>> waitingExchanges = new ArrayDeque<>();
+  private final int[] lateAttemptCounts;
+  private @Nullable String lastPrincipal;
+  private int runningCount;
+  private int currentIndex;
+  private long nextProbeNanos;
+
+  public NodePool(
+      List<String> nodeNames,
+      Transport transport,
+      Scheduler scheduler,
+      Supplier<Credential> credentials,
+      Duration failoverTimeout,
+      Duration requestTimeout) {
+    this.nodeNames = nodeNames;
+    this.transport = transport;
+    this.scheduler = scheduler;
+    this.credentials = credentials;
+    this.failoverTimeout = new FailoverTimeout(failoverTimeout);
+    this.probeTimeoutNanos = failoverTimeout.toNanos();
+    this.requestTimeoutNanos = requestTimeout.toNanos();
+    this.lateAttemptCounts = new int[nodeNames.size()];
+    this.nextProbeNanos = scheduler.getNanos();
+  }
+
+  /** Sends {@code request} with failover and the session tokens, and calls back once. */
+  public <T> Cancellable sendRequest(Request<T> request, Consumer<Result<T>> onResult) {
+    return sendRequest(request, fetchCredential(), currentIndex, onResult);
+  }
+
+  /** Returns the current principal's session tokens. */
+  public List<String> getSessionTokens() {
+    return getTokens(fetchCredential().principal()).getSnapshot().tokens();
+  }
+
+  /** Returns the current token. An unreadable one gets the last readable one's principal. */
+  public Credential fetchCredential() {
+    Credential credential = credentials.get();
+    if (credential.principal() == null) {
+      return new Credential(lastPrincipal, credential.bearerToken());
+    }
+    lastPrincipal = credential.principal();
+    return credential;
+  }
+
+  public int getCurrentIndex() {
+    return currentIndex;
+  }
+
+  <T> Cancellable sendRequest(
+      Request<T> request, Credential credential, int firstIndex, Consumer<Result<T>> onResult) {
+    probePreferredNodes(credential);
+    Exchange<T> exchange = new Exchange<>(this, request, credential, firstIndex, onResult);
+    if (runningCount < MAX_CONCURRENT_REQUESTS) {
+      runningCount++;
+      exchange.start();
+    } else {
+      waitingExchanges.add(exchange);
+    }
+    return exchange;
+  }
+
+  /** Passes an ended exchange's permit to the next one. */
+  void releasePermit() {
+    Exchange<?> next = waitingExchanges.poll();
+    if (next == null) {
+      runningCount--;
+    } else {
+      scheduler.scheduleTask(0, next::start);
+    }
+  }
+
+  SessionTokens getTokens(@Nullable String principal) {
+    return tokensByPrincipal.computeIfAbsent(principal, unused -> new SessionTokens());
+  }
+
+  void switchNode(int failedIndex, int answeringIndex) {
+    if (currentIndex == failedIndex && failedIndex != answeringIndex) {
+      currentIndex = answeringIndex;
+      postponeProbe(PROBE_INTERVAL_NANOS);
+    }
+  }
+
+  void switchToNextNode(int failedIndex) {
+    switchNode(failedIndex, (failedIndex + 1) % nodeNames.size());
+  }
+
+  void recordUnauthorized() {
+    postponeProbe(UNAUTHORIZED_PROBE_DELAY_NANOS);
+  }
+
+  /** Returns whether one more attempt may stay open at the node after its request has ended. */
+  boolean addLateAttempt(int nodeIndex) {
+    if (lateAttemptCounts[nodeIndex] == MAX_LATE_ATTEMPTS_PER_NODE) {
+      return false;
+    }
+    lateAttemptCounts[nodeIndex]++;
+    return true;
+  }
+
+  void removeLateAttempt(int nodeIndex) {
+    lateAttemptCounts[nodeIndex]--;
+  }
+
+  private void postponeProbe(long delayNanos) {
+    long nowNanos = scheduler.getNanos();
+    nextProbeNanos = nowNanos + Math.max(nextProbeNanos - nowNanos, delayNanos);
+  }
+
+  private void probePreferredNodes(Credential credential) {
+    if (currentIndex == 0 || scheduler.getNanos() - nextProbeNanos < 0) {
+      return;
+    }
+    postponeProbe(PROBE_INTERVAL_NANOS);
+    for (int index = 0; index < currentIndex; index++) {
+      int probedIndex = index;
+      Cancellable probe =
+          transport.sendRequest(
+              index,
+              new Request.CheckReady(),
+              credential,
+              List.of(),
+              response -> {
+                if (response.value() != null) {
+                  currentIndex = Math.min(currentIndex, probedIndex);
+                }
+              });
+      scheduler.scheduleTask(probeTimeoutNanos, probe::cancel);
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.oxbow.client.core;
+
+import java.io.IOException;
+import java.util.List;
+
+/** The durable log of an outbox. A change is atomic, and durable when its method returns. */
+public interface OutboxStorage {
+  List<OutboxRecord> readRecords() throws IOException;
+
+  void appendRecord(OutboxRecord record) throws IOException;
+
+  void replaceRecords(List<OutboxRecord> records) throws IOException;
+}

@@ -1,0 +1,41 @@
+package io.oxbow.client.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReference;
+
+/**
+ * A stored write with the ordering fields of one send, which are outside its content hash.
+ *
+ * @param acknowledgedSequence every write of the chain through this one has left the outbox
+ */
+public record OutgoingWrite(StoredWrite write, long acknowledgedSequence) {
+  public void appendJson(StringBuilder json) {
+    json.append(write.body()).setLength(json.length() - 1);
+    if (acknowledgedSequence > 0) {
+      json.append(",\"acknowledged_sequence\":").append(acknowledgedSequence);
+    }
+    WriteLink link = write.link();
+    WriteReference previous = link.previous();
+    if (previous == null) {
+      json.append(",\"first\":true");
+    } else if (!write.session().equals(previous.session())) {
+      json.append(",\"previous\":").append(previous.toJson());
+    } else if (!link.skip().isEmpty() || previous.sequence() <= acknowledgedSequence) {
+      // A site that never saw a finished predecessor accepts the write only if it is named.
+      json.append(",\"previous\":").append(previous.sequence());
+    }
+    if (!link.skip().isEmpty()) {
+      json.append(",\"skip\":").append(new String(Json.encodeValue(link.skip()), UTF_8));
+    }
+    json.append('}');
+  }
+
+  /** Returns what a node parses from {@link #appendJson}. */
+  public WriteBody toBody() {
+    StringBuilder json = new StringBuilder();
+    appendJson(json);
+    return Json.decodeWrite(json.toString());
+  }
+}

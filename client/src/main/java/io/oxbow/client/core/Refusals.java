@@ -1,0 +1,57 @@
+package io.oxbow.client.core;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Problem;
+import io.oxbow.api.Protocol;
+import java.util.Arrays;
+import java.util.List;
+
+/** Classifies a refusal by what it is about, which decides how the client goes on. */
+final class Refusals {
+  /** Fields that this client adds. A node that refuses one is of an older release. */
+  private static final List<String> CLIENT_FIELDS =
+      Arrays.asList("session", "first", "previous", "skip");
+
+  private Refusals() {}
+
+  /** Returns whether another node may serve the request. A 401 depends on the node's clock. */
+  static boolean isAboutNode(Problem problem) {
+    return problem.status() >= 500 || problem.status() == 429 || problem.status() == 401;
+  }
+
+  /** Returns whether a quick retry at the same node would meet the same problem. */
+  static boolean isPersistent(Problem problem) {
+    return problem.hasCode(ErrorCode.COMMIT_UNREACHABLE)
+        || problem.hasCode(ErrorCode.DISK_FULL)
+        || problem.hasCode(ErrorCode.INTERNAL)
+        || problem.hasCode(ErrorCode.UNAUTHORIZED);
+  }
+
+  /** Returns whether a write's own result says that this node does not take its content. */
+  static boolean isAboutWrite(Problem problem) {
+    return (problem.status() == 400 && !CLIENT_FIELDS.contains(problem.field()))
+        || problem.status() == 403
+        || problem.status() == 413;
+  }
+
+  /** Returns whether a whole request was refused for its body, not for its headers or caller. */
+  static boolean isAboutBody(Problem problem) {
+    return (problem.status() == 400 || problem.status() == 413)
+        && !Protocol.SESSION_TOKEN_HEADER.equals(problem.field())
+        && !Protocol.HEADERS_FIELD.equals(problem.field());
+  }
+
+  /**
+   * Returns whether every node refuses the write at any time. The validity of arguments depends on
+   * the procedure's version, and the limit on a request on the node or proxy.
+   */
+  static boolean followsFromBytes(Problem problem) {
+    boolean isAboutArguments = problem.field() != null && problem.field().startsWith("args");
+    return problem.hasCode(isAboutArguments ? ErrorCode.TOO_LARGE : ErrorCode.INVALID);
+  }
+
+  static boolean isTokenForked(Problem problem) {
+    return problem.hasCode(ErrorCode.HISTORY_FORKED)
+        && Protocol.SESSION_TOKEN_HEADER.equals(problem.field());
+  }
+}

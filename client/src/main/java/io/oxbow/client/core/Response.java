@@ -1,0 +1,43 @@
+package io.oxbow.client.core;
+
+import io.oxbow.api.Problem;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one attempt at one node ended.
+ *
+ * @param description why the node gave neither a value nor a problem
+ */
+public record Response<T>(
+    Kind kind,
+    @Nullable T value,
+    @Nullable Problem problem,
+    @Nullable String sessionToken,
+    long retryAfterNanos,
+    String description) {
+  /** Whether the node answered, and otherwise whether the request may have reached it. */
+  public enum Kind {
+    ANSWERED,
+    NOT_SENT,
+    /** Not sent, for a cause that a quick retry does not cure, such as an untrusted certificate. */
+    UNUSABLE_NODE,
+    UNANSWERED
+  }
+
+  public static <T> Response<T> ofValue(T value, @Nullable String sessionToken) {
+    return new Response<>(Kind.ANSWERED, value, null, sessionToken, 0, "");
+  }
+
+  public static <T> Response<T> ofProblem(Problem problem, @Nullable String sessionToken) {
+    return new Response<>(Kind.ANSWERED, null, problem, sessionToken, 0, "");
+  }
+
+  public static <T> Response<T> ofFailure(Kind kind, String description) {
+    return new Response<>(kind, null, null, null, 0, description);
+  }
+
+  public Response<T> withRetryAfter(Duration delay) {
+    return new Response<>(kind, value, problem, sessionToken, delay.toNanos(), description);
+  }
+}

@@ -1,0 +1,199 @@
+package io.oxbow.client.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.oxbow.api.Problem;
+import io.oxbow.api.WriteBody;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One opening of an outbox. Its writes use a new server-side session, {@code NAME.RANDOM}, so a
+ * restored, cloned or reset device never gives an old id to a new write. Each principal has its own
+ * {@link WriteQueue}.
+ */
+public final class SessionCore {
+  private static final int MAX_NAME_BYTES = 128;
+  private static final int RANDOM_SUFFIX_BYTES = 12;
+  private static final long MIN_COMPACTION_BYTES = 256 << 10;
+
+  /** A write in the outbox, and the refusal that blocks its chain, if it is the blocked one. */
+  public record Entry(StoredWrite write, @Nullable Problem blockingProblem) {}
+
+  final String name;
+  final NodePool pool;
+  final SessionObserver observer;
+
+  private final OutboxStorage storage;
+  private final LongSupplier random;
+  private final Map<String, WriteQueue> queues = new LinkedHashMap<>();
+  private boolean isClosed;
+
+  private SessionCore(
+      String name,
+      OutboxStorage storage,
+      NodePool pool,
+      LongSupplier random,
+      SessionObserver observer) {
+    this.name = name;
+    this.storage = storage;
+    this.pool = pool;
+    this.random = random;
+    this.observer = observer;
+  }
+
+  /** Resumes the writes in {@code storage}. It needs no node. */
+  public static SessionCore open(
+      String name,
+      OutboxStorage storage,
+      NodePool pool,
+      LongSupplier random,
+      SessionObserver observer)
+      throws IOException {
+    checkName(name);
+    Map<String, QueueState> states = new LinkedHashMap<>();
+    for (OutboxRecord record : storage.readRecords()) {
+      if (!record.name().equals(name)) {
+        throw new IOException(storage + " belongs to session " + record.name() + ", not " + name);
+      }
+      states.computeIfAbsent(record.principal(), unused -> new QueueState()).applyRecord(record);
+    }
+    SessionCore core = new SessionCore(name, storage, pool, random, observer);
+    states.forEach(
+        (principal, state) -> core.queues.put(principal, new WriteQueue(core, principal, state)));
+    core.queues.values().forEach(WriteQueue::resumeWrites);
+    return core;
+  }
+
+  /**
+   * Stores {@code calls} for the current principal in one record, and starts sending them. A call's
+   * id is ignored, and its dependencies are plain sequences.
+   *
+   * @throws BlockedDependencyException if a call requires a write that is pending in another chain
+   */
+  public List<StoredWrite> submitWrites(List<WriteBody> calls) throws IOException {
+    return getCurrentQueue().submitWrites(calls);
+  }
+
+  /** Lets a write leave the outbox, because the application has taken its outcome. */
+  public void confirmDelivery(StoredWrite write) {
+    if (!isClosed) {
+      Objects.requireNonNull(queues.get(write.principal())).confirmDelivery(write);
+    }
+  }
+
+  /** Skips the current principal's blocked write {@code sequence}. Its outcome stays unknown. */
+  public void abandonWrite(long sequence) throws IOException {
+    getCurrentQueue().abandonWrite(sequence);
+  }
+
+  public long getNextSequence() {
+    return getCurrentQueue().state.getNextSequence();
+  }
+
+  /** Returns how many writes of the current principal, or of all if none is known, are stored. */
+  public int getPendingCount() {
+    Credential credential = pool.fetchCredential();
+    int count = 0;
+    for (WriteQueue queue : queues.values()) {
+      count += queue.acceptsCredential(credential) ? queue.state.getWrites().size() : 0;
+    }
+    return count;
+  }
+
+  /** Returns the writes of all principals. */
+  public List<Entry> listPendingWrites() {
+    List<Entry> entries = new ArrayList<>();
+    for (WriteQueue queue : queues.values()) {
+      for (StoredWrite write : queue.state.getWrites()) {
+        entries.add(new Entry(write, queue.findBlockingProblem(write)));
+      }
+    }
+    return entries;
+  }
+
+  /** Returns the server-side session of the current principal's write {@code sequence}. */
+  public String resolveSession(long sequence) {
+    WriteQueue queue = queues.get(pool.fetchCredential().principal());
+    String session = queue == null ? null : queue.state.findSession(sequence);
+    return session == null ? name : session;
+  }
+
+  /** Stops all requests and timers, and stores the session tokens and confirmed deliveries. */
+  public void close() throws IOException {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    queues.values().forEach(WriteQueue::stop);
+    for (WriteQueue queue : queues.values()) {
+      queue.removeConfirmedWrites();
+    }
+  }
+
+  String createSessionName() {
+    ByteBuffer suffix = ByteBuffer.allocate(RANDOM_SUFFIX_BYTES);
+    suffix.putLong(random.getAsLong()).putInt((int) random.getAsLong());
+    return name + "." + Base64.getUrlEncoder().encodeToString(suffix.array());
+  }
+
+  void appendRecord(OutboxRecord record) throws IOException {
+    storage.appendRecord(record);
+  }
+
+  /** Rewrites the log once most of it is obsolete, so the cost per write is constant. */
+  void compactIfSparse() throws IOException {
+    long obsoleteBytes = 0;
+    long liveBytes = 0;
+    for (WriteQueue queue : queues.values()) {
+      obsoleteBytes += queue.state.getObsoleteBytes();
+      liveBytes += queue.state.getLiveBytes();
+    }
+    if (obsoleteBytes > Math.max(liveBytes, MIN_COMPACTION_BYTES)) {
+      List<OutboxRecord> records = new ArrayList<>();
+      queues.forEach((principal, queue) -> records.add(queue.state.toRecord(name, principal)));
+      storage.replaceRecords(records);
+      queues.values().forEach(queue -> queue.state.recordCompaction());
+    }
+  }
+
+  /** Runs {@code task} after a delay, unless the session is closed by then. */
+  void scheduleTask(long delayNanos, Runnable task) {
+    pool.scheduler.scheduleTask(
+        delayNanos,
+        () -> {
+          if (!isClosed) {
+            task.run();
+          }
+        });
+  }
+
+  private WriteQueue getCurrentQueue() {
+    if (isClosed) {
+      throw new IllegalStateException("session " + name + " is closed");
+    }
+    String principal = pool.fetchCredential().principal();
+    if (principal == null) {
+      throw new IllegalStateException("the bearer token is not a JSON Web Token with a sub claim");
+    }
+    return queues.computeIfAbsent(principal, key -> new WriteQueue(this, key, new QueueState()));
+  }
+
+  private static void checkName(String name) {
+    if (name.isEmpty()
+        || name.getBytes(UTF_8).length > MAX_NAME_BYTES
+        || !UTF_8.newEncoder().canEncode(name)
+        || name.chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException(
+          "the session name must be 1 to " + MAX_NAME_BYTES + " bytes without control characters");
+    }
+  }
+}

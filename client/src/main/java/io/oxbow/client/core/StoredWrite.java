@@ -1,0 +1,67 @@
+package io.oxbow.client.core;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.oxbow.api.Problem;
+import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReference;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write in an outbox. Its id and body never change.
+ *
+ * @param session the server-side session
+ * @param body the write's JSON, without the fields that {@link OutgoingWrite} adds
+ * @param refusal set once the write has left its chain, and only its callback is outstanding
+ * @param noopCause why a client of release 0.1.0 may have sent a {@code noop} with the same id
+ */
+public record StoredWrite(
+    String principal,
+    String session,
+    long sequence,
+    WriteLink link,
+    List<Long> requires,
+    String body,
+    @Nullable Problem refusal,
+    @Nullable Problem noopCause) {
+  /** Encodes {@code body}, which must have a session and a sequence. */
+  public static StoredWrite create(
+      String principal, WriteLink link, WriteBody body, @Nullable Problem noopCause) {
+    List<Long> requires =
+        body.dependencies() == null
+            ? List.of()
+            : body.dependencies().stream()
+                .map(WriteReference::sequence)
+                .collect(Collectors.toList());
+    return new StoredWrite(
+        principal,
+        Objects.requireNonNull(body.session()),
+        Objects.requireNonNull(body.sequence()),
+        link,
+        requires,
+        new String(Json.encodeValue(body), UTF_8),
+        null,
+        noopCause);
+  }
+
+  public WriteBody toBody() {
+    return Json.decodeWrite(body);
+  }
+
+  /** Returns the link of the write that follows this one. */
+  public WriteLink getNextLink() {
+    return new WriteLink(link.chain(), new WriteReference(session, sequence), List.of());
+  }
+
+  public StoredWrite withRefusal(Problem problem) {
+    return new StoredWrite(principal, session, sequence, link, requires, body, problem, noopCause);
+  }
+
+  StoredWrite withLink(WriteLink changed) {
+    return new StoredWrite(
+        principal, session, sequence, changed, requires, body, refusal, noopCause);
+  }
+}

@@ -1,0 +1,165 @@
+package io.oxbow.client.core;
+
+import io.oxbow.api.Problem;
+import io.oxbow.api.WriteReply;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unfinished writes of one chain, which may span several server-side sessions. It takes what
+ * its sender and its follower learn, and reports the outcomes in sequence order.
+ */
+final class WriteChain {
+  final WriteQueue queue;
+  final BatchSender sender;
+  final VerdictFollower follower;
+
+  private final SessionObserver observer;
+  private final NavigableMap<Long, PendingWrite> writes = new TreeMap<>();
+
+  /** The observer has the outcome of every write through this sequence. */
+  private long reportedSequence;
+
+  private long lastAcknowledgedSequence;
+
+  WriteChain(WriteQueue queue) {
+    this.queue = queue;
+    this.observer = queue.core.observer;
+    this.sender = new BatchSender(queue, this);
+    this.follower = new VerdictFollower(queue, this);
+  }
+
+  void addWrite(PendingWrite write) {
+    writes.put(write.sequence, write);
+  }
+
+  void removeWrite(long sequence) {
+    writes.remove(sequence);
+  }
+
+  boolean isEmpty() {
+    return writes.isEmpty();
+  }
+
+  long getOldestSequence() {
+    return writes.firstKey();
+  }
+
+  @Nullable PendingWrite findUnresolvedWrite(long sequence) {
+    PendingWrite write = writes.get(sequence);
+    return write == null || write.isResolved ? null : write;
+  }
+
+  @Nullable PendingWrite findWriteAfter(long sequence) {
+    Map.Entry<Long, PendingWrite> entry = writes.higherEntry(sequence);
+    return entry == null ? null : entry.getValue();
+  }
+
+  @Nullable PendingWrite findFirstUnresolved() {
+    return findWriteAfter(reportedSequence);
+  }
+
+  @Nullable PendingWrite findLastAcknowledged() {
+    return findUnresolvedWrite(lastAcknowledgedSequence);
+  }
+
+  /** Returns the sequence of the first unreported write of {@code member}'s session. */
+  long getFirstSequenceOfSession(PendingWrite member) {
+    for (PendingWrite write : writes.tailMap(reportedSequence, false).values()) {
+      if (write.stored.session().equals(member.stored.session())) {
+        return write.sequence;
+      }
+    }
+    return member.sequence;
+  }
+
+  /** Takes the answer to sending {@code write}, which proves that the id is this write's. */
+  void applyAcknowledgement(PendingWrite write, WriteReply reply) {
+    markAcknowledged(write, reply);
+    if (reply.hasVerdict()) {
+      write.verdict = reply;
+      resolveWrite(write);
+    } else {
+      updatePrediction(write, reply);
+    }
+  }
+
+  /** Takes a prediction or verdict that was not the answer to sending the write. */
+  void applyStatus(WriteReply status) {
+    PendingWrite write = findUnresolvedWrite(status.sequence());
+    if (write == null || !write.stored.session().equals(status.session())) {
+      return;
+    }
+    if (!status.hasVerdict()) {
+      if (write.isAcknowledged) {
+        updatePrediction(write, status);
+      } else {
+        // It overtook the acknowledgement, so it is unknown which of the two is newer.
+        follower.markPredictionsStale();
+      }
+    } else if (isOwnId(write)) {
+      applyAcknowledgement(write, status);
+    } else {
+      // Only the answer to sending the write compares its content with that of the decided one.
+      write.verdict = status;
+      sender.resendFrom(write.sequence);
+    }
+  }
+
+  void applyExpiry(PendingWrite write, Problem problem) {
+    write.expiry = problem;
+    resolveWrite(write);
+  }
+
+  void reportOutcomes() {
+    for (PendingWrite write = findFirstUnresolved();
+        write != null && write.isResolved;
+        write = findFirstUnresolved()) {
+      reportedSequence = write.sequence;
+      if (write.expiry != null) {
+        observer.onOutcomeUnknown(write.stored, write.expiry);
+      } else {
+        observer.onVerdict(write.stored, Objects.requireNonNull(write.verdict));
+      }
+    }
+  }
+
+  void stop() {
+    sender.stop();
+    follower.stop();
+  }
+
+  /** An id without a random suffix is from release 0.1.0, where another write may have it too. */
+  private boolean isOwnId(PendingWrite write) {
+    return !write.stored.session().equals(queue.core.name)
+        || (write.awaitsVerdict() && write.stored.noopCause() == null);
+  }
+
+  private void markAcknowledged(PendingWrite write, WriteReply reply) {
+    write.blockingProblem = null;
+    if (!write.isAcknowledged) {
+      write.isAcknowledged = true;
+      lastAcknowledgedSequence = Math.max(lastAcknowledgedSequence, write.sequence);
+      queue.markHeld(write.sequence);
+      observer.onAcknowledged(write.stored, reply);
+    }
+  }
+
+  private void resolveWrite(PendingWrite write) {
+    write.isResolved = true;
+    reportOutcomes();
+  }
+
+  private void updatePrediction(PendingWrite write, WriteReply prediction) {
+    WriteReply previous = write.prediction;
+    write.prediction = prediction;
+    if (previous != null
+        && (previous.outcome() != prediction.outcome()
+            || !Objects.equals(previous.result(), prediction.result()))) {
+      observer.onPredictionChanged(write.stored, prediction);
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package io.oxbow.client.core;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Problem;
+import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReference;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One principal's writes in an outbox. It assigns their ids, and makes each change durable before
+ * it is visible. New writes join the newest {@link WriteChain}; older chains exist only while a
+ * refusal has blocked them.
+ */
+final class WriteQueue {
+  /** How often a queue checks for its principal's token, or retries a failed storage. */
+  static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  final SessionCore core;
+  final QueueState state;
+  final SessionTokens tokens;
+
+  private final String principal;
+  private final Map<Long, WriteChain> chains = new TreeMap<>();
+  private final List<StoredWrite> confirmedWrites = new ArrayList<>();
+  private @Nullable String session;
+
+  /** The last write that a node may hold, apart from the requests in flight. */
+  private long heldSequence;
+
+  WriteQueue(SessionCore core, String principal, QueueState state) {
+    this.core = core;
+    this.principal = principal;
+    this.state = state;
+    this.tokens = core.pool.getTokens(principal);
+    this.heldSequence = state.getAttemptedSequence();
+  }
+
+  void resumeWrites() {
+    state.getSessionTokens().forEach(tokens::addToken);
+    for (StoredWrite write : state.getWrites()) {
+      if (write.refusal() == null) {
+        getChain(write.link()).addWrite(new PendingWrite(write, write.sequence() <= heldSequence));
+      } else {
+        core.scheduleTask(0, () -> reportRefusal(write));
+      }
+    }
+    chains.values().forEach(chain -> core.scheduleTask(0, chain.sender::sendNextBatch));
+  }
+
+  List<StoredWrite> submitWrites(List<WriteBody> calls) throws IOException {
+    long firstSequence = state.getNextSequence();
+    WriteLink link = state.getNextLink();
+    List<StoredWrite> writes = new ArrayList<>(calls.size());
+    for (WriteBody call : calls) {
+      StoredWrite write = createWrite(call, firstSequence + writes.size(), link);
+      writes.add(write);
+      link = write.getNextLink();
+    }
+    WriteChain chain = getChain(link);
+    // A lone write that is sent at once then needs no second record.
+    long sentSequence = writes.size() == 1 && chain.sender.isIdle() ? firstSequence : 0;
+    storeChange(firstSequence + writes.size(), link, sentSequence, writes, List.of());
+    writes.forEach(write -> chain.addWrite(new PendingWrite(write, false)));
+    chain.sender.sendNextBatch();
+    return writes;
+  }
+
+  boolean acceptsCredential(Credential credential) {
+    // No node accepts an unreadable token, and its refusal tells the application why.
+    return credential.principal() == null || credential.principal().equals(principal);
+  }
+
+  /** Returns the token to send, or null while the client has none for this principal. */
+  @Nullable Credential findCredential() {
+    try {
+      Credential credential = core.pool.fetchCredential();
+      return acceptsCredential(credential) ? credential : null;
+    } catch (RuntimeException e) {
+      core.observer.onError(Failure.ofCause(e));
+      return null;
+    }
+  }
+
+  /** Makes it durable that the writes through {@code sequence} may reach a node. */
+  void storeAttempt(long sequence) throws IOException {
+    if (sequence > state.getAttemptedSequence()) {
+      storeChange(state.getNextSequence(), state.getNextLink(), sequence, List.of(), List.of());
+    }
+  }
+
+  void markHeld(long sequence) {
+    heldSequence = Math.max(heldSequence, sequence);
+  }
+
+  /**
+   * Takes {@code write} out of its chain, and reports {@code problem} as its outcome.
+   *
+   * @param isSkipped false if another write has its id, and so precedes its successor
+   */
+  void dropWrite(StoredWrite write, Problem problem, boolean isSkipped) throws IOException {
+    WriteChain chain = getChain(write.link());
+    StoredWrite refused = write.withRefusal(problem);
+    PendingWrite successor = isSkipped ? chain.findWriteAfter(write.sequence()) : null;
+    WriteLink nextLink = isSkipped ? state.getNextLink().skipWrite(write) : state.getNextLink();
+    if (successor == null) {
+      storeChange(state.getNextSequence(), nextLink, 0, List.of(refused), List.of());
+    } else {
+      StoredWrite relinked = successor.stored.withLink(successor.stored.link().skipWrite(write));
+      storeChange(state.getNextSequence(), nextLink, 0, List.of(refused, relinked), List.of());
+      successor.stored = relinked;
+    }
+    chain.removeWrite(write.sequence());
+    chain.reportOutcomes();
+    core.scheduleTask(0, () -> reportRefusal(refused));
+  }
+
+  /** Makes new writes independent of {@code blocked}, in a session without a link. */
+  void closeChain(StoredWrite blocked) throws IOException {
+    if (blocked.link().chain() == state.getNextLink().chain()) {
+      long nextSequence = state.getNextSequence();
+      storeChange(nextSequence, WriteLink.startChain(nextSequence), 0, List.of(), List.of());
+      session = null;
+    }
+  }
+
+  void abandonWrite(long sequence) throws IOException {
+    StoredWrite write = state.findWrite(sequence);
+    Problem problem = write == null ? null : findBlockingProblem(write);
+    if (write == null || problem == null) {
+      throw new IllegalArgumentException("sequence " + sequence + " is not a blocked write");
+    }
+    ErrorCode code = ErrorCode.OUTCOME_UNKNOWN;
+    String detail = "abandoned after " + Failure.ofProblem(problem).message();
+    dropWrite(
+        write,
+        new Problem(code.getHttpStatus(), code.getCode(), detail, null, false, null),
+        /* isSkipped= */ true);
+    getChain(write.link()).sender.cancelBackoff();
+  }
+
+  @Nullable Problem findBlockingProblem(StoredWrite write) {
+    WriteChain chain = chains.get(write.link().chain());
+    PendingWrite pending = chain == null ? null : chain.findUnresolvedWrite(write.sequence());
+    return pending == null ? null : pending.blockingProblem;
+  }
+
+  /** Confirmations of one turn of the host's loop share one record. */
+  void confirmDelivery(StoredWrite write) {
+    confirmedWrites.add(write);
+    if (confirmedWrites.size() == 1) {
+      core.scheduleTask(0, this::finishWrites);
+    }
+  }
+
+  void removeConfirmedWrites() throws IOException {
+    List<Long> sequences = new ArrayList<>(confirmedWrites.size());
+    confirmedWrites.forEach(write -> sequences.add(write.sequence()));
+    storeChange(state.getNextSequence(), state.getNextLink(), 0, List.of(), sequences);
+    for (StoredWrite write : confirmedWrites) {
+      long chainId = write.link().chain();
+      WriteChain chain = chains.get(chainId);
+      if (chain != null) {
+        chain.removeWrite(write.sequence());
+        if (chain.isEmpty() && chainId != state.getNextLink().chain()) {
+          chains.remove(chainId);
+          chain.stop();
+        }
+      }
+    }
+    confirmedWrites.clear();
+  }
+
+  void stop() {
+    chains.values().forEach(WriteChain::stop);
+  }
+
+  private void finishWrites() {
+    try {
+      removeConfirmedWrites();
+      core.observer.onWritesFinished();
+      core.compactIfSparse();
+    } catch (IOException e) {
+      core.observer.onError(Failure.ofCause(e));
+      if (!confirmedWrites.isEmpty()) {
+        core.scheduleTask(POLL_INTERVAL_NANOS, this::finishWrites);
+      }
+    }
+  }
+
+  private void reportRefusal(StoredWrite write) {
+    Problem problem = Objects.requireNonNull(write.refusal());
+    if (findCredential() == null) {
+      core.scheduleTask(POLL_INTERVAL_NANOS, () -> reportRefusal(write));
+    } else if (problem.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
+      core.observer.onOutcomeUnknown(write, problem);
+    } else {
+      core.observer.onRefusal(write, problem);
+    }
+  }
+
+  private StoredWrite createWrite(WriteBody call, long sequence, WriteLink link) {
+    if (session == null) {
+      session = core.createSessionName();
+    }
+    List<WriteReference> dependencies = null;
+    if (call.dependencies() != null) {
+      dependencies = new ArrayList<>();
+      for (WriteReference required : call.dependencies()) {
+        dependencies.add(resolveDependency(required.sequence(), link));
+      }
+    }
+    WriteBody body =
+        new WriteBody(
+            session,
+            sequence,
+            call.procedure(),
+            call.args(),
+            dependencies,
+            call.onPredictedConflict(),
+            call.minCopies(),
+            null,
+            call.writesFollowReads(),
+            null,
+            null,
+            null);
+    return StoredWrite.create(principal, link, body, null);
+  }
+
+  private WriteReference resolveDependency(long sequence, WriteLink link) {
+    StoredWrite required = state.findWrite(sequence);
+    if (required != null
+        && required.refusal() == null
+        && required.link().chain() != link.chain()
+        && getChain(required.link()).findUnresolvedWrite(sequence) != null) {
+      throw new BlockedDependencyException(sequence);
+    }
+    String owner = sequence < state.getNextSequence() ? state.findSession(sequence) : null;
+    return new WriteReference(Objects.equals(owner, session) ? null : owner, sequence);
+  }
+
+  private WriteChain getChain(WriteLink link) {
+    return chains.computeIfAbsent(link.chain(), unused -> new WriteChain(this));
+  }
+
+  private void storeChange(
+      long nextSequence,
+      WriteLink nextLink,
+      long sentSequence,
+      List<StoredWrite> writes,
+      List<Long> finishedSequences)
+      throws IOException {
+    long attemptedSequence = Math.max(heldSequence, sentSequence);
+    for (WriteChain chain : chains.values()) {
+      attemptedSequence = Math.max(attemptedSequence, chain.sender.getInFlightSequence());
+    }
+    OutboxRecord record =
+        new OutboxRecord(
+            core.name,
+            principal,
+            nextSequence,
+            nextLink,
+            attemptedSequence,
+            tokens.getSnapshot().tokens(),
+            List.copyOf(writes),
+            finishedSequences,
+            null);
+    core.appendRecord(record);
+    state.applyRecord(record);
+  }
+}

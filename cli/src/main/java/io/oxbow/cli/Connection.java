@@ -10,7 +10,6 @@ import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,7 +62,6 @@ public final class Connection {
   private Duration timeout = Duration.ofSeconds(10);
 
   private @Nullable LocalCluster cluster;
-  private @Nullable HttpClient httpClient;
 
   public OxbowClient createClient() {
     return new OxbowClient(createOptions());
@@ -136,11 +134,7 @@ public final class Connection {
   }
 
   /** Ends the HTTP client that all clients of this connection share. */
-  void close() {
-    if (httpClient != null) {
-      httpClient.shutdownNow();
-    }
-  }
+  void close() {}
 
   private String getTarget() {
     return Objects.requireNonNullElse(target, ClusterNames.HEADQUARTERS);
@@ -163,20 +157,17 @@ public final class Connection {
     }
     if (clusterDirectory != null && cluster == null) {
       cluster = LocalCluster.attach(clusterDirectory);
-      httpClient = cluster.getHttpClient();
+      caCertificateFile = cluster.getCaCertificateFile().orElse(null);
     }
   }
 
   private ClientOptions completeOptions(List<URI> nodeUrls) {
     try {
       ClientOptions options = new ClientOptions(nodeUrls, readToken());
-      if (httpClient == null) {
-        httpClient = ClientOptions.createHttpClient(caCertificateFile);
+      if (caCertificateFile != null) {
+        options.setCaCertificate(caCertificateFile);
       }
-      return options
-          .setFailoverTimeout(FAILOVER_TIMEOUT)
-          .setRequestTimeout(timeout)
-          .setHttpClient(httpClient);
+      return options.setFailoverTimeout(FAILOVER_TIMEOUT).setRequestTimeout(timeout);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,6 +2,7 @@ package io.oxbow.cluster;
 
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.client.http.CertificateTrust;
 import io.oxbow.cluster.fleet.KeyDirectory;
 import io.oxbow.cluster.fleet.NodeDirectory;
 import io.oxbow.cluster.fleet.NodeLauncher;
@@ -12,6 +13,7 @@ import io.oxbow.engine.Role;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.security.TokenIssuer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -60,9 +62,12 @@ public final class LocalCluster implements AutoCloseable {
     this.topology = Topology.read(files.getTopologyFile());
     this.processes = new ProcessGroup(directory);
     this.adminToken = Files.readString(files.getAdminTokenFile());
-    this.httpClient =
-        ClientOptions.createHttpClient(
-            manifest.secure() ? files.getKeys().getCaCertificateFile() : null);
+    HttpClient.Builder builder = HttpClient.newBuilder();
+    if (manifest.secure()) {
+      builder.sslContext(
+          CertificateTrust.readFile(files.getKeys().getCaCertificateFile()).sslContext());
+    }
+    this.httpClient = builder.build();
     this.requests = new ClusterRequests(httpClient, adminToken, manifest.basePort());
   }
 
@@ -158,7 +163,14 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns the options of a client of the nodes of {@code target}. */
   public ClientOptions createClientOptions(String target, String bearerToken) {
     List<URI> urls = getNodes(target).stream().map(ClusterNode::url).toList();
-    return new ClientOptions(urls, bearerToken).setHttpClient(httpClient);
+    ClientOptions options = new ClientOptions(urls, bearerToken);
+    try {
+      return manifest.secure()
+          ? options.setCaCertificate(getKeys().getCaCertificateFile())
+          : options;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns an admin's client of the commit group, with timeouts that outlast an election. */

@@ -10,7 +10,7 @@ import io.oxbow.bench.report.Figure;
 import io.oxbow.bench.scenario.DirectoryTrees;
 import io.oxbow.bench.scenario.LocalSetup;
 import io.oxbow.bench.workload.WorkloadShape;
-import io.oxbow.client.ClientOptions;
+import io.oxbow.client.http.CertificateTrust;
 import io.oxbow.cluster.ClusterNames;
 import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
@@ -144,7 +144,8 @@ public final class CommitBenchmark {
         throw new LoadException("the topology has no node in replica set " + site);
       }
     }
-    try (HttpClient httpClient = ClientOptions.createHttpClient(keys.getCaCertificateFile())) {
+    CertificateTrust trust = CertificateTrust.readFile(keys.getCaCertificateFile());
+    try (HttpClient httpClient = HttpClient.newBuilder().sslContext(trust.sslContext()).build()) {
       ProgressLog.printMessage("building the backlogs with seed " + plan.seed());
       CommitBenchmark benchmark = new CommitBenchmark(plan);
       benchmark.runLoad(

@@ -1,6 +1,7 @@
 /*
  * Five Raft members decide the first log entry, while member 0 may restart with an old or empty
- * disk. model/check runs this with and without each part of the restart rule.
+ * disk. model/check runs this with and without each part of the restart rule. empty_disk/ extends
+ * the model to restarts of every member, and to the flag that an empty disk sets.
  *
  * A log is described by the term of its last entry. Every leader appends an entry of its own term,
  * so the logs that end in term t all start with first_entry[t].

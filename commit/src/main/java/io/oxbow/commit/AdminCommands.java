@@ -69,9 +69,7 @@ final class AdminCommands {
     List<String> values = names.stream().map(name -> String.valueOf(arguments.get(name))).toList();
     switch (command) {
       case "backup" -> startBackup(values.getFirst(), responder);
-      case "replace-member" ->
-          respondWhenDone(
-              log.replaceMember(values.get(0), values.get(1)).thenApply(_ -> Map.of()), responder);
+      case "replace-member" -> replaceMember(values.get(0), values.get(1), responder);
       case "override-restart-rule" ->
           respondWhenDone(log.overrideRestartRule().thenApply(_ -> Map.of()), responder);
       default ->
@@ -82,6 +80,16 @@ final class AdminCommands {
                       + command
                       + "; expected backup, replace-member or override-restart-rule"));
     }
+  }
+
+  /** A repetition of the latest replacement succeeds, with {@code changed} false. */
+  private void replaceMember(
+      String oldMember, String newMember, Responder<Map<String, Object>> responder) {
+    boolean changed = log.getStatus().voters().contains(oldMember);
+    respondWhenDone(
+        log.replaceMember(oldMember, newMember)
+            .thenApply(_ -> Map.of("changed", changed, "voters", log.getStatus().voters())),
+        responder);
   }
 
   /** The backup includes every verdict that was reported before the command. */

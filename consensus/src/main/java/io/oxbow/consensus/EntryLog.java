@@ -25,8 +25,8 @@ import java.util.TreeMap;
 final class EntryLog {
   private static final int MAX_SEEK_POINT_DISTANCE_BYTES = 256 << 10;
 
-  /** Where an entry starts in the segment log, and when it was appended. */
-  private record SeekPoint(long position, long wallClockMillis) {}
+  /** Where an entry starts in the segment log, and when this process first indexed it. */
+  private record SeekPoint(long position, long monotonicMillis) {}
 
   private record UnsyncedEntry(long index, long endPosition) {}
 
@@ -105,6 +105,10 @@ final class EntryLog {
     return durableIndex;
   }
 
+  LogPosition getDurablePosition() {
+    return new LogPosition(getTerm(durableIndex), durableIndex);
+  }
+
   /** Returns an index that was known to be committed when the log was opened or reset. */
   long getRecoveredCommitIndex() {
     return recoveredCommitIndex;
@@ -181,7 +185,7 @@ final class EntryLog {
 
   /** Truncates what exceeds the retention settings, but no entry after {@code maxIndex}. */
   void applyRetention(long maxIndex) {
-    long nowMillis = context.environment().getClock().getWallClockMillis();
+    long nowMillis = context.getMonotonicMillis();
     long limitIndex = Math.min(maxIndex, durableIndex);
     long startPosition = metadata.getContent().getStartPosition();
     long newStartPosition = startPosition;
@@ -189,7 +193,7 @@ final class EntryLog {
     for (Map.Entry<Long, SeekPoint> point : seekPoints.headMap(limitIndex + 1, true).entrySet()) {
       boolean oversized = segments.getEndPosition() - newStartPosition > settings.retentionBytes();
       if (!oversized
-          && nowMillis - point.getValue().wallClockMillis() <= settings.retentionMillis()) {
+          && nowMillis - point.getValue().monotonicMillis() <= settings.retentionMillis()) {
         break;
       }
       newBaseIndex = point.getKey() - 1;
@@ -263,7 +267,7 @@ final class EntryLog {
     Map.Entry<Long, SeekPoint> previous = seekPoints.lastEntry();
     int distanceBytes = Math.min(MAX_SEEK_POINT_DISTANCE_BYTES, settings.segmentBytes());
     if (previous == null || position - previous.getValue().position() >= distanceBytes) {
-      seekPoints.put(lastIndex, new SeekPoint(position, record.wallClockMillis()));
+      seekPoints.put(lastIndex, new SeekPoint(position, context.getMonotonicMillis()));
     }
   }
 

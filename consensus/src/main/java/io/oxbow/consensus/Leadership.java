@@ -13,12 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Owned by the Raft loop.
  */
 final class Leadership {
-  private record Replacement(String oldMember, String newMember, CompletableFuture<Void> result) {}
-
   private final MemberContext context;
   private final RaftCore core;
-  private final EntryLog log;
   private final LogSender sender;
+  private final MemberReplacement replacement;
   private final int term;
 
   /** Raft's own entry that begins the term. */
@@ -27,16 +25,15 @@ final class Leadership {
   /** Proposals that wait for room. Refusing one and appending a later one would leave a gap. */
   private final Deque<byte[]> proposals = new ArrayDeque<>();
 
-  private @Nullable Replacement replacement;
   private boolean announced;
 
-  Leadership(MemberContext context, RaftCore core, EntryLog log, Messenger messenger) {
+  Leadership(MemberContext context, RaftCore core, EntryLog log, Messenger messenger, PeerReports reports) {
     this.context = context;
     this.core = core;
-    this.log = log;
     this.term = core.getTerm();
     this.firstIndex = log.getLastIndex();
     this.sender = new LogSender(context, log, messenger, term);
+    this.replacement = new MemberReplacement(context, core, log, sender, reports);
   }
 
   LogSender getSender() {
@@ -49,33 +46,20 @@ final class Leadership {
     }
   }
 
-  /** Starts a replacement. It supersedes an unfinished one, whose learner is removed again. */
   void replaceMember(String oldMember, String newMember, CompletableFuture<Void> result) {
-    List<String> voters = log.getLatestMembership().getVotersList();
-    boolean oldVotes = voters.contains(oldMember);
-    boolean newVotes = voters.contains(newMember);
-    // Both vote only in the middle of a replacement, when the number of voters is even.
-    boolean resumable = voters.size() % 2 == 0;
-    if (oldMember.equals(newMember) || (oldVotes == newVotes && !(oldVotes && resumable))) {
-      result.completeExceptionally(
-          new ConsensusException(
-              "cannot replace %s by %s: the first must be one of the voters %s, the second not"
-                  .formatted(oldMember, newMember, voters)));
-      return;
-    }
-    if (log.getLatestMembership().getRetiredList().contains(newMember)) {
-      result.completeExceptionally(
-          new ConsensusException(newMember + " was a member before; choose a new name"));
-      return;
-    }
-    failReplacement("another replacement was requested");
-    replacement = new Replacement(oldMember, newMember, result);
+    replacement.startReplacement(oldMember, newMember, result);
+  }
+
+  /** Runs once per heartbeat interval. */
+  void runTick() {
+    sender.scheduleHeartbeats();
+    replacement.runTick();
   }
 
   /** Makes all progress that the current state allows. */
   void advance() {
     core.advanceCommitIndex(sender.getMajorityIndex());
-    advanceReplacement();
+    replacement.advanceMembership();
     while (!proposals.isEmpty() && core.tryAppend(proposals.getFirst())) {
       proposals.removeFirst();
     }
@@ -91,45 +75,6 @@ final class Leadership {
   }
 
   void end() {
-    if (replacement != null && core.isRemoved()) {
-      replacement.result().complete(null);
-    }
-    failReplacement(context.name() + " is no longer the leader");
-  }
-
-  /** Promotes before it removes, so that the group never has fewer copies than before. */
-  private void advanceReplacement() {
-    Membership membership = log.getLatestMembership();
-    if (replacement == null || membership.getIndex() > core.getCommitIndex()) {
-      return;
-    }
-    String newMember = replacement.newMember();
-    List<String> learners = membership.getLearnersList();
-    if (learners.contains(newMember)) {
-      // A busy log never stands still, so the learner only has to be close to its end.
-      long minimumIndex = core.getCommitIndex() - context.settings().maxPendingEntries();
-      if (sender.getDurableIndex(newMember) >= Math.max(membership.getIndex(), minimumIndex)) {
-        core.tryChangeMembership(newMember, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
-      }
-    } else if (!learners.isEmpty()) {
-      core.tryChangeMembership(learners.getFirst(), MembershipChangeMode.REMOVE_MEMBER);
-    } else if (!membership.getVotersList().contains(newMember)) {
-      core.tryChangeMembership(newMember, MembershipChangeMode.ADD_LEARNER);
-    } else if (membership.getVotersList().contains(replacement.oldMember())) {
-      core.tryChangeMembership(replacement.oldMember(), MembershipChangeMode.REMOVE_MEMBER);
-    } else {
-      replacement.result().complete(null);
-      replacement = null;
-    }
-  }
-
-  private void failReplacement(String reason) {
-    if (replacement != null) {
-      String message =
-          "the replacement of %s by %s is unfinished: %s"
-              .formatted(replacement.oldMember(), replacement.newMember(), reason);
-      replacement.result().completeExceptionally(new ConsensusException(message));
-      replacement = null;
-    }
+    replacement.handleLeadershipEnd();
   }
 }

@@ -6,7 +6,6 @@ import io.oxbow.consensus.wire.AppendResponse;
 import io.oxbow.consensus.wire.Envelope;
 import io.oxbow.consensus.wire.Membership;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -83,11 +82,7 @@ final class LogSender {
 
   /** Returns the highest index that a majority of the voters has synced. */
   long getMajorityIndex() {
-    List<String> voters = log.getLatestMembership().getVotersList();
-    long[] indexes = new long[voters.size()];
-    Arrays.setAll(indexes, i -> getDurableIndex(voters.get(i)));
-    Arrays.sort(indexes);
-    return indexes[(indexes.length - 1) / 2];
+    return Quorums.getQuorumValue(log.getLatestMembership(), this::getDurableIndex);
   }
 
   /** Returns the last index that can be truncated without making a live follower start over. */

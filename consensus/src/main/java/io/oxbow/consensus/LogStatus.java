@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One member's view of the group.
  *
- * @param historyId the id that the group was created with; 0 until this member has learned it
+ * @param historyId the id that the group was created with; 0 until this member has joined it
  * @param leader null while no leader is known
  * @param learners members that receive the log and do not vote yet
  * @param firstIndex the first entry that is retained on disk
@@ -29,6 +29,8 @@ public record LogStatus(
   public enum Phase {
     /** The disk is empty, and no peer has named a group yet. */
     AWAITING_GROUP,
+    /** The group was created on this disk, and not every other founder runs with an empty one. */
+    FOUNDING,
     /** The restart rule still needs reports from other members. */
     AWAITING_REPORTS,
     /** Far behind or without state, and downloading a checkpoint. */

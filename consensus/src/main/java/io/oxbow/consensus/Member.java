@@ -42,6 +42,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private final CheckpointTransfers checkpoints;
   private final CatchUp catchUp;
   private final RetentionHolds holds = new RetentionHolds();
+  private final PeerReports peerReports = new PeerReports();
 
   private RaftCore core;
   private @Nullable Leadership leadership;
@@ -129,10 +130,16 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     }
   }
 
-  void overrideRestartRule() {
+  void overrideRestartRule(CompletableFuture<Void> result) {
+    String reason = restartRule.findOverrideRefusal();
+    if (reason != null) {
+      result.completeExceptionally(new ConsensusException(reason));
+      return;
+    }
     LOG.warn("the operator overrides the restart rule of {}", context.name());
     restartRule.override();
     core.raiseTerm(restartRule.getLastForbiddenTerm());
+    result.complete(null);
   }
 
   /** Runs once per heartbeat interval. */
@@ -141,8 +148,9 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     targets.addAll(RaftModels.listMembers(log.getLatestMembership()));
     messenger.links().setTargets(targets);
     sendReports();
+    peerReports.runTick();
     if (leadership != null) {
-      leadership.getSender().scheduleHeartbeats();
+      leadership.runTick();
     }
     // On a slow link, heartbeats wait behind a batch, so its arriving bytes stand in for them.
     String leader = core.getLeader();
@@ -163,12 +171,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   void handleMessage(String sender, Envelope message) {
     // What a restarted member said before is discarded before anything else is handled.
     List<String> restartedMembers = restartRule.recordIncarnations(message.getIncarnationsList());
-    for (String member : restartedMembers) {
-      core.forgetMember(member);
-      if (leadership != null) {
-        leadership.getSender().forgetMember(member);
-      }
-    }
+    restartedMembers.forEach(this::discardReplies);
     if (!restartedMembers.isEmpty()) {
       sendReports();
     }
@@ -179,6 +182,13 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       handleReport(sender, message.getReport());
     } else if (restartRule.isAdmitted()) {
       handleRaftMessage(sender, message);
+    }
+  }
+
+  /** A node that asks to join holds none of the entries that it has acknowledged. */
+  void handleJoinRequest(String sender) {
+    if (peerReports.removeReport(sender)) {
+      discardReplies(sender);
     }
   }
 
@@ -211,7 +221,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       announcedLeader = leader;
       endLeadership();
       if (core.isLeader()) {
-        leadership = new Leadership(context, core, log, messenger);
+        leadership = new Leadership(context, core, log, messenger, peerReports);
         catchUp.handleElection();
         context.incrementCounter("consensus_elections_won", "Terms that this member has led");
       }
@@ -250,7 +260,15 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     catchUp.handleCheckpoint(index, resetsLog);
   }
 
+  private void discardReplies(String member) {
+    core.forgetMember(member);
+    if (leadership != null) {
+      leadership.getSender().forgetMember(member);
+    }
+  }
+
   private void handleReport(String sender, Report report) {
+    peerReports.recordReport(sender, report);
     restartRule.recordReport(sender, report);
     holds.recordReport(sender, report);
     core.raiseTerm(restartRule.getLastForbiddenTerm());
@@ -277,7 +295,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
         ReadIndexResponse response = message.getReadIndexResponse();
         readIndexRequests.handleAnswer(response.getRequestId(), response.getIndex());
       }
-      case REPORT, BODY_NOT_SET -> {}
+      case REPORT, JOIN_REQUEST, BODY_NOT_SET -> {}
     }
   }
 
@@ -325,11 +343,8 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     if (leadership != null) {
       leadership.announceIfReady(delivery.getDeliveredIndex());
     }
-    LogStatus status = createStatus();
-    if (status.phase() == Phase.ACTIVE && metadata.getContent().getLogLost()) {
-      metadata.update(content -> content.setLogLost(false));
-    }
-    statusSink.accept(status);
+    restartRule.recordSyncedPosition(log.getDurablePosition());
+    statusSink.accept(createStatus());
   }
 
   private void sendReadIndexQuery(long queryId) {
@@ -361,6 +376,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             .setLastIndex(last.index())
             .setLatestMembership(log.getLatestMembership())
             .setCommittedMembership(log.getMembership(core.getCommitIndex()))
+            .setHasReachedFloor(restartRule.hasReachedFloor())
             .setLogLost(metadata.getContent().getLogLost());
     Long neededAfterIndex = catchUp.getNeededAfterIndex(core.getCommitIndex());
     if (neededAfterIndex != null) {

@@ -17,37 +17,48 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves calls from any thread to the Raft loop, which owns this object's state, and hosts the
- * {@link Member}. On an empty disk there is no member until a peer's report names the group.
+ * {@link Member}. There is no member until {@link GroupDiscovery} has joined a group.
  */
 final class MemberHost implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(MemberHost.class);
 
   private final MemberContext context;
+  private final MetadataFile metadata;
+  private final long appliedIndex;
   private final PeerLinks links;
+  private final GroupDiscovery discovery;
   private final Set<String> foreignPeers = new HashSet<>();
   private @Nullable Member member;
   private boolean closed;
   private volatile boolean caughtUp;
-  private volatile LogStatus status =
-      new LogStatus(Phase.AWAITING_GROUP, 0, 0, null, List.of(), List.of(), 1, 0, 0, 0, 0);
+  private volatile LogStatus status;
 
-  private MemberHost(MemberContext context) {
+  private MemberHost(MemberContext context, MetadataFile metadata, long appliedIndex) {
     this.context = context;
+    this.metadata = metadata;
+    this.appliedIndex = appliedIndex;
     this.links = new PeerLinks(context, Channel.CONSENSUS, context.raftLoop(), this::handleMessage);
+    this.discovery = new GroupDiscovery(context.name(), metadata, links, appliedIndex > 0);
+    this.status = createDiscoveryStatus();
   }
 
   static MemberHost open(MemberContext context, long appliedIndex) {
-    MemberHost host = new MemberHost(context);
     MetadataFile metadata = LogRepair.loadMetadata(context, appliedIndex);
-    if (metadata != null) {
+    if (metadata != null && metadata.getContent().hasGroup()) {
       checkStateReachesLog(context.disk(), metadata, appliedIndex);
-      host.member = host.createMember(metadata, appliedIndex);
     } else if (appliedIndex > 0 || !context.disk().listFiles(DiskLayout.LOG_DIRECTORY).isEmpty()) {
       throw new UnusableDirectoryException(
           "the file "
               + DiskLayout.METADATA_FILE
               + " is missing; empty this commit node's data directory, and it is rebuilt from the"
               + " others");
+    }
+    if (metadata == null) {
+      metadata = MetadataFile.createWithoutGroup(context.disk(), context.environment().getRandom());
+    }
+    MemberHost host = new MemberHost(context, metadata, appliedIndex);
+    if (metadata.hasJoined()) {
+      host.member = host.createMember();
     }
     context.raftLoop().execute(host::start);
     return host;
@@ -99,12 +110,7 @@ final class MemberHost implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> overrideRestartRule() {
     CompletableFuture<Void> result = new CompletableFuture<>();
-    return submitRequest(
-        result,
-        current -> {
-          current.overrideRestartRule();
-          result.complete(null);
-        });
+    return submitRequest(result, current -> current.overrideRestartRule(result));
   }
 
   @Override
@@ -131,7 +137,11 @@ final class MemberHost implements ReplicatedLog {
     }
   }
 
-  private Member createMember(MetadataFile metadata, long appliedIndex) {
+  private LogStatus createDiscoveryStatus() {
+    return new LogStatus(discovery.getPhase(), 0, 0, null, List.of(), List.of(), 1, 0, 0, 0, 0);
+  }
+
+  private Member createMember() {
     Member created = new Member(context, metadata, links, appliedIndex, this::publishStatus);
     status = created.createStatus();
     return created;
@@ -148,6 +158,10 @@ final class MemberHost implements ReplicatedLog {
 
   private void runTick() {
     if (!closed) {
+      if (member == null) {
+        discovery.runTick();
+        status = createDiscoveryStatus();
+      }
       runOnMember(Member::runTick);
       context.raftLoop().schedule(context.getHeartbeatMillis(), this::runTick);
     }
@@ -166,21 +180,24 @@ final class MemberHost implements ReplicatedLog {
 
   private void handleMessage(String sender, byte[] bytes) {
     Envelope message = WireFormat.decodeEnvelope(bytes);
-    if (member == null && message.hasReport()) {
-      LOG.info("{} has an empty disk, and joins the group of {}", context.name(), sender);
-      member =
-          createMember(
-              MetadataFile.createWithoutState(context.disk(), message.getReport().getGroup()), 0);
-      member.start();
+    if (member == null) {
+      discovery.handleMessage(sender, message);
+      if (metadata.hasJoined()) {
+        member = createMember();
+        member.start();
+      }
     }
-    if (message.getHistoryId() == status.historyId()) {
+    long historyId = metadata.getContent().getGroup().getHistoryId();
+    if (message.hasJoinRequest()) {
+      runOnMember(current -> current.handleJoinRequest(sender));
+    } else if (message.getHistoryId() == historyId) {
       runOnMember(current -> current.handleMessage(sender, message));
-    } else if (member != null && foreignPeers.add(sender)) {
+    } else if (historyId != 0 && foreignPeers.add(sender)) {
       LOG.error(
           "ignoring {}, whose history {} differs from this member's {}",
           sender,
           HexFormat.of().toHexDigits(message.getHistoryId()),
-          HexFormat.of().toHexDigits(status.historyId()));
+          HexFormat.of().toHexDigits(historyId));
     }
   }
 
@@ -211,7 +228,7 @@ final class MemberHost implements ReplicatedLog {
         .execute(
             () -> {
               if (member == null) {
-                String reason = closed ? " is closed" : " belongs to no group yet";
+                String reason = closed ? " is closed" : " has joined no group, and is in phase " + status.phase();
                 result.completeExceptionally(new ConsensusException(context.name() + reason));
               }
               runOnMember(action);

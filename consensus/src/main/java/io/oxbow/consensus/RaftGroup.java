@@ -14,8 +14,8 @@ public final class RaftGroup {
   private RaftGroup() {}
 
   /**
-   * Records a new group on a founder's disk, before that member starts. Founders must be given the
-   * same arguments. A member whose disk is empty learns the group from one that knows it.
+   * Records a new group on a founder's disk, before that member starts. Call it for one founder,
+   * which then waits until all others run with empty disks, or for all with the same arguments.
    *
    * @param historyId a non-zero id that no other group, and no earlier restore, has used
    * @param baseIndex 0, or the applied index of the restored state that this disk holds
@@ -30,7 +30,7 @@ public final class RaftGroup {
           "historyId %d must not be 0, and baseIndex %d not negative"
               .formatted(historyId, baseIndex));
     }
-    if (disk.exists(DiskLayout.METADATA_FILE)) {
+    if (hasGroup(disk)) {
       throw new UnusableDirectoryException("the data directory already belongs to a commit group");
     }
     Group group =
@@ -39,7 +39,13 @@ public final class RaftGroup {
             .addAllFounders(founders)
             .setBaseIndex(baseIndex)
             .build();
-    MetadataFile.createWithState(disk, group);
+    MetadataFile.createWithGroup(disk, group);
+  }
+
+  /** Returns whether a group was created on {@code disk}, or its member has joined one. */
+  public static boolean hasGroup(Disk disk) {
+    MetadataFile metadata = MetadataFile.load(disk);
+    return metadata != null && metadata.getContent().hasGroup();
   }
 
   /**

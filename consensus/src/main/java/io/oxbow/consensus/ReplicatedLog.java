@@ -53,14 +53,15 @@ public interface ReplicatedLog {
 
   /**
    * On the leader, adds {@code newMember}, waits until it has caught up, makes it a voter and
-   * removes {@code oldMember}. Calling it again resumes a replacement that failed midway.
+   * removes {@code oldMember}. Calling it again resumes a replacement that failed midway. It fails
+   * if {@code newMember} is silent for ten leader timeouts.
    */
   CompletableFuture<Void> replaceMember(String oldMember, String newMember);
 
   /**
    * The operator's assertion that this member's disk is neither old nor empty, so that it may vote
    * without the reports that the restart rule requires. A wrong assertion can lose committed
-   * entries.
+   * entries. It fails if the member is already admitted, or knows that it has lost its log.
    */
   CompletableFuture<Void> overrideRestartRule();
 

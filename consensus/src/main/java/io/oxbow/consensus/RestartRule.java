@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps Raft safe when a member has forgotten votes and entries, which it cannot detect. Every
  * start is a new incarnation. It takes no part in Raft until enough others have recorded it and
  * reported their state, and afterwards never acts against what it might have promised before.
- * model/restart_rule.pml checks the rule. Owned by the Raft loop.
+ *
+ * <p>An empty or damaged log is detectable, and sets {@code log_lost} until the member has reached
+ * its floor again. That makes the rule hold with any number of such disks, beside one old disk.
+ * model/check verifies both parts. Owned by the Raft loop.
  */
 final class RestartRule {
   /** An incarnation number is a counter above this many random bits, which an old disk lacks. */
@@ -36,7 +39,7 @@ final class RestartRule {
   /** No entry that an earlier incarnation helped to commit lies beyond this. Null until known. */
   private @Nullable LogPosition floor;
 
-  private int lastForbiddenTerm;
+  private boolean hasReachedFloor;
 
   /**
    * Starts a new incarnation.
@@ -62,7 +65,22 @@ final class RestartRule {
 
   /** Returns the highest term in which an earlier incarnation may have cast a vote that counts. */
   int getLastForbiddenTerm() {
-    return lastForbiddenTerm;
+    return metadata.getContent().getLastForbiddenTerm();
+  }
+
+  /** Returns whether this incarnation is admitted, and has synced its log up to its floor. */
+  boolean hasReachedFloor() {
+    return hasReachedFloor;
+  }
+
+  /** Takes the end of the synced log. The member's term must have reached the forbidden term. */
+  void recordSyncedPosition(LogPosition position) {
+    if (!hasReachedFloor && reachesFloor(position)) {
+      hasReachedFloor = true;
+      if (metadata.getContent().getLogLost()) {
+        metadata.update(content -> content.setLogLost(false));
+      }
+    }
   }
 
   /** Returns the incarnations that every message carries. All of them are durable. */
@@ -81,6 +99,7 @@ final class RestartRule {
     for (Incarnation incarnation : received) {
       if (incarnation.getNumber() > getIncarnation(incarnation.getMember())) {
         incarnations.put(incarnation.getMember(), incarnation.getNumber());
+        reports.remove(incarnation.getMember());
         restartedMembers.add(incarnation.getMember());
       }
     }
@@ -100,8 +119,9 @@ final class RestartRule {
 
   /** Takes a report that {@link #isCurrent} has passed. It may admit the member. */
   void recordReport(String sender, Report report) {
-    // Two members that have both lost their logs must not vouch for each other.
-    if (report.getLogLost() && metadata.getContent().getLogLost()) {
+    // A reporter below its floor may have an old disk, and so be a quorum's second forgotten copy.
+    if (report.getLogLost()
+        || (metadata.getContent().getLogLost() && !report.getHasReachedFloor())) {
       reports.remove(sender);
       return;
     }
@@ -111,9 +131,17 @@ final class RestartRule {
 
   /** Admits the only voter of a group, which has nobody to ask. */
   void admitIfSoleVoter(Membership membership) {
-    if (membership.getVotersList().equals(List.of(name))) {
+    if (membership.getVotersList().equals(List.of(name)) && !metadata.getContent().getLogLost()) {
       override();
     }
+  }
+
+  /** Returns why an operator may not call {@link #override}, or null if they may. */
+  @Nullable String findOverrideRefusal() {
+    if (metadata.getContent().getLogLost()) {
+      return name + " started with an empty or damaged log, so only other members can admit it";
+    }
+    return isAdmitted() ? name + " is already admitted, so the override has no effect" : null;
   }
 
   /** Admits this incarnation on the assumption that its disk has forgotten nothing. */
@@ -123,10 +151,11 @@ final class RestartRule {
 
   /** Returns whether this member may vote for a candidate, which may be itself. */
   boolean permitsVote(int term, LogPosition candidatePosition) {
-    return floor != null
-        && term > lastForbiddenTerm
-        && candidatePosition.compareTo(floor) >= 0
-        && candidatePosition.index() >= minimumIndex;
+    return term > getLastForbiddenTerm() && reachesFloor(candidatePosition);
+  }
+
+  private boolean reachesFloor(LogPosition position) {
+    return floor != null && position.compareTo(floor) >= 0 && position.index() >= minimumIndex;
   }
 
   /** Any sufficient set of reports gives a safe floor. A lower one outlives a dead reporter. */
@@ -135,7 +164,10 @@ final class RestartRule {
       return;
     }
     if (floor == null) {
-      lastForbiddenTerm = reports.values().stream().mapToInt(Report::getTerm).max().orElse(0);
+      int term = reports.values().stream().mapToInt(Report::getTerm).max().orElse(0);
+      if (term > getLastForbiddenTerm()) {
+        metadata.update(content -> content.setLastForbiddenTerm(term));
+      }
     }
     if (floor == null || newFloor.compareTo(floor) < 0) {
       floor = newFloor;
@@ -153,23 +185,12 @@ final class RestartRule {
     for (Map.Entry<String, Report> entry : ascending) {
       reporters.add(entry.getKey());
       Report report = entry.getValue();
-      if (intersectsEveryQuorum(reporters, report.getLatestMembership())
-          && intersectsEveryQuorum(reporters, report.getCommittedMembership())) {
+      if (Quorums.intersectsEveryQuorum(report.getLatestMembership(), name, reporters::contains)
+          && Quorums.intersectsEveryQuorum(report.getCommittedMembership(), name, reporters::contains)) {
         return getPosition(report);
       }
     }
     return null;
-  }
-
-  /**
-   * Returns whether {@code reporters} include another member of every quorum that includes this
-   * one: three of five voters, and four of six, where MicroRaft commits on three.
-   */
-  private boolean intersectsEveryQuorum(Set<String> reporters, Membership membership) {
-    List<String> voters = membership.getVotersList();
-    long otherVoterCount = voters.stream().filter(voter -> !voter.equals(name)).count();
-    long reportCount = voters.stream().filter(reporters::contains).count();
-    return reportCount >= Math.min(voters.size() / 2 + 1, otherVoterCount);
   }
 
   private void startIncarnation() {
@@ -177,6 +198,7 @@ final class RestartRule {
     incarnations.put(name, counter << RANDOM_BITS | Integer.toUnsignedLong(random.nextInt()));
     reports.clear();
     floor = null;
+    hasReachedFloor = false;
   }
 
   private void saveIncarnations() {

@@ -27,7 +27,7 @@ import java.util.regex.Pattern;
 
 /** Encodes messages, and decodes and validates them. A message is a version byte and a protobuf. */
 final class WireFormat {
-  private static final int PROTOCOL_VERSION = 1;
+  private static final int PROTOCOL_VERSION = 2;
   private static final int MAX_INCARNATION_COUNT = 1_024;
 
   /** Leaves room to count upwards from any accepted index or incarnation. */
@@ -72,7 +72,7 @@ final class WireFormat {
       case VOTE_REQUEST -> checkTerm(envelope.getVoteRequest().getTerm());
       case VOTE_RESPONSE -> checkTerm(envelope.getVoteResponse().getTerm());
       case READ_INDEX_RESPONSE -> checkIndex(envelope.getReadIndexResponse().getIndex());
-      case READ_INDEX_REQUEST, BODY_NOT_SET -> {}
+      case READ_INDEX_REQUEST, JOIN_REQUEST, BODY_NOT_SET -> {}
     }
     return envelope;
   }

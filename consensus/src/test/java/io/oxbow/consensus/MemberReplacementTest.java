@@ -80,15 +80,44 @@ class MemberReplacementTest {
   }
 
   @Test
-  void laterRequestSupersedesOneWithMistypedName() {
+  void mistypedNewMemberIsRefusedAndNeverEntersTheLog() {
+    long lastIndex = leader.log.getStatus().lastIndex();
+
     CompletableFuture<Void> mistyped = leader.log.replaceMember(followers.getFirst(), "commit-nwe");
+
+    assertThat(awaitCompletion(mistyped).exceptionNow())
+        .hasMessageContaining("no commit node named commit-nwe");
+    assertThat(leader.log.getStatus().lastIndex()).isEqualTo(lastIndex);
+  }
+
+  @Test
+  void laterRequestSupersedesOneWhoseLearnerHasStopped() {
+    group.simulation.addNode("commit-spare", "hq");
+    group.startMember("commit-spare");
+    CompletableFuture<Void> first = leader.log.replaceMember(followers.getFirst(), "commit-spare");
+    group.simulation.runUntil(() -> !leader.log.getStatus().learners().isEmpty(), TIMEOUT_MILLIS);
+    group.getNode("commit-spare").crash();
     group.simulation.runFor(3_000);
-    assertThat(leader.log.getStatus().learners()).containsExactly("commit-nwe");
+    assertThat(leader.log.getStatus().learners()).containsExactly("commit-spare");
 
     assertThat(awaitCompletion(leader.log.replaceMember(followers.getFirst(), NEW_MEMBER)))
         .isCompleted();
-    assertThat(mistyped).isCompletedExceptionally();
+    assertThat(first).isCompletedExceptionally();
     assertThat(leader.log.getStatus().learners()).isEmpty();
+  }
+
+  @Test
+  void requestWithoutEffectSucceedsOnlyIfItRepeatsTheLatestReplacement() {
+    String removed = followers.getFirst();
+    awaitCompletion(leader.log.replaceMember(removed, NEW_MEMBER)).join();
+
+    assertThat(awaitCompletion(leader.log.replaceMember(removed, NEW_MEMBER))).isCompleted();
+    for (CompletableFuture<Void> result :
+        List.of(
+            awaitCompletion(leader.log.replaceMember("commit-mistyped", NEW_MEMBER)),
+            awaitCompletion(leader.log.replaceMember(removed, followers.getLast())))) {
+      assertThat(result.exceptionNow()).hasMessageContaining("is not a voter");
+    }
   }
 
   @Test

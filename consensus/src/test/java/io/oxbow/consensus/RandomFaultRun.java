@@ -62,6 +62,26 @@ final class RandomFaultRun {
     return simulation;
   }
 
+  /** Also wipes any number of disks. The group may stop for good, but must never fork. */
+  Simulation runWithManyEmptyDisks() {
+    runLoadStep();
+    for (int i = 0; i < FAULT_COUNT; i++) {
+      injectFault();
+      if (random.nextInt(8) == 0) {
+        for (int count = 2 + random.nextInt(3); count > 0; count--) {
+          String name = pickName();
+          group.getNode(name).crash();
+          group.getNode(name).getDisk().wipe();
+          startIfStopped(name);
+        }
+      }
+      simulation.runFor(random.nextLong(2_000));
+    }
+    healAll();
+    simulation.runFor(5_000);
+    return simulation;
+  }
+
   private static ConsensusSettings createSettings(long seed) {
     if (seed % 4 == 0) {
       return ConsensusSettings.DEFAULTS;

@@ -31,6 +31,18 @@ class RandomFaultTest {
   }
 
   @Test
+  void historyNeverForksWithManyEmptyDisks() {
+    long firstSeed = Long.getLong("firstSeed", 0);
+    long seedCount = Long.getLong("seeds", 12);
+    long electionCount = 0;
+    for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+      Simulation simulation = new RandomFaultRun(seed).runWithManyEmptyDisks();
+      electionCount += simulation.getCounterTotal("consensus_elections_won");
+    }
+    assertThat(electionCount).isGreaterThan(seedCount);
+  }
+
+  @Test
   void seedReplaysExactly() {
     assertThat(new RandomFaultRun(3).run().getTraceHash())
         .isEqualTo(new RandomFaultRun(3).run().getTraceHash());

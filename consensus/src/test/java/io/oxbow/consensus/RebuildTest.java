@@ -232,7 +232,11 @@ class RebuildTest {
     group.simulation.runFor(10_000);
     assertThat(damaged).allMatch(name -> group.getStatus(name).phase() == Phase.AWAITING_REPORTS);
 
+    // The restarted copy could be an old one, and only the operator can know that it is not.
     group.startMember(leader);
+    group.simulation.runFor(10_000);
+    assertThat(group.getStatus(leader).phase()).isEqualTo(Phase.AWAITING_REPORTS);
+    var _ = group.getMember(leader).log.overrideRestartRule();
     group.commitEverywhere(1);
   }
 

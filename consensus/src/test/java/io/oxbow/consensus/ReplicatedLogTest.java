@@ -214,7 +214,10 @@ class ReplicatedLogTest {
     group.getNode("commit-4").pause();
     group.history.rewindTo(backupIndex);
     group.getNode("commit-0").getDisk().restoreFrom(backup);
-    RaftGroup.create(group.getNode("commit-0").getDisk(), group.founders, 77, backupIndex);
+    List<String> founders = List.of("commit-0", "commit-1", "commit-2", "commit-3", "commit-5");
+    RaftGroup.create(group.getNode("commit-0").getDisk(), founders, 77, backupIndex);
+    group.simulation.addNode("commit-5", "hq");
+    group.startMember("commit-5");
     group.startMember("commit-0");
     restored.subList(1, 4).forEach(group::restartWithEmptyDisk);
     group.simulation.runUntil(

@@ -4,7 +4,7 @@ import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.consensus.LogStatus.Phase;
-import io.oxbow.consensus.wire.Group;
+import io.oxbow.consensus.wire.Incarnation;
 import io.oxbow.consensus.wire.Membership;
 import io.oxbow.consensus.wire.Report;
 import io.oxbow.testkit.SimulatedDisk;
@@ -82,18 +82,33 @@ class RestartRuleTest {
   }
 
   @Test
-  void highestReportedTermCountsAsVotedIn() {
-    Group description = Group.newBuilder().setHistoryId(1).addAllFounders(group.founders).build();
-    MetadataFile metadata = MetadataFile.createWithoutState(new SimulatedDisk(0), description);
-    RestartRule rule = new RestartRule(victim, metadata, group.simulation.getRandom(), 0);
-    Membership membership = metadata.getContent().getBase().getMembership();
-    Report.Builder report =
-        Report.newBuilder().setLatestMembership(membership).setCommittedMembership(membership);
-    rule.recordReport(leader, report.setTerm(7).build());
-    laggards.forEach(name -> rule.recordReport(name, report.setTerm(3).build()));
-
+  void highestReportedTermCountsAsVotedInAlsoAfterARestart() {
+    SimulatedDisk disk = group.getNode(victim).getDisk().copy();
+    RestartRule rule = startRule(disk);
+    rule.recordReport(leader, createReport(7));
+    laggards.forEach(name -> rule.recordReport(name, createReport(3)));
     assertThat(rule.permitsVote(7, LogPosition.ZERO)).isFalse();
     assertThat(rule.permitsVote(8, LogPosition.ZERO)).isTrue();
+
+    RestartRule restarted = startRule(disk);
+    followers.subList(1, 4).forEach(name -> restarted.recordReport(name, createReport(3)));
+    assertThat(restarted.permitsVote(7, LogPosition.ZERO)).isFalse();
+    assertThat(restarted.permitsVote(8, LogPosition.ZERO)).isTrue();
+  }
+
+  /** The model's variant KEEP_SUPERSEDED_REPORTS. */
+  @Test
+  void reportIsDiscardedWhenItsSenderRestarts() {
+    RestartRule rule = startRule(group.getNode(victim).getDisk().copy());
+    rule.recordReport(leader, createReport(1));
+    var _ =
+        rule.recordIncarnations(
+            List.of(Incarnation.newBuilder().setMember(leader).setNumber(1L << 40).build()));
+    laggards.forEach(name -> rule.recordReport(name, createReport(1)));
+    assertThat(rule.isAdmitted()).isFalse();
+
+    rule.recordReport(holder, createReport(1));
+    assertThat(rule.isAdmitted()).isTrue();
   }
 
   @Test
@@ -147,5 +162,18 @@ class RestartRuleTest {
     group.getNode(victim).getDisk().restoreFrom(oldDisk);
     group.startMember(victim);
     group.commitEverywhere(1);
+  }
+
+  private RestartRule startRule(SimulatedDisk disk) {
+    return new RestartRule(victim, MetadataFile.load(disk), group.simulation.getRandom(), 0);
+  }
+
+  private Report createReport(int term) {
+    Membership membership = Membership.newBuilder().addAllVoters(group.founders).build();
+    return Report.newBuilder()
+        .setTerm(term)
+        .setLatestMembership(membership)
+        .setCommittedMembership(membership)
+        .build();
   }
 }

@@ -71,7 +71,12 @@ public interface Disk extends AutoCloseable {
    * @throws UnusableDirectoryException if the file has another format version
    */
   default byte @Nullable [] readSmallFile(String path, int formatVersion) {
-    return SmallFiles.readFile(this, path, formatVersion);
+    return readSmallFile(path, formatVersion, formatVersion);
+  }
+
+  /** Like {@link #readSmallFile(String, int)}, for a range of versions that one decoder reads. */
+  default byte @Nullable [] readSmallFile(String path, int oldestVersion, int newestVersion) {
+    return SmallFiles.readFile(this, path, oldestVersion, newestVersion);
   }
 
   /** Releases the directory. Close its files and stores first. */

@@ -30,7 +30,7 @@ final class SmallFiles {
     disk.syncDirectory(Disk.getParent(path));
   }
 
-  static byte @Nullable [] readFile(Disk disk, String path, int formatVersion) {
+  static byte @Nullable [] readFile(Disk disk, String path, int oldestVersion, int newestVersion) {
     if (!disk.exists(path)) {
       return null;
     }
@@ -42,7 +42,8 @@ final class SmallFiles {
     if (bytes.length < HEADER_BYTES || header.getInt() != computeChecksum(bytes)) {
       throw new DamagedDataException("file " + path + " does not match its checksum");
     }
-    checkFormatVersion(path, header.getInt(), formatVersion);
+    int version = header.getInt();
+    checkFormatVersion(path, version, Math.clamp(version, oldestVersion, newestVersion));
     return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
   }
 

@@ -122,7 +122,10 @@ class FleetOperationsTest {
     addNode("hq-6", "hq");
     writeTopology();
     waitUntil("hq-6 runs", () -> runWithAdminToken("admin status --node hq-6").exitCode() == 0);
-    runAdmin("admin replace-member hq-5 hq-6");
+    assertThat(runAdmin("admin replace-member hq-5 hq-6").path("changed")).hasToString("true");
+    assertThat(runAdmin("admin replace-member hq-5 hq-6").path("changed")).hasToString("false");
+    assertThat(runWithAdminToken("admin replace-member hq5 hq-6").errors())
+        .contains("hq5 is not a voter");
     nodes.removeIf(node -> node.name().equals("hq-5"));
     writeTopology();
     waitUntilReady("hq");

@@ -30,7 +30,7 @@ final class GroupCommands {
 
   private GroupCommands() {}
 
-  /** The stopped member that starts a history. The others copy it into their empty directories. */
+  /** The stopped member that starts a history. All the others join it with empty directories. */
   static final class Founder {
     @Option(names = "--topology", required = true, paramLabel = "FILE", description = "The fleet.")
     private Path topologyFile;
@@ -57,13 +57,13 @@ final class GroupCommands {
       return topology;
     }
 
-    Path getEmptyDataDirectory() throws IOException {
+    Path getEmptyDataDirectory(String adviceIfNotEmpty) throws IOException {
       Path directory = new NodeDirectory(machineDirectory, nodeName).getDataDirectory();
       if (Files.exists(directory)) {
         try (Stream<Path> entries = Files.list(directory)) {
           if (entries.findAny().isPresent()) {
             throw new CommandException(
-                directory + " is not empty; stop the node and move the directory away first");
+                directory + " is not empty; " + adviceIfNotEmpty);
           }
         }
       }
@@ -81,9 +81,17 @@ final class GroupCommands {
     @Override
     public Integer call() throws IOException {
       long historyId = GroupFounder.generateHistoryId();
-      GroupFounder.createMember(founder.readTopology(), founder.getEmptyDataDirectory(), historyId);
+      GroupFounder.createMember(
+          founder.readTopology(),
+          founder.getEmptyDataDirectory(
+              "a fleet needs create-group only once, and never to repair a member. Only if `admin"
+                  + " status` shows the phase awaiting_group on every commit node, stop this"
+                  + " node, move the directory away and repeat the command"),
+          historyId);
       output.printResult(
-          "Created the commit group on " + founder.nodeName + ". Start all commit nodes now.",
+          "Created the commit group on %s. It starts once all other commit nodes run with empty"
+                  .formatted(founder.nodeName)
+              + " data directories. If they already form a group, this node joins that one.",
           Map.of("history_id", HexFormat.of().toHexDigits(historyId)));
       return ExitCode.OK;
     }
@@ -107,7 +115,7 @@ final class GroupCommands {
       long historyId = GroupFounder.generateHistoryId();
       GroupFounder.restoreMember(
           founder.readTopology(),
-          founder.getEmptyDataDirectory(),
+          founder.getEmptyDataDirectory("stop the node and move the directory away first"),
           backupDirectory.toAbsolutePath(),
           historyId);
       String history = HexFormat.of().toHexDigits(historyId);
@@ -191,6 +199,7 @@ final class GroupCommands {
     JsonNode result =
         new OxbowClient(options.setRequestTimeout(COPY_TIMEOUT))
             .runAdminCommand(command, arguments);
-    output.printResult(command + " is done" + (result.isEmpty() ? "." : ": " + result), result);
+    String outcome = result.path("changed").asBoolean(true) ? " is done" : " has nothing left to do";
+    output.printResult(command + outcome + (result.isEmpty() ? "." : ": " + result), result);
   }
 }

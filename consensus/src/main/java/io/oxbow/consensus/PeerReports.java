@@ -1,0 +1,39 @@
+package io.oxbow.consensus;
+
+import io.oxbow.consensus.wire.Report;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest report of each peer. Its age is counted in ticks, so that a pause of this node is not
+ * taken for a peer's silence. Owned by the Raft loop.
+ */
+final class PeerReports {
+  private record ReceivedReport(Report report, long tick) {}
+
+  private final Map<String, ReceivedReport> reportsByPeer = new TreeMap<>();
+  private long tickCount;
+
+  void runTick() {
+    tickCount++;
+  }
+
+  void recordReport(String peer, Report report) {
+    reportsByPeer.put(peer, new ReceivedReport(report, tickCount));
+  }
+
+  /** Returns whether {@code peer} had a report. */
+  boolean removeReport(String peer) {
+    return reportsByPeer.remove(peer) != null;
+  }
+
+  /** Returns the report of {@code peer}, unless it is older than the leader timeout. */
+  @Nullable Report findRecentReport(String peer) {
+    ReceivedReport received = reportsByPeer.get(peer);
+    return received == null
+            || tickCount - received.tick() > MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT
+        ? null
+        : received.report();
+  }
+}

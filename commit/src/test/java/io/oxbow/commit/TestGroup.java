@@ -54,6 +54,8 @@ final class TestGroup {
         submit("hq-1", ADMIN, FreightPack.getRegistrationRequests()).value()) {
       assertThat(((WriteStatus) result).outcome()).isEqualTo(Outcome.APPLIED);
     }
+    // A member refuses a call to a procedure whose registration it has not executed yet.
+    waitUntilReady();
   }
 
   void startMember(String name) {

@@ -1,12 +1,8 @@
 package io.oxbow.consensus;
 
-import io.microraft.MembershipChangeMode;
-import io.oxbow.consensus.wire.Membership;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a member does while it leads one term: append proposals, send the log and replace members.
@@ -27,7 +23,12 @@ final class Leadership {
 
   private boolean announced;
 
-  Leadership(MemberContext context, RaftCore core, EntryLog log, Messenger messenger, PeerReports reports) {
+  Leadership(
+      MemberContext context,
+      RaftCore core,
+      EntryLog log,
+      Messenger messenger,
+      PeerReports reports) {
     this.context = context;
     this.core = core;
     this.term = core.getTerm();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commitIndex the leader's commit index when it appended the entry, from which a restarted
  *     member knows a committed prefix of its log
- * @param wallClockMillis when the leader appended the entry, for retention by age
+ * @param wallClockMillis when the leader appended the entry, for diagnosis only
  * @param membership null unless the entry changes the membership
  */
 record LogRecord(

@@ -228,7 +228,10 @@ final class MemberHost implements ReplicatedLog {
         .execute(
             () -> {
               if (member == null) {
-                String reason = closed ? " is closed" : " has joined no group, and is in phase " + status.phase();
+                String reason =
+                    closed
+                        ? " is closed"
+                        : " has joined no group, and is in phase " + status.phase();
                 result.completeExceptionally(new ConsensusException(context.name() + reason));
               }
               runOnMember(action);

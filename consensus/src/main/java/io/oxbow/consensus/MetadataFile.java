@@ -1,12 +1,12 @@
 package io.oxbow.consensus;
 
-import java.util.random.RandomGenerator;
 import io.oxbow.consensus.wire.Group;
 import io.oxbow.consensus.wire.LogBase;
 import io.oxbow.consensus.wire.Membership;
 import io.oxbow.consensus.wire.Metadata;
 import io.oxbow.storage.Disk;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A member's small durable state. Every update is atomic and synced. Owned by the Raft loop. */
@@ -24,7 +24,8 @@ final class MetadataFile {
 
   /** Returns null if the file is absent. */
   static @Nullable MetadataFile load(Disk disk) {
-    byte[] bytes = disk.readSmallFile(DiskLayout.METADATA_FILE, OLDEST_FORMAT_VERSION, FORMAT_VERSION);
+    byte[] bytes =
+        disk.readSmallFile(DiskLayout.METADATA_FILE, OLDEST_FORMAT_VERSION, FORMAT_VERSION);
     return bytes == null
         ? null
         : new MetadataFile(disk, WireFormat.parse(Metadata.parser(), bytes, 0));

@@ -186,7 +186,8 @@ final class RestartRule {
       reporters.add(entry.getKey());
       Report report = entry.getValue();
       if (Quorums.intersectsEveryQuorum(report.getLatestMembership(), name, reporters::contains)
-          && Quorums.intersectsEveryQuorum(report.getCommittedMembership(), name, reporters::contains)) {
+          && Quorums.intersectsEveryQuorum(
+              report.getCommittedMembership(), name, reporters::contains)) {
         return getPosition(report);
       }
     }

@@ -16,8 +16,6 @@ import org.junit.jupiter.api.Test;
  * comments name the failing variants of model/empty_disk that each schedule refutes.
  */
 class EmptyDiskAdmissionTest {
-  private static final Predicate<LogStatus> HAS_JOINED = status -> status.historyId() != 0;
-
   private final TestGroup group = TestGroup.startFive(1, ConsensusSettings.DEFAULTS);
   private final List<String> followers = group.getFollowers();
   private final List<String> victims = List.of(group.awaitLeader().getName(), followers.get(0));
@@ -47,7 +45,7 @@ class EmptyDiskAdmissionTest {
   /** FLAG_NOT_DURABLE. */
   @Test
   void emptyMembersAdmitNobodyAfterARestart() {
-    victims.forEach(name -> runWithEmptyDiskUntil(name, HAS_JOINED));
+    victims.forEach(name -> runWithEmptyDiskUntil(name, EmptyDiskAdmissionTest::hasJoined));
 
     assertGroupWaitsForHolder();
   }
@@ -65,7 +63,7 @@ class EmptyDiskAdmissionTest {
   @Test
   void oldDiskAndEmptyDiskDoNotAdmitEachOther() {
     group.getNode(victims.getFirst()).getDisk().restoreFrom(oldDisk);
-    runWithEmptyDiskUntil(victims.getLast(), HAS_JOINED);
+    runWithEmptyDiskUntil(victims.getLast(), EmptyDiskAdmissionTest::hasJoined);
 
     assertGroupWaitsForHolder();
   }
@@ -74,7 +72,7 @@ class EmptyDiskAdmissionTest {
   @Test
   void overrideIsRefusedOnAnEmptyDisk() {
     String name = victims.getFirst();
-    runWithEmptyDiskUntil(name, HAS_JOINED);
+    runWithEmptyDiskUntil(name, EmptyDiskAdmissionTest::hasJoined);
     group.getNode(holder).pause();
     group.startMember(name);
 
@@ -91,6 +89,10 @@ class EmptyDiskAdmissionTest {
     group.simulation.runUntil(result::isDone, TIMEOUT_MILLIS);
 
     assertThat(result.exceptionNow()).hasMessageContaining("already admitted");
+  }
+
+  private static boolean hasJoined(LogStatus status) {
+    return status.historyId() != 0;
   }
 
   private void runWithEmptyDiskUntil(String name, Predicate<LogStatus> condition) {

@@ -5,7 +5,6 @@ import static io.oxbow.consensus.TestGroup.SMALL_LIMITS;
 import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Groups that are created on one disk, and the history that an empty member joins. */
@@ -43,7 +42,10 @@ class FoundingTest {
     TestGroup group = createOnOneDisk();
     group.founders.forEach(group::startMember);
     group.simulation.runUntil(
-        () -> group.founders.stream().allMatch(name -> group.getStatus(name).phase() == LogStatus.Phase.CATCHING_UP), TIMEOUT_MILLIS);
+        () ->
+            group.founders.stream()
+                .allMatch(name -> group.getStatus(name).phase() == LogStatus.Phase.CATCHING_UP),
+        TIMEOUT_MILLIS);
     group.simulation.getNetwork().isolate(group.founders.subList(0, 2));
     group.commitCommands(10);
     assertThat(group.getStatus(FOUNDER).term()).isZero();

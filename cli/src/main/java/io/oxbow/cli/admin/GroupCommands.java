@@ -62,8 +62,7 @@ final class GroupCommands {
       if (Files.exists(directory)) {
         try (Stream<Path> entries = Files.list(directory)) {
           if (entries.findAny().isPresent()) {
-            throw new CommandException(
-                directory + " is not empty; " + adviceIfNotEmpty);
+            throw new CommandException(directory + " is not empty; " + adviceIfNotEmpty);
           }
         }
       }
@@ -199,7 +198,8 @@ final class GroupCommands {
     JsonNode result =
         new OxbowClient(options.setRequestTimeout(COPY_TIMEOUT))
             .runAdminCommand(command, arguments);
-    String outcome = result.path("changed").asBoolean(true) ? " is done" : " has nothing left to do";
+    String outcome =
+        result.path("changed").asBoolean(true) ? " is done" : " has nothing left to do";
     output.printResult(command + outcome + (result.isEmpty() ? "." : ": " + result), result);
   }
 }

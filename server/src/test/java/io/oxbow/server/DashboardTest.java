@@ -34,7 +34,7 @@ final class DashboardTest extends FleetTestBase {
           .forEach(paths::add);
     }
 
-    assertThat(visited).hasSize(6).allMatch(path -> path.startsWith("/dashboard/"));
+    assertThat(visited).hasSize(7).allMatch(path -> path.startsWith("/dashboard/"));
     anonymous.get("/dashboard/..%2FRoute.class").assertProblem(ErrorCode.NOT_FOUND);
     assertThat(anonymous.get("/openapi.json").getStatus()).isEqualTo(200);
   }

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Runs the {@code oxbow} command. In a format, each {@code %s} is part of one argument. */
-final class Commands {
+public final class Commands {
   /** Generous, since 14 JVMs may share two cores. No test waits for it when it passes. */
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -40,7 +40,7 @@ final class Commands {
   }
 
   /** Runs a command that must succeed, with {@code --json}, and returns its last line. */
-  static JsonNode runForJson(String template, Object... values) {
+  public static JsonNode runForJson(String template, Object... values) {
     Result result = runCommand(template + " --json", values);
     assertThat(result.exitCode()).as("%s: %s", template, result).isZero();
     try {
@@ -93,7 +93,7 @@ final class Commands {
     }
   }
 
-  static void waitUntil(String description, BooleanSupplier condition) {
+  public static void waitUntil(String description, BooleanSupplier condition) {
     assertThat(Polling.waitUntil(TIMEOUT, condition)).as(description).isTrue();
   }
 

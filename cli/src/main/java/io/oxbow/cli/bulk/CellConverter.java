@@ -6,7 +6,7 @@ import io.oxbow.cli.JsonInput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Locale;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +72,7 @@ final class CellConverter {
     if (cell.length() > MAX_NUMBER_LENGTH) {
       throw new CellException("expected at most " + MAX_NUMBER_LENGTH + " characters");
     }
-    SortedSet<BigDecimal> candidates = numbers.parseCandidates(cell);
+    NavigableSet<BigDecimal> candidates = numbers.parseCandidates(cell);
     if (candidates.isEmpty()) {
       throw new NumberFormatException(cell);
     }

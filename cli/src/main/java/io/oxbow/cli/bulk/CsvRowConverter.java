@@ -14,7 +14,6 @@ import java.util.regex.Pattern;
 /** Converts the data rows of one pass over a CSV file. Owned by one thread. */
 final class CsvRowConverter {
   private static final Pattern NUMBER = Pattern.compile("[-+(]?[\\d.,'\\h]*\\d[-)%]?");
-  private static final Pattern ROUNDED_NUMBER = Pattern.compile("-?\\d([.,]\\d+)?E\\+\\d\\d");
   private static final Pattern TOTAL_LABEL =
       Pattern.compile(
           "(?i)[*=\\h]*+((grand |sub[- ]?)?totals?|sum|(gesamt|zwischen)?summe|gesamt|totaal|totale)"
@@ -129,8 +128,7 @@ final class CsvRowConverter {
       throw new InputException(lineNumber, "column " + (index + 1) + " has data but no name");
     }
     if ((isAddress[index] || (types[index] != ColumnType.SKIP && types[index] != ColumnType.JSON))
-        && cell.contains("E+")
-        && ROUNDED_NUMBER.matcher(cell).matches()) {
+        && NumberParser.isRounded(cell)) {
       throw new InputException(
           lineNumber,
           name + " is " + cell + ": the spreadsheet has rounded it; format the column as text");

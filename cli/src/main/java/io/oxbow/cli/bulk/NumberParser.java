@@ -6,7 +6,8 @@ import java.text.NumberFormat;
 import java.text.ParsePosition;
 import java.util.List;
 import java.util.Locale;
-import java.util.SortedSet;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class NumberParser {
       List.of(Locale.US, Locale.GERMANY, Locale.FRANCE, Locale.of("de", "CH"));
 
   private static final Pattern LEADING_ZERO = Pattern.compile("-?0");
+  private static final Pattern SCIENTIFIC = Pattern.compile("-?\\d([.,]\\d+)?E[+-]\\d\\d");
 
   private final List<DecimalFormat> formats;
 
@@ -28,10 +30,26 @@ final class NumberParser {
             .stream().map(NumberParser::createFormat).toList();
   }
 
+  /**
+   * Returns whether {@code cell} is in a spreadsheet's scientific notation and lacks integer
+   * digits.
+   */
+  static boolean isRounded(String cell) {
+    return cell.contains("E+")
+        && parseScientific(cell).filter(number -> number.scale() < 0).isPresent();
+  }
+
+  private static Optional<BigDecimal> parseScientific(String cell) {
+    return Optional.of(cell)
+        .filter(SCIENTIFIC.asMatchPredicate())
+        .map(text -> new BigDecimal(text.replace(',', '.')));
+  }
+
   /** Returns each value that {@code cell} may mean: none for text, and two if it is ambiguous. */
-  SortedSet<BigDecimal> parseCandidates(String cell) {
+  NavigableSet<BigDecimal> parseCandidates(String cell) {
     String text = cell.startsWith("+") ? cell.substring(1) : cell;
-    SortedSet<BigDecimal> candidates = new TreeSet<>();
+    NavigableSet<BigDecimal> candidates = new TreeSet<>();
+    parseScientific(text).ifPresent(candidates::add);
     for (DecimalFormat format : formats) {
       // The separator of 0.125 cannot be a grouping separator.
       format.setGroupingUsed(!LEADING_ZERO.matcher(text).lookingAt());

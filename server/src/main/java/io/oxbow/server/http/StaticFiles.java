@@ -20,6 +20,7 @@ final class StaticFiles {
           "icon.svg", "image/svg+xml",
           "main.js", JAVASCRIPT,
           "elements.js", JAVASCRIPT,
+          "exceptions.js", JAVASCRIPT,
           "fleet.js", JAVASCRIPT,
           "site.js", JAVASCRIPT);
 

@@ -38,7 +38,7 @@ export function createTable(columns, rows) {
       "tr",
       {},
       ...columns.map((column) =>
-        createElement(tag, { className: column.isNumber ? "number" : "" }, getContent(column)),
+        createElement(tag, { className: column.isNumber ? "number" : "", abbr: column.title }, getContent(column)),
       ),
     );
   return createElement(

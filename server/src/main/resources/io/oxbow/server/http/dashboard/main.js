@@ -15,6 +15,11 @@ const tokenInput = document.getElementById("token");
 let view = null;
 let pollTimer = null;
 
+/** A double would show an 18-digit barcode with other digits. */
+function keepExactNumber(_name, value, { source }) {
+  return typeof value === "number" && String(value) !== source && Math.abs(value) >= 1e15 ? JSON.rawJSON(source) : value;
+}
+
 /** Returns the response's JSON, or throws an Error that has the problem's `code`. */
 async function callApi(url, method = "GET") {
   const response = await fetch(url, {
@@ -22,7 +27,7 @@ async function callApi(url, method = "GET") {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   });
-  const body = await response.json();
+  const body = JSON.parse(await response.text(), keepExactNumber);
   if (!response.ok) {
     throw Object.assign(new Error(body.detail), { code: body.code });
   }

@@ -34,6 +34,36 @@
       <version>1.14.1</version>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- An installation ships its native libraries, so that nodes need no temporary directory. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.8.1</version>
+        <executions>
+          <execution>
+            <id>native-libraries</id>
+            <phase>process-resources</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>rocksdbjni,zstd-jni,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
+              <includes>*-linux64.so,*-linux-aarch64.so,linux/amd64/*.so,linux/aarch64/*.so,META-INF/native/*.so</includes>
+              <outputDirectory>${project.build.directory}/native</outputDirectory>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                  <pattern>linux/(\w+)/libzstd-jni.*</pattern>
+                  <replacement>libzstd-jni-$1.so</replacement>
+                </org.codehaus.plexus.components.io.filemappers.RegExpFileMapper>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper />
+              </fileMappers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
   <profiles>
     <!-- The launcher names a directory into which the runtime dependencies are copied. -->
     <profile>
@@ -47,7 +77,6 @@
         <plugins>
           <plugin>
             <artifactId>maven-dependency-plugin</artifactId>
-            <version>3.8.1</version>
             <executions>
               <execution>
                 <phase>package</phase>

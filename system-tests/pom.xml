@@ -30,7 +30,7 @@
           <!-- BadInputTest, which creates the class-data archive, is then the first with a cluster. -->
           <runOrder>alphabetical</runOrder>
           <environmentVariables>
-            <JAVA_TOOL_OPTIONS>${test.process.options}</JAVA_TOOL_OPTIONS>
+            <JAVA_TOOL_OPTIONS>${test.process.options} -Djava.library.path="${project.basedir}/../cli/target/native" -DZstdNativePath="${project.basedir}/../cli/target/native/libzstd-jni-${os.arch}.so"</JAVA_TOOL_OPTIONS>
             <_JAVA_OPTIONS>${test.process.overrides}</_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>

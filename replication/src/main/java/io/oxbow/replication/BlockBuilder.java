@@ -1,7 +1,6 @@
 package io.oxbow.replication;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.engine.VersionVector;
@@ -16,12 +15,7 @@ public final class BlockBuilder {
   /** Below this size compression gains less than it costs. */
   private static final int MIN_COMPRESSED_BYTES = 256;
 
-  private static final int COMPRESSION_LEVEL = 3;
   private static final int SMALL_BLOCK_BYTES = 512;
-
-  /** Creating a context costs several times more than compressing a live block. */
-  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
-      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
 
   private final VersionVector base;
   private final ByteWriter payload;
@@ -84,10 +78,8 @@ public final class BlockBuilder {
   private ByteString compressPayload() {
     byte[] output = new byte[(int) Zstd.compressBound(payload.getLength())];
     int length =
-        COMPRESSOR
-            .get()
-            .compressByteArray(
-                output, 0, output.length, payload.getBuffer(), 0, payload.getLength());
+        Blocks.CODEC.compressBytes(
+            payload.getBuffer(), payload.getLength(), output, 0, output.length);
     return ByteString.copyFrom(output, 0, length);
   }
 }

@@ -1,6 +1,5 @@
 package io.oxbow.replication;
 
-import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.runtime.ByteReader;
@@ -15,9 +14,7 @@ public final class Blocks {
 
   static final int FORMAT_VERSION = 1;
 
-  /** Creating a context costs several times more than decompressing a live block. */
-  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
-      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+  static final ZstdCodec CODEC = new ZstdCodec(/* level= */ 3);
 
   private Blocks() {}
 
@@ -58,11 +55,14 @@ public final class Blocks {
     }
     byte[] payload = block.getPayload().toByteArray();
     try {
-      byte[] raw =
-          block.getCompressed() ? DECOMPRESSOR.get().decompress(payload, rawBytes) : payload;
-      if (raw.length != rawBytes) {
+      byte[] raw = block.getCompressed() ? new byte[rawBytes] : payload;
+      int actualBytes =
+          block.getCompressed()
+              ? CODEC.decompressBytes(payload, 0, payload.length, raw)
+              : payload.length;
+      if (actualBytes != rawBytes) {
         throw new MalformedDataException(
-            "block holds " + raw.length + " bytes but declares " + rawBytes);
+            "block holds " + actualBytes + " bytes but declares " + rawBytes);
       }
       return raw;
     } catch (ZstdException e) {

@@ -1,5 +1,6 @@
 package io.oxbow.server;
 
+import io.oxbow.replication.ZstdCodec;
 import io.oxbow.server.config.ConfigurationException;
 import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.ServerSettings;
@@ -67,11 +68,21 @@ public final class NodeMain {
     log.install(settings.debugLog());
     RAFT_LOGGER.setLevel(settings.debugLog() ? Level.INFO : Level.SEVERE);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> haltAfterFailure(cause));
+    loadCompressionLibrary();
     TimeSlices.lengthenCompilerSlices();
     NodeServer server = new NodeServer(configuration, settings, this::haltAfterFailure);
     server.start(roles);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopGracefully(server), "shutdown"));
     publishRecord(Level.INFO, "listening at " + server.getUrl(), null);
+  }
+
+  /** The other native libraries are in use before the node listens, but this one may not be. */
+  private static void loadCompressionLibrary() {
+    try {
+      ZstdCodec.loadLibrary();
+    } catch (LinkageError e) {
+      throw new ConfigurationException("cannot load the native zstd library: " + e.getMessage(), e);
+    }
   }
 
   private void stopGracefully(NodeServer server) {

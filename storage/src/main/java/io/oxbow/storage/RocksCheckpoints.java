@@ -1,6 +1,7 @@
 package io.oxbow.storage;
 
 import java.nio.file.Path;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.Status;
@@ -13,7 +14,7 @@ final class RocksCheckpoints {
 
   /** Returns options with a small cache of their own, so that every block is read from its file. */
   static RocksConfiguration createConfiguration() {
-    NativeLibraryCache.loadRocksDb();
+    RocksDB.loadLibrary();
     return new RocksConfiguration(StoreOptions.forSiteNode());
   }
 

@@ -46,7 +46,7 @@ final class RocksStore implements KeyValueStore {
   }
 
   static RocksStore open(LocalDisk disk, String name, StoreOptions options) {
-    NativeLibraryCache.loadRocksDb();
+    RocksDB.loadLibrary();
     RocksConfiguration configuration = new RocksConfiguration(options);
     try {
       String path = disk.resolvePath(name).toString();

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -115,17 +114,6 @@ final class LocalDiskTest {
         assertThatThrownBy(() -> log.read(0)).isInstanceOf(IllegalArgumentException.class);
       }
     }
-  }
-
-  @Test
-  void extractsTheNativeLibraryOnce() throws IOException {
-    Path library;
-    try (var files = Files.list(NativeLibraryCache.extractRocksDb(directory))) {
-      library = files.filter(path -> !path.endsWith("lock")).findAny().orElseThrow();
-    }
-    Files.setLastModifiedTime(library, FileTime.fromMillis(0));
-    assertThat(NativeLibraryCache.extractRocksDb(directory)).isEqualTo(library.getParent());
-    assertThat(Files.getLastModifiedTime(library).toMillis()).isZero();
   }
 
   /** Every thousandth record is larger than the read and write buffers. */

@@ -28,6 +28,10 @@ public final class ProcessGroup {
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
+  /** The launcher points these at the installation, so that no process extracts a library. */
+  private static final List<String> NATIVE_LIBRARY_PROPERTIES =
+      List.of("java.library.path", "ZstdNativePath");
+
   private final String tagPrefix;
   private final boolean createsSessions;
 
@@ -69,6 +73,11 @@ public final class ProcessGroup {
     command.add(tagPrefix + name);
     // The launcher keeps an installation for as long as a command line names it.
     command.add("-Doxbow.home=" + System.getProperty("oxbow.home", ""));
+    for (String property : NATIVE_LIBRARY_PROPERTIES) {
+      if (System.getProperty(property) != null) {
+        command.add("-D" + property + "=" + System.getProperty(property));
+      }
+    }
     command.addAll(jvmOptions);
     command.add(mainClass.getName());
     command.addAll(arguments);

@@ -1,11 +1,10 @@
 package io.oxbow.replication.state;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.ZstdCodec;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
@@ -35,10 +34,7 @@ public final class EffectChunks {
   /** Each decoded key repeats the name. Internal names are longer than those of clients. */
   private static final int MAX_PARTITION_BYTES = 128;
 
-  private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
-      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
-  private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
-      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+  private static final ZstdCodec CODEC = new ZstdCodec(COMPRESSION_LEVEL);
 
   private EffectChunks() {}
 
@@ -116,8 +112,7 @@ public final class EffectChunks {
     byte[] body = new byte[(int) rawBytes];
     int actualBytes;
     try {
-      actualBytes =
-          DECOMPRESSOR.get().decompressByteArray(body, 0, body.length, chunk, offset, length);
+      actualBytes = CODEC.decompressBytes(chunk, offset, length, body);
     } catch (ZstdException e) {
       throw new MalformedDataException("effect chunk does not decompress: " + e.getMessage(), e);
     }
@@ -214,8 +209,7 @@ public final class EffectChunks {
         int maxBytes = (int) Zstd.compressBound(rawBytes);
         body.reserveCapacity(maxBytes);
         byte[] buffer = body.getBuffer();
-        int compressedBytes =
-            COMPRESSOR.get().compressByteArray(buffer, rawBytes, maxBytes, buffer, 0, rawBytes);
+        int compressedBytes = CODEC.compressBytes(buffer, rawBytes, buffer, rawBytes, maxBytes);
         if (compressedBytes < rawBytes
             && rawBytes <= (long) compressedBytes * MAX_COMPRESSION_RATIO) {
           payloadOffset = rawBytes;

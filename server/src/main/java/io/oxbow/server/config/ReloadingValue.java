@@ -19,6 +19,10 @@ public final class ReloadingValue<T> implements Supplier<T> {
   private final List<Path> files;
   private final Supplier<T> loader;
   private List<String> fileVersions;
+
+  /** Refused files are retried at each poll, since a new mode or owner is not a new version. */
+  private boolean isRefused;
+
   private volatile T value;
 
   /** Loads the first value. {@code loader} throws {@link ConfigurationException} for bad files. */
@@ -36,15 +40,20 @@ public final class ReloadingValue<T> implements Supplier<T> {
 
   public void reloadIfChanged() {
     List<String> currentVersions = files.stream().map(ReloadingValue::readFileVersion).toList();
-    if (currentVersions.equals(fileVersions)) {
+    boolean isChanged = !currentVersions.equals(fileVersions);
+    if (!isChanged && !isRefused) {
       return;
     }
     fileVersions = currentVersions;
     try {
       value = loader.get();
+      isRefused = false;
       LOG.info("reloaded {}", files);
     } catch (ConfigurationException e) {
-      LOG.error("keeping the previous configuration: {}", e.getMessage());
+      isRefused = true;
+      if (isChanged) {
+        LOG.error("keeping the previous configuration: {}", e.getMessage());
+      }
     }
   }
 

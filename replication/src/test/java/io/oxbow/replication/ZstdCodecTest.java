@@ -1,0 +1,25 @@
+package io.oxbow.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ZstdCodecTest {
+  @Test
+  void successiveThreadsShareOnePairOfContexts() throws InterruptedException {
+    ZstdCodec codec = new ZstdCodec(1);
+    byte[] input = {1, 2, 3};
+    byte[] compressed = new byte[100];
+    for (int index = 0; index < 20; index++) {
+      byte[] output = new byte[input.length];
+      Runnable roundTrip =
+          () -> {
+            int byteCount = codec.compressBytes(input, input.length, compressed, 0, 100);
+            codec.decompressBytes(compressed, 0, byteCount, output);
+          };
+      Thread.ofPlatform().start(roundTrip).join();
+      assertThat(output).isEqualTo(input);
+    }
+    assertThat(codec.countIdleContexts()).isEqualTo(2);
+  }
+}

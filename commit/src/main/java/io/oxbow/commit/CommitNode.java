@@ -84,6 +84,7 @@ public final class CommitNode implements NodeService {
       String nodeName,
       Supplier<List<String>> commitNodeNames,
       CommitSettings settings) {
+    CommitRepair.claimDirectory(disk, nodeName);
     CommitRepair.setDamagedFilesAside(disk, environment.getMetrics());
     this.environment = environment;
     EventLoop executorLoop = environment.createLoop("commit-executor");

@@ -4,10 +4,12 @@ import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.Readiness;
 import io.oxbow.consensus.RaftGroup;
+import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.DirectoryLabel;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.StoreDirectories;
 import io.oxbow.storage.UnusableDirectoryException;
@@ -26,12 +28,24 @@ import org.slf4j.LoggerFactory;
 final class CommitRepair {
   private static final Logger LOG = LoggerFactory.getLogger(CommitRepair.class);
   private static final String DAMAGED_STORE_PREFIX = CommitState.STORE_NAME + ".damaged-";
+  private static final String SITE_NODE_DIRECTORY = "tentative-log";
   private static final long READINESS_POLL_MILLIS = 1000;
 
   /** A disk that is damaged again this often, before any rebuild has ended, needs replacing. */
   private static final int MAX_DAMAGED_STORE_COUNT = 3;
 
   private CommitRepair() {}
+
+  /** Labels the directory as this member's, or throws {@link UnusableDirectoryException}. */
+  static void claimDirectory(Disk disk, String nodeName) {
+    String owner = DirectoryLabel.formatNode(nodeName, Catalog.HEADQUARTERS);
+    if (!DirectoryLabel.NODE.checkOwner(disk, owner)) {
+      if (disk.exists(SITE_NODE_DIRECTORY)) {
+        throw DirectoryLabel.createOwnerError("a site node", "node " + owner);
+      }
+      DirectoryLabel.NODE.writeOwner(disk, owner);
+    }
+  }
 
   /** Runs before the member opens any file. It blocks on the disk. */
   static void setDamagedFilesAside(Disk disk, Metrics metrics) {

@@ -21,6 +21,7 @@ import io.oxbow.server.security.TokenVerifier;
 import io.oxbow.server.transport.SocketNetwork;
 import io.oxbow.service.NodeService;
 import io.oxbow.storage.DamageMarker;
+import io.oxbow.storage.DirectoryLabel;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
 import java.net.InetSocketAddress;
@@ -131,6 +132,7 @@ public final class NodeServer {
    * sends clients to another node at once.
    */
   public void start(RoleFactory roleFactory) {
+    boolean hasClusterLabel = DirectoryLabel.CLUSTER.checkOwner(disk, clusterId);
     SocketNetwork network =
         new SocketNetwork(
             new SocketNetwork.Options(
@@ -140,6 +142,10 @@ public final class NodeServer {
     Environment environment = new ProcessEnvironment(threads, network, metrics);
     RunningRole role =
         callOnMainLoop(() -> roleFactory.createRole(environment, disk, self, topology));
+    // Only now, because a directory that the role refuses must keep its owner.
+    if (!hasClusterLabel) {
+      DirectoryLabel.CLUSTER.writeOwner(disk, clusterId);
+    }
     service = role.service();
     registerGauges(role.service());
     listeners.add(network.bind(new InetSocketAddress(httpAddress.getAddress(), self.nodePort())));

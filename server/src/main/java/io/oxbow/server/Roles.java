@@ -44,7 +44,8 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
             .map(node -> new SiteIdentity.Peer(node.name(), node.site()))
             .toList();
     SiteIdentity identity = new SiteIdentity(self.name(), self.site(), peers, commitNodeNames);
+    SiteNode node = new SiteNode(environment, disk, identity, siteSettings);
     return new NodeServer.RunningRole(
-        new SiteNode(environment, disk, identity, siteSettings), null);
+        node, (command, _, responder) -> node.runAdminCommand(command, responder));
   }
 }

@@ -21,7 +21,12 @@ final class AntiEntropySession {
   private static final long MAX_HELD_BYTES = 64 << 20;
 
   /** What this node tells its peers about its role. */
-  record Flags(boolean ready, boolean hasUplink, boolean receivingSnapshot, boolean urgent) {}
+  record Flags(
+      boolean ready,
+      boolean hasUplink,
+      boolean receivingSnapshot,
+      boolean urgent,
+      boolean diskStalled) {}
 
   private final MessageLink link;
   private final PeerState peer;
@@ -75,8 +80,15 @@ final class AntiEntropySession {
     boolean otherHistory =
         peer.getPosition().getHistoryId() != replica.getCommitLog().getPosition().getHistoryId();
     return sender != null
+        && !isBehind()
         && (otherHistory
             || (replica.getCsn() >= initialPeerCsn && replica.isPublished(initialPeerVector)));
+  }
+
+  /** Returns whether the commit log lacks commits that the peer had when the link opened. */
+  boolean isBehind() {
+    Position own = replica.getCommitLog().getPosition();
+    return own.getCsn() < initialPeerCsn && !HistoryRule.areUnrelated(own, peer.getPosition());
   }
 
   /** Returns whether this node has been unable to take the peer's entries for too long. */
@@ -162,7 +174,8 @@ final class AntiEntropySession {
       while (!heldBlocks.isEmpty()) {
         Block block = heldBlocks.getFirst();
         VersionVector base = Vectors.fromWire(block.getBase());
-        if (!replica.canReceiveEntries(base)) {
+        if (!replica.canReceiveEntries(base)
+            || HistoryRule.areUnrelated(replica.getPrefix().getPosition(), peer.getPosition())) {
           return;
         }
         replica.receiveEntries(Blocks.decodeEntries(block));
@@ -209,6 +222,7 @@ final class AntiEntropySession {
                     .setConsumedBlockBytes(consumedBlockBytes)
                     .setReady(flags.ready())
                     .setUrgent(flags.urgent())
+                    .setDiskStalled(flags.diskStalled())
                     .setHasUplink(flags.hasUplink())
                     .setReceivingSnapshot(flags.receivingSnapshot())));
     reportedPosition = position;

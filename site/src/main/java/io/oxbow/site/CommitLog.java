@@ -8,6 +8,7 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.runtime.RetentionClock;
 import io.oxbow.storage.GroupCommit;
 import io.oxbow.storage.SegmentLog;
 import java.util.concurrent.Executor;
@@ -28,7 +29,7 @@ final class CommitLog {
   private static final int RECEIVE_TIME = 2;
 
   private final SegmentLog log;
-  private final Clock clock;
+  private final RetentionClock clock;
   private final GroupCommit groupCommit;
   private final Runnable onDurable;
   private final LongTable frames = new LongTable(3);
@@ -46,11 +47,14 @@ final class CommitLog {
       EventLoop mainLoop,
       Runnable onDurable) {
     this.log = log;
-    this.clock = clock;
+
     this.onDurable = onDurable;
     this.groupCommit = new GroupCommit(log, syncLoop, mainLoop, this::handleDurable);
     this.position = storePosition;
     recoverIndex();
+    this.clock =
+        new RetentionClock(
+            clock, frames.isEmpty() ? 0 : frames.get(frames.size() - 1, RECEIVE_TIME));
   }
 
   /** Returns the position that the store has once it has applied every received frame. */
@@ -89,7 +93,7 @@ final class CommitLog {
       return false;
     }
     if (frame.getToCsn() > getCsn()) {
-      long nowMillis = clock.getWallClockMillis();
+      long nowMillis = clock.getMillis();
       ByteWriter output = new ByteWriter(frame.getSerializedSize() + 48);
       output.writeByte(FORMAT_VERSION);
       output.writeLong(position.getHistoryId());
@@ -127,7 +131,7 @@ final class CommitLog {
 
   /** Returns the CSN through which frames are beyond the size or the age to retain. */
   long findExpiredCsn(long retentionBytes, long retentionMillis) {
-    long oldestTimeMillis = clock.getWallClockMillis() - retentionMillis;
+    long oldestTimeMillis = clock.getMillis() - retentionMillis;
     long oldestPosition = log.getEndPosition() - retentionBytes;
     int row = 0;
     while (row < frames.size()

@@ -1,5 +1,6 @@
 package io.oxbow.site;
 
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.runtime.Clock;
 import java.util.ArrayDeque;
@@ -65,7 +66,8 @@ final class Durability {
   boolean isCsnStable(long csn) {
     long historyId = replica.getCommitLog().getPosition().getHistoryId();
     for (PeerState peer : sitePeers) {
-      if (peer.getDurableCsn() >= csn && peer.getPosition().getHistoryId() == historyId) {
+      if (peer.getDurableCsn() >= csn
+          && Histories.haveCommonAncestor(peer.getPosition().getHistoryId(), historyId)) {
         return true;
       }
     }

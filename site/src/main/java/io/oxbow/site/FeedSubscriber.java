@@ -4,10 +4,13 @@ import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.FeedAck;
 import io.oxbow.replication.wire.Frame;
+import io.oxbow.replication.wire.GenerationClaim;
+import io.oxbow.replication.wire.GenerationReport;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.Subscribe;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
+import io.oxbow.storage.Disk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +28,22 @@ final class FeedSubscriber implements MessageLink.Handler {
   /** Less than this is acknowledged at the next tick, since it holds back no window. */
   private static final long ACKNOWLEDGEMENT_BYTES = 16 << 10;
 
+  /** The frames, already received from peers, that the feed may have yet to repeat. */
+  private static final long MAX_REDUNDANT_BYTES = 512 << 10;
+
   private final Replica replica;
   private final SnapshotHandoff handoff;
   private final ReconnectingLink connection;
   private final Runnable onEvent;
   private final FramePacer pacer;
+  private final SiteIdentity identity;
+  private final GenerationRegister generations;
+  private final UplinkDiagnosis diagnosis;
 
   /** The position of the link's subscription; null if it has none. */
   private @Nullable Position subscribedPosition;
 
+  private boolean opened;
   private boolean answered;
   private long receivedCsn;
   private long acknowledgedCsn;
@@ -44,10 +54,15 @@ final class FeedSubscriber implements MessageLink.Handler {
 
   FeedSubscriber(
       Environment environment,
+      Disk disk,
       SiteIdentity identity,
       Replica replica,
       SnapshotHandoff handoff,
+      UplinkDiagnosis diagnosis,
       Runnable onEvent) {
+    this.identity = identity;
+    this.generations = new GenerationRegister(disk);
+    this.diagnosis = diagnosis;
     this.replica = replica;
     this.handoff = handoff;
     this.onEvent = onEvent;
@@ -65,7 +80,7 @@ final class FeedSubscriber implements MessageLink.Handler {
     connection.setEnabled(enabled);
   }
 
-  /** Returns whether the member has answered, with frames or with a snapshot. */
+  /** Returns whether the member has answered, with frames or a snapshot that the node may take. */
   boolean isConnected() {
     return answered;
   }
@@ -85,12 +100,25 @@ final class FeedSubscriber implements MessageLink.Handler {
       return;
     }
     acknowledgementDue = true;
+    if (isOvertaken()) {
+      connection.redirect(link.getPeerName());
+      return;
+    }
     // A member that is merely idle has nothing to add to what this node has received.
     boolean waiting = !handoff.isReceiving() && acknowledgedCsn == receivedCsn;
     stalledMillis = waiting && !link.isMessageArriving() ? stalledMillis + elapsedMillis : 0;
     if (stalledMillis >= STALL_TIMEOUT_MILLIS) {
       link.close();
     }
+  }
+
+  /** Returns whether peers have supplied so much that a new subscription is the faster way on. */
+  private boolean isOvertaken() {
+    return subscribedPosition != null
+        && replica
+                .getCommitLog()
+                .countBytesAfter(Math.max(subscribedPosition.getCsn(), receivedCsn))
+            > MAX_REDUNDANT_BYTES;
   }
 
   /** Appends the received frames to the commit log, at most once in {@code intervalMillis}. */
@@ -109,7 +137,7 @@ final class FeedSubscriber implements MessageLink.Handler {
     }
     CommitLog commitLog = replica.getCommitLog();
     if (subscribedPosition == null) {
-      if (!handoff.isReceiving() && !handoff.isRefusingHistory(link)) {
+      if (!handoff.isReceiving() && handoff.findHistoryRefusal(link) == null) {
         subscribedPosition = commitLog.getPosition();
         link.send(
             Envelope.newBuilder()
@@ -130,12 +158,16 @@ final class FeedSubscriber implements MessageLink.Handler {
 
   @Override
   public void onOpen(MessageLink link) {
+    opened = true;
     onEvent.run();
   }
 
   @Override
   public void onMessage(MessageLink link, Envelope message) {
-    answered = true;
+    if (message.hasGenerationClaim()) {
+      answerClaim(link, message.getGenerationClaim());
+      return;
+    }
     stalledMillis = 0;
     if (message.hasFrame()) {
       pacer.addFrame(message.getFrame());
@@ -147,11 +179,14 @@ final class FeedSubscriber implements MessageLink.Handler {
       }
       handoff.handleMessage(link, message);
     }
+    answered = handoff.findHistoryRefusal(link) == null;
     onEvent.run();
   }
 
   @Override
   public void onClose(MessageLink link) {
+    diagnosis.recordFailure(link.getPeerName(), describeFailure(link));
+    opened = false;
     answered = false;
     stalledMillis = 0;
     var _ = appendFrames(pacer.takeAllFrames());
@@ -162,6 +197,31 @@ final class FeedSubscriber implements MessageLink.Handler {
     }
     handoff.handleLinkClosed(link);
     onEvent.run();
+  }
+
+  private void answerClaim(MessageLink link, GenerationClaim claim) {
+    link.send(
+        Envelope.newBuilder()
+            .setGenerationReport(
+                GenerationReport.newBuilder()
+                    .setRecorded(
+                        generations.recordClaim(claim, replica.getCommitLog().getPosition()))
+                    .setReplicaSetNodeCount(identity.peers().size() + 1)));
+  }
+
+  private String describeFailure(MessageLink link) {
+    String refusal = handoff.findHistoryRefusal(link);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (answered) {
+      return "the link was lost";
+    }
+    return opened
+        ? "connected without a feed (the node is not ready, or site "
+            + identity.siteName()
+            + " is not registered)"
+        : "no connection (the uplink or the node is down, or its host differs from that in this machine's topology file)";
   }
 
   /** Returns false at the first frame that does not continue the commit log. */

@@ -55,6 +55,12 @@ final class PeerLinks implements MessageLink.Handler {
     return session != null && session.isCaughtUp();
   }
 
+  /** Returns whether this node lacks commits that {@code peer} had when the current link opened. */
+  boolean isBehind(PeerState peer) {
+    AntiEntropySession session = sessions.get(peer.getIdentity().name());
+    return session != null && session.isBehind();
+  }
+
   /** Returns whether a peer of this site would wait in vain for this node's disk. */
   boolean isStalled() {
     for (PeerState peer : peers.values()) {

@@ -92,11 +92,13 @@ final class PeerSender {
       return;
     }
     if (!Replica.isSameLineage(own, other)) {
-      // CSNs of two histories do not compare. The one that the commit group feeds is current.
+      // Of two unrelated histories, the one that the commit group feeds is current.
       boolean ahead =
           own.getHistoryId() == other.getHistoryId()
               ? own.getSubscriptionVersion() > other.getSubscriptionVersion()
-              : other.getHistoryId() == 0 || hasFeed;
+              : other.getHistoryId() == 0
+                  || HistoryRule.isLaterGeneration(own, other)
+                  || (hasFeed && !HistoryRule.isLaterGeneration(other, own));
       if (ahead && own.getHistoryId() != 0) {
         offerSnapshot();
       }

@@ -44,6 +44,11 @@ final class PeerState {
     return sameSite && isAlive() && status.getReady();
   }
 
+  /** Returns whether the peer can give this site's clients both acknowledgements and verdicts. */
+  boolean isServing() {
+    return isAcknowledging() && !status.getDiskStalled();
+  }
+
   /** Returns whether the peer's replies may be waiting for this node's disk. */
   boolean isUrgent() {
     return sameSite && status.getUrgent();

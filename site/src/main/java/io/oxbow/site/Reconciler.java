@@ -12,8 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a site node's replica and keeps it moving: every event leads to one round that syncs,
@@ -21,7 +20,6 @@ import org.slf4j.LoggerFactory;
  * main loop.
  */
 final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
 
   private static final int TICKS_PER_FAILURE_TIMEOUT = 5;
   private static final long MAINTENANCE_INTERVAL_MILLIS = 1000;
@@ -45,12 +43,13 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
   private final Uplink uplink;
   private final CommitQueries queries;
   private final TailSalvage salvage;
-  private final boolean startedEmpty;
+  private final CatchUp catchUp;
+  private final DiskWatchdog watchdog;
 
   private boolean roundQueued;
-  private boolean ready;
+  private long publishedHistoryId;
   private long urgentMillis;
-  private long uptimeMillis;
+
   private long millisSinceMaintenance;
 
   Reconciler(
@@ -65,6 +64,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     mainLoop = environment.getMainLoop();
     Clock clock = environment.getClock();
     storeLoop = environment.createLoop("store");
+    DirectoryOwnership.claimDirectory(disk, identity);
     storage = SiteRepair.openStorage(disk, settings, environment.getMetrics());
     CommitLog commitLog =
         new CommitLog(
@@ -106,7 +106,8 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     replica =
         new Replica(
             environment.getRandom().nextLong(), parts, settings.siteRebaseWrites(), waiters);
-    startedEmpty = !replica.hasState();
+    publishedHistoryId = prefix.getPosition().getHistoryId();
+    watchdog = new DiskWatchdog(storage, replica);
     peers =
         identity.peers().stream()
             .map(peer -> new PeerState(peer, peer.site().equals(identity.siteName())))
@@ -124,8 +125,15 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             tail,
             settings.siteHedgeDelayMillis(),
             this::requestRound);
+    catchUp = new CatchUp(disk, replica, peers, peerLinks, durability, settings);
     uplink =
-        new Uplink(environment, identity, peers, replica, handoff, settings, this::requestRound);
+        new Uplink(
+            environment,
+            disk,
+            identity,
+            new Uplink.Parts(peers, peerLinks, replica, handoff, watchdog),
+            settings,
+            this::requestRound);
     queries = new CommitQueries(environment, identity, uplink::isSiteConnected);
     salvage = new TailSalvage(environment, disk, storeLoop, this, settings.siteBlockBytes());
     DigestAuditor.Subject subject =
@@ -157,9 +165,28 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     return storage.getFreeBytes();
   }
 
+  CatchUp getCatchUp() {
+    return catchUp;
+  }
+
   @Override
   public boolean isReady() {
-    return ready;
+    return findNotReadyReason() == null;
+  }
+
+  /** Returns why the node serves no clients, or null if it is ready. */
+  @Nullable String findNotReadyReason() {
+    if (!catchUp.isComplete()) {
+      return catchUp.describeWait();
+    }
+    // With only its store stalled the node can still acknowledge writes, which it does unless a
+    // peer can do better.
+    boolean isStalled =
+        watchdog.isLogStalled()
+            || (watchdog.isStalled() && peers.stream().anyMatch(PeerState::isServing));
+    return isStalled
+        ? "the disk has completed no operation for " + DiskWatchdog.STALL_TIMEOUT_MILLIS + " ms"
+        : null;
   }
 
   @Override
@@ -184,7 +211,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
 
   @Override
   public boolean isUrgent() {
-    return urgentMillis > 0 || !ready;
+    return urgentMillis > 0 || !catchUp.isComplete();
   }
 
   /** Queues a round, which the events of the loop's current turn then share. */
@@ -205,8 +232,8 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
         replica.getPrefix().getPosition().getPartitionsList().stream()
             .filter(partition -> !partition.startsWith("_"))
             .toList());
-    details.put("site_connected", uplink.isSiteConnected());
-    details.put("has_uplink", uplink.isConnected());
+    details.compute("not_ready_reason", (_, _) -> findNotReadyReason());
+    uplink.describe(details);
     details.put("alone", durability.isAlone());
     details.put("received_csn", replica.getCommitLog().getCsn());
     details.put("commit_group_csn", Math.max(replica.getCsn(), uplink.getCommitGroupCsn()));
@@ -251,6 +278,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
 
   private void runRound() {
     roundQueued = false;
+    restartLinksAfterHistoryChange();
     // Syncs and messages come first, so that they overlap with the work on the view.
     durability.releaseWaiters();
     peerLinks.consumeBlocks();
@@ -258,13 +286,14 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     uplink.appendFrames(isViewAwaited());
     scheduler.applyFrames();
     handoff.advance();
-    ready = ready || checkReady();
+    catchUp.updateState();
     peerLinks.exchange(
         new AntiEntropySession.Flags(
-            ready && !peerLinks.isStalled(),
+            catchUp.isComplete() && !peerLinks.isStalled() && !watchdog.isLogStalled(),
             uplink.isConnected(),
             handoff.isReceiving(),
-            isUrgent()),
+            isUrgent(),
+            watchdog.isStalled()),
         uplink.isReceivingFrames(),
         peerPacer);
     uplink.exchange();
@@ -273,7 +302,8 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
 
   private void handleTick() {
     long tickMillis = Math.ceilDiv(settings.siteFailureTimeoutMillis(), TICKS_PER_FAILURE_TIMEOUT);
-    uptimeMillis += tickMillis;
+    catchUp.handleTick(tickMillis);
+    watchdog.handleTick(tickMillis);
     scheduler.handleTick(tickMillis);
     urgentMillis = waiters.size() > 0 ? URGENT_MILLIS : Math.max(0, urgentMillis - tickMillis);
     peerLinks.handleTick(tickMillis);
@@ -288,33 +318,15 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     mainLoop.schedule(tickMillis, this::handleTick);
   }
 
-  /** Returns whether the node has rebuilt its view and caught up from every reachable peer. */
-  private boolean checkReady() {
-    if (!replica.hasState() || !replica.isRecovered()) {
-      return false;
+  /**
+   * Publishing another history lowers the committed vector. The links have reported the old one, so
+   * peers would never send the entries that only it covered.
+   */
+  private void restartLinksAfterHistoryChange() {
+    long historyId = replica.getPrefix().getPosition().getHistoryId();
+    if (publishedHistoryId != 0 && publishedHistoryId != historyId) {
+      peerLinks.closeAll();
     }
-    boolean discoveryOver = uptimeMillis > 2 * settings.siteFailureTimeoutMillis();
-    int sitePeerCount = 0;
-    int caughtUpCount = 0;
-    for (PeerState peer : peers) {
-      if (peer.isSameSite()) {
-        sitePeerCount++;
-        if (peerLinks.isCaughtUpFrom(peer)) {
-          caughtUpCount++;
-        } else if (peer.isAlive() || !discoveryOver) {
-          return false;
-        }
-      }
-    }
-    // An empty disk may have held writes of which only a peer has the other copy.
-    if ((startedEmpty && sitePeerCount > 0 && caughtUpCount == 0)
-        || !durability.isCsnStable(replica.getCsn())) {
-      return false;
-    }
-    LOG.info(
-        "ready at CSN {} with {} tentative writes",
-        replica.getCsn(),
-        replica.getTail().getWriteCount());
-    return true;
+    publishedHistoryId = historyId;
   }
 }

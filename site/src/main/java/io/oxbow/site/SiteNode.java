@@ -19,12 +19,15 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
+import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.storage.Disk;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -70,6 +73,25 @@ public final class SiteNode implements NodeService {
     sessionReads = new SessionReads(support);
     writeCounters = new WriteReply.Counters(environment.getMetrics());
     registerGauges(environment.getMetrics());
+  }
+
+  /** Runs {@code override-peer-wait}, the only operator's command of a site node. */
+  public void runAdminCommand(String command, Responder<Map<String, Object>> responder) {
+    if (!command.equals("override-peer-wait")) {
+      responder.refuse(
+          new Refusal(
+              ErrorCode.FAILED_PRECONDITION,
+              "a site node runs only override-peer-wait; send " + command + " to a commit node"));
+    } else if (reconciler.getCatchUp().overridePeerWait()) {
+      reconciler.requestRound();
+      responder.respond(Map.of(), SessionToken.EMPTY);
+    } else {
+      responder.refuse(
+          new Refusal(
+              ErrorCode.FAILED_PRECONDITION,
+              "the node is not waiting for a peer: "
+                  + Objects.requireNonNullElse(reconciler.findNotReadyReason(), "it is ready")));
+    }
   }
 
   @Override
@@ -211,8 +233,9 @@ public final class SiteNode implements NodeService {
 
   private boolean admitRequest(Responder<?> responder) {
     reconciler.markUrgent();
-    if (!reconciler.isReady()) {
-      responder.refuse(new Refusal(ErrorCode.NOT_READY, "the node is catching up"));
+    String notReadyReason = reconciler.findNotReadyReason();
+    if (notReadyReason != null) {
+      responder.refuse(new Refusal(ErrorCode.NOT_READY, notReadyReason));
       return false;
     }
     if (support.durability().getWaiterCount() >= settings.siteMaxPendingReplies()) {

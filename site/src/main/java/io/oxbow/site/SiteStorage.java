@@ -43,6 +43,7 @@ final class SiteStorage implements AutoCloseable {
   private volatile long freeBytes;
   private VersionVector discardedVector;
   private long callCount;
+  private long maintenanceCount;
   private long nextSweepCsn;
   private long sweepCsn;
 
@@ -115,6 +116,15 @@ final class SiteStorage implements AutoCloseable {
     return freeBytes;
   }
 
+  /** Returns how many tasks {@link #maintain} has given to the store's loop. */
+  long getMaintenanceCount() {
+    return maintenanceCount;
+  }
+
+  boolean isMaintenanceRunning() {
+    return maintaining.get();
+  }
+
   /** Truncates the logs and sweeps tombstones, on {@code storeLoop}. Call it once a second. */
   void maintain(Replica replica, boolean receivingSnapshot, EventLoop storeLoop) {
     int delayCalls = Math.clamp(settings.logRetentionMillis() / 1000, 1, MAX_TOMBSTONE_DELAY_CALLS);
@@ -125,6 +135,7 @@ final class SiteStorage implements AutoCloseable {
     if (!maintaining.compareAndSet(false, true)) {
       return;
     }
+    maintenanceCount++;
     CommitLog commitLog = replica.getCommitLog();
     long expiredCsn =
         Math.min(

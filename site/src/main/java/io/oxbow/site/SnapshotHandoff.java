@@ -66,6 +66,7 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
   private final Metrics.Counter installedSnapshots;
   private final Map<MessageLink, SnapshotSender> senders = new HashMap<>();
   private final List<ViewRequest> viewRequests = new ArrayList<>();
+  private final Map<MessageLink, String> refusalsByLink = new HashMap<>();
 
   private State state = State.IDLE;
   private @Nullable MessageLink sourceLink;
@@ -74,7 +75,7 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
   private @Nullable SnapshotRelay<MessageLink> relay;
 
   private Position target = Position.getDefaultInstance();
-  private @Nullable MessageLink refusedLink;
+
   private long refusedHistoryId;
 
   SnapshotHandoff(
@@ -111,9 +112,15 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
     return link.equals(sourceLink);
   }
 
-  /** Returns whether {@code link} offers only a history that this node may not follow. */
-  boolean isRefusingHistory(MessageLink link) {
-    return link.equals(refusedLink);
+  /** Returns whether this node may take the committed state of a replica at {@code position}. */
+  boolean mayFollow(Position position) {
+    return new HistoryRule(settings.getFollowedHistoryId())
+        .mayFollow(commitLog.getPosition(), position);
+  }
+
+  /** Returns why this node may not follow the history of {@code link}, or null if it may. */
+  @Nullable String findHistoryRefusal(MessageLink link) {
+    return refusalsByLink.get(link);
   }
 
   void describe(Map<String, Object> details) {
@@ -126,6 +133,14 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
   void handleMessage(MessageLink link, Envelope message) {
     switch (message.getBodyCase()) {
       case SNAPSHOT_REQUIRED -> handleOffer(link, message.getSnapshotRequired().getTarget());
+      case HISTORY_UNAUTHORIZED -> {
+        long historyId = message.getHistoryUnauthorized().getHistoryId();
+        refuseHistory(
+            link,
+            historyId,
+            "the restored history awaits `oxbow admin authorize-history %016x`"
+                .formatted(historyId));
+      }
       case SNAPSHOT_CHUNK -> handleChunk(link, message.getSnapshotChunk());
       case SNAPSHOT_REQUEST -> handleRequest(link, message.getSnapshotRequest());
       default -> throw new MalformedDataException("unexpected " + message.getBodyCase());
@@ -133,6 +148,7 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
   }
 
   void handleLinkClosed(MessageLink link) {
+    refusalsByLink.remove(link);
     SnapshotSender sender = senders.remove(link);
     if (sender != null) {
       sender.close();
@@ -278,12 +294,15 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
       return;
     }
     Position own = commitLog.getPosition();
-    if (own.getHistoryId() != 0 && own.getHistoryId() != offered.getHistoryId()) {
-      if (offered.getHistoryId() != settings.getFollowedHistoryId()) {
-        refuseHistory(link, offered.getHistoryId());
-        return;
-      }
-    } else if (own.getHistoryId() != 0
+    if (!mayFollow(offered)) {
+      refuseHistory(
+          link,
+          offered.getHistoryId(),
+          "history %1$x is not a later restore of this node's history %2$x; to replace this node's committed state anyway, set site.follow_history_id=%1$x"
+              .formatted(offered.getHistoryId(), own.getHistoryId()));
+      return;
+    }
+    if (own.getHistoryId() == offered.getHistoryId()
         && (offered.getSubscriptionVersion() < own.getSubscriptionVersion()
             || (Replica.isSameLineage(own, offered) && offered.getCsn() <= own.getCsn()))) {
       // The offer crossed a newer state on its way here.
@@ -294,15 +313,11 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
     target = offered;
   }
 
-  private void refuseHistory(MessageLink link, long historyId) {
-    refusedLink = link;
+  private void refuseHistory(MessageLink link, long historyId, String reason) {
+    refusalsByLink.put(link, reason);
     if (refusedHistoryId != historyId) {
       refusedHistoryId = historyId;
-      LOG.error(
-          "{} follows another history. If the commit group was restored from a backup, set"
-              + " site.follow_history_id={} to replace this node's committed state",
-          link.getPeerName(),
-          Long.toHexString(historyId));
+      LOG.error("not following {}: {}", link.getPeerName(), reason);
     }
   }
 

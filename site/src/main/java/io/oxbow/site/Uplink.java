@@ -1,12 +1,17 @@
 package io.oxbow.site;
 
 import io.oxbow.runtime.Environment;
+import io.oxbow.storage.Disk;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Decides whether this node carries its site's traffic to the commit group. There is no election:
  * while no peer of the site reports a working uplink, every node tries, and of those that succeed,
  * all but the first by name give up. An overlap only sends duplicates. Owned by the main loop.
+ *
+ * <p>A node that is behind a peer, or whose disk is stalled, does not report its uplink as working.
+ * It keeps its links only until a peer has taken over, so the uplink ends up at a current node.
  */
 final class Uplink {
   private static final long REPORT_INTERVAL_MILLIS = 1000;
@@ -18,35 +23,60 @@ final class Uplink {
   private final List<PeerState> peers;
   private final Replica replica;
   private final SnapshotHandoff handoff;
+  private final PeerLinks peerLinks;
+  private final DiskWatchdog watchdog;
+  private final UplinkDiagnosis diagnosis;
   private final FeedSubscriber feed;
   private final Uploader uploader;
   private long vacantMillis;
   private long millisSinceReport;
 
-  Uplink(
-      Environment environment,
-      SiteIdentity identity,
+  /** The parts of the node whose state decides whether its uplink works. */
+  record Parts(
       List<PeerState> peers,
+      PeerLinks peerLinks,
       Replica replica,
       SnapshotHandoff handoff,
+      DiskWatchdog watchdog) {}
+
+  Uplink(
+      Environment environment,
+      Disk disk,
+      SiteIdentity identity,
+      Parts parts,
       SiteSettings settings,
       Runnable onEvent) {
     this.nodeName = identity.nodeName();
-    this.peers = peers.stream().filter(PeerState::isSameSite).toList();
-    this.replica = replica;
-    this.handoff = handoff;
-    feed = new FeedSubscriber(environment, identity, replica, handoff, onEvent);
+    this.peers = parts.peers().stream().filter(PeerState::isSameSite).toList();
+    this.replica = parts.replica();
+    this.handoff = parts.handoff();
+    this.peerLinks = parts.peerLinks();
+    this.watchdog = parts.watchdog();
+    diagnosis = new UplinkDiagnosis(identity.commitNodeNames());
+    feed = new FeedSubscriber(environment, disk, identity, replica, handoff, diagnosis, onEvent);
     uploader = new Uploader(environment, identity, replica, settings, onEvent);
   }
 
   /** Returns whether this node's own uplink works. */
   boolean isConnected() {
-    return feed.isConnected() && (uploader.isConnected() || handoff.isReceiving());
+    return feed.isConnected()
+        && (uploader.isConnected() || handoff.isReceiving() || isChangingHistory())
+        && !watchdog.isStalled()
+        && !isBehindPeer();
   }
 
   /** Returns whether any node of the site is known to reach the commit group. */
   boolean isSiteConnected() {
-    return feed.isConnected() || peers.stream().anyMatch(PeerState::hasUplink);
+    return (feed.isConnected() && !watchdog.isLogStalled())
+        || peers.stream().anyMatch(this::hasUsableUplink);
+  }
+
+  void describe(Map<String, Object> details) {
+    details.put("site_connected", isSiteConnected());
+    details.put("has_uplink", isConnected());
+    if (!isSiteConnected()) {
+      details.put("uplink_error", diagnosis.describeFailures());
+    }
   }
 
   boolean isReceivingFrames() {
@@ -58,9 +88,10 @@ final class Uplink {
   }
 
   void handleTick(long elapsedMillis) {
-    boolean vacant = peers.stream().noneMatch(PeerState::hasUplink);
+    boolean vacant = peers.stream().noneMatch(this::hasUsableUplink);
     vacantMillis = vacant ? vacantMillis + elapsedMillis : 0;
     feed.handleTick(elapsedMillis);
+    diagnosis.handleTick(elapsedMillis, isSiteConnected());
     millisSinceReport += elapsedMillis;
     if (millisSinceReport >= REPORT_INTERVAL_MILLIS) {
       millisSinceReport = 0;
@@ -85,16 +116,36 @@ final class Uplink {
   void exchange() {
     boolean enabled = shouldConnect();
     feed.setEnabled(enabled);
-    uploader.setEnabled(enabled && replica.hasState());
+    uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
     feed.sendRequests();
     uploader.sendNextBlock();
+  }
+
+  /** Returns whether the published view, whose vector uploads build on, is of a former history. */
+  private boolean isChangingHistory() {
+    return replica.getPrefix().getPosition().getHistoryId()
+        != replica.getCommitLog().getPosition().getHistoryId();
+  }
+
+  private boolean isBehindPeer() {
+    for (PeerState peer : peers) {
+      if (peer.isAlive() && peerLinks.isBehind(peer)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasUsableUplink(PeerState peer) {
+    return peer.hasUplink()
+        && (peer.isReceivingSnapshot() || handoff.mayFollow(peer.getPosition()));
   }
 
   private boolean shouldConnect() {
     int earlierPeerCount = 0;
     for (PeerState peer : peers) {
       boolean earlier = peer.getIdentity().name().compareTo(nodeName) < 0;
-      if (peer.hasUplink() && (earlier || !isConnected())) {
+      if (hasUsableUplink(peer) && (earlier || !isConnected())) {
         return false;
       }
       earlierPeerCount += earlier ? 1 : 0;

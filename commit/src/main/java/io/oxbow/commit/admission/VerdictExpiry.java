@@ -3,6 +3,8 @@ package io.oxbow.commit.admission;
 import io.oxbow.commit.execution.Command;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.StoreClock;
+import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * all been removed, and proposes the runs to drop as a command, so every member drops the same ones
  * at the same CSN. A step reads only the oldest runs of each session. Owned by the main loop; the
  * steps run on a reader.
+ *
+ * <p>Expiry cannot be undone, so two independent measures must both show a verdict's age: the wall
+ * clock against the commit time, and the {@link StoreClock} against the store's samples.
  */
 public final class VerdictExpiry {
   private static final String SET_PARTITION_PREFIX = Catalog.getSetPartition("");
@@ -42,11 +47,19 @@ public final class VerdictExpiry {
   private final CommitState state;
   private final Executor readers;
   private final Admission admission;
+  private final StoreClock storeClock;
   private String replicaSet = Catalog.HEADQUARTERS;
   private @Nullable RecordKey lastKey;
 
   /** The replacements that a step found, and where the next one resumes; null in the next set. */
   private record Step(byte[] payload, @Nullable RecordKey lastKey) {}
+
+  /** The latest commit time and version of a run that has reached some age. */
+  private record Cutoff(long commitTimeMillis, long version) {
+    boolean includes(Effect record, VerdictRun run) {
+      return run.commitTimeMillis() <= commitTimeMillis && record.version() <= version;
+    }
+  }
 
   public VerdictExpiry(
       Environment environment,
@@ -59,6 +72,7 @@ public final class VerdictExpiry {
     this.state = state;
     this.readers = readers;
     this.admission = admission;
+    this.storeClock = state.useStore(store -> new StoreClock(environment.getClock(), store));
   }
 
   public void start() {
@@ -127,7 +141,8 @@ public final class VerdictExpiry {
   private Step findExpiredRuns(
       StateView view, SetRecords set, @Nullable RecordKey afterKey, long heldCsn) {
     ByteWriter payload = new ByteWriter(256);
-    long nowMillis = environment.getClock().getWallClockMillis();
+    Cutoff anyCutoff = computeCutoff(settings.verdictMillis(), heldCsn);
+    Cutoff acknowledgedCutoff = computeCutoff(settings.acknowledgedVerdictMillis(), heldCsn);
     KeyRange allRuns = KeyRange.ofPrefix(set.getVerdictPrefix());
     RecordKey position = afterKey;
     for (int budget = settings.sweepRecordCount(); budget > 0; ) {
@@ -144,7 +159,10 @@ public final class VerdictExpiry {
           Effect next = cursor.readNextLive();
           boolean isLast = next == null || !SetRecords.getKeySession(next.key()).equals(session);
           VerdictRun run = StoredVerdicts.decodeRun(record);
-          boolean due = record.version() <= heldCsn && isDue(view, session, run, nowMillis);
+          boolean due =
+              anyCutoff.includes(record, run)
+                  || (acknowledgedCutoff.includes(record, run)
+                      && isAcknowledged(view, session, run));
           if (due && !(isLast && run.isExpired())) {
             // The last run stays as a stub, from which the site knows the session's sequence.
             payload.writeBytes(record.key().getEncoded());
@@ -166,12 +184,19 @@ public final class VerdictExpiry {
     return new Step(payload.toByteArray(), position);
   }
 
-  private boolean isDue(StateView view, SessionKey session, VerdictRun run, long nowMillis) {
-    long ageMillis = nowMillis - run.commitTimeMillis();
-    return ageMillis >= settings.verdictMillis()
-        || (ageMillis >= settings.acknowledgedVerdictMillis()
-            && (run.isExpired()
-                || run.lastSequence()
-                    <= StoredVerdicts.readSession(view, session).getAcknowledgedSequence()));
+  private Cutoff computeCutoff(long ageMillis, long heldCsn) {
+    long oldCsn =
+        state.useStore(
+            store ->
+                StoreMetadata.decode(store.getMetadata())
+                    .findCsnOlderThan(storeClock.getMillis(store), ageMillis));
+    return new Cutoff(
+        environment.getClock().getWallClockMillis() - ageMillis, Math.min(oldCsn, heldCsn));
+  }
+
+  private static boolean isAcknowledged(StateView view, SessionKey session, VerdictRun run) {
+    return run.isExpired()
+        || run.lastSequence()
+            <= StoredVerdicts.readSession(view, session).getAcknowledgedSequence();
   }
 }

@@ -12,6 +12,7 @@ import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.commit.state.StoreClock;
 import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.replication.state.CommittedStore;
@@ -45,6 +46,7 @@ final class GenerationFlusher {
   private static final int MAX_PART_COUNT = 2;
 
   private final Clock clock;
+  private final StoreClock storeClock;
   private final EventLoop loop;
   private final Executor workers;
   private final PipelineSettings settings;
@@ -86,6 +88,7 @@ final class GenerationFlusher {
       FeedLog feedLog,
       ReplicatedLog log) {
     this.clock = environment.getClock();
+    this.storeClock = new StoreClock(clock, state.getStore());
     this.loop = environment.createLoop("commit-flush");
     this.workers = environment.createBackgroundPool("commit-sort", settings.flushThreadCount());
     this.settings = settings;
@@ -218,7 +221,7 @@ final class GenerationFlusher {
   }
 
   private void storeParts(List<Part> parts, AppliedState end) {
-    long nowMillis = clock.getWallClockMillis();
+    long nowMillis = storeClock.getMillis(state.getStore());
     SequencedMap<String, List<byte[]>> chunks = new LinkedHashMap<>();
     List<EffectRuns> runs = new ArrayList<>();
     EffectBatch batch = new EffectBatch(256);
@@ -238,10 +241,7 @@ final class GenerationFlusher {
         Position.newBuilder().setHistoryId(log.getStatus().historyId()).setCsn(end.csn()).build();
     byte[] metadata =
         StoreMetadata.decode(store.getMetadata())
-            .advance(
-                end.index(),
-                new StoreMetadata.Sample(nowMillis, end.csn()),
-                retention.tombstoneMillis())
+            .advance(end.index(), new StoreMetadata.Sample(nowMillis, end.csn()), retention)
             .encode();
     if (runs.isEmpty()) {
       store.apply(batch, position, metadata);
@@ -279,7 +279,7 @@ final class GenerationFlusher {
       store.flush();
       reportDurable(metadata.appliedIndex());
     }
-    long nowMillis = clock.getWallClockMillis();
+    long nowMillis = storeClock.getMillis(store);
     feedLog.truncate(nowMillis);
     sampleCompaction();
     boolean hasMore =

@@ -1,5 +1,6 @@
 package io.oxbow.commit.state;
 
+import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
@@ -8,11 +9,18 @@ import java.util.List;
 /**
  * What a member stores atomically with its records, besides their position.
  *
- * @param samples a few past CSNs with their times, oldest first, which date the tombstones
+ * @param samples past CSNs with their times on the {@link StoreClock}, oldest first, which date
+ *     tombstones and verdicts
  */
 public record StoreMetadata(long appliedIndex, List<Sample> samples) {
-  private static final int FORMAT_VERSION = 1;
-  private static final int SAMPLES_PER_RETENTION = 16;
+  /**
+   * Version 1 has the same layout. Its times are the wall clock's, and the store's clock continues
+   * them.
+   */
+  private static final int FORMAT_VERSION = 2;
+
+  /** The samples understate an age by at most this fraction of it. */
+  private static final int AGE_RESOLUTION = 16;
 
   /** Every version through {@code csn} was written by {@code timeMillis}. */
   public record Sample(long timeMillis, long csn) {}
@@ -22,7 +30,7 @@ public record StoreMetadata(long appliedIndex, List<Sample> samples) {
       return new StoreMetadata(0, List.of());
     }
     ByteReader input = new ByteReader(bytes);
-    input.expectVersion(FORMAT_VERSION, "commit store metadata");
+    input.expectVersion(bytes[0] == 1 ? 1 : FORMAT_VERSION, "commit store metadata");
     long appliedIndex = input.readVarint();
     List<Sample> samples = new ArrayList<>();
     while (input.hasRemaining()) {
@@ -42,16 +50,18 @@ public record StoreMetadata(long appliedIndex, List<Sample> samples) {
     return output.toByteArray();
   }
 
-  /** Returns the metadata of a later state, with samples that span {@code retentionMillis}. */
-  public StoreMetadata advance(long index, Sample current, long retentionMillis) {
+  /** Returns the metadata of a later state. Its samples become sparser with their age. */
+  public StoreMetadata advance(long index, Sample current, RetentionSettings retention) {
+    long minAgeMillis =
+        Math.min(retention.acknowledgedVerdictMillis(), retention.tombstoneMillis());
     List<Sample> next = new ArrayList<>(samples);
-    if (next.isEmpty()
-        || current.timeMillis() - next.getLast().timeMillis()
-            >= retentionMillis / SAMPLES_PER_RETENTION) {
-      next.add(current);
-    }
-    while (next.size() > 1 && current.timeMillis() - next.get(1).timeMillis() >= retentionMillis) {
-      next.removeFirst();
+    next.add(current);
+    for (int middle = next.size() - 2; middle > 0; middle--) {
+      long newerMillis = next.get(middle + 1).timeMillis();
+      long ageMillis = Math.max(minAgeMillis, current.timeMillis() - newerMillis);
+      if (newerMillis - next.get(middle - 1).timeMillis() <= ageMillis / AGE_RESOLUTION) {
+        next.remove(middle);
+      }
     }
     return new StoreMetadata(index, next);
   }

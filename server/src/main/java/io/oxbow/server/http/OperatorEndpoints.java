@@ -45,8 +45,11 @@ final class OperatorEndpoints {
   }
 
   void getReadiness(Exchange exchange) {
-    if (!api.service().getStatus().ready()) {
-      throw new RefusedException(ErrorCode.NOT_READY, null, "this node has not caught up yet");
+    NodeStatus status = api.service().getStatus();
+    if (!status.ready()) {
+      Object reason =
+          status.details().getOrDefault("not_ready_reason", "this node has not caught up yet");
+      throw new RefusedException(ErrorCode.NOT_READY, null, reason.toString());
     }
     exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, Map.of("ready", true)));
   }

@@ -1,0 +1,114 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.NODE_B;
+import static io.oxbow.simulator.RecoveryCluster.NODE_C;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.View;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.testkit.SimulatedNetwork;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site's uplink and its nodes' readiness follow progress, not an open link. */
+final class UplinkProgressTest {
+  private static final int RECORD_COUNT = 100;
+  private static final int RANDOM_BYTES_PER_RECORD = 20_000;
+  private static final long UPLINK_BYTES_PER_SECOND = 40_000;
+
+  private final RecoveryCluster fleet = new RecoveryCluster(1, SITE);
+  private final SimulatedNetwork network = fleet.simulation.getNetwork();
+
+  @BeforeEach
+  void startSite() {
+    fleet.startSite(SITE);
+    assertThat(fleet.getStatus(NODE_A).details()).containsEntry("has_uplink", true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodeThatStartsFirstCopiesFromItsMoreCurrentPeers(boolean isEmpty) {
+    fleet.killNodes(List.of(NODE_A));
+    if (isEmpty) {
+      fleet.wipeNode(NODE_A);
+    }
+    putLargeRecords();
+    fleet.killNodes(List.of(NODE_B, NODE_C));
+    for (String member : SimulatedCluster.COMMIT_NODES) {
+      for (String name : SimulatedCluster.getNodeNames(SITE)) {
+        network.setBandwidth(member, name, UPLINK_BYTES_PER_SECOND);
+      }
+    }
+    fleet.cluster.startNode(NODE_A);
+    fleet.simulation.runFor(2000);
+
+    fleet.startNodes(List.of(NODE_B, NODE_C));
+    WriteStatus status = fleet.submitWrite(NODE_B, createReceipt("s", 1, 5), 5000);
+    fleet.simulation.runFor(10_000);
+
+    assertThat(status.isTentative()).isFalse();
+    assertThat(fleet.readStock(NODE_A, View.COMMITTED)).isEqualTo(5);
+    assertThat(
+            SimulatedCluster.COMMIT_NODES.stream()
+                .mapToLong(member -> network.getSentBytes(member, NODE_A))
+                .sum())
+        .isLessThan(RECORD_COUNT * RANDOM_BYTES_PER_RECORD / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void nodeWithABlockedDiskGivesUpTheUplinkAndItsReadiness(boolean isThirdNodeUp) {
+    if (!isThirdNodeUp) {
+      fleet.killNodes(List.of(NODE_C));
+    }
+    fleet.simulation.getNode(NODE_A).setDiskBlocked(true);
+
+    WriteStatus status = fleet.submitWrite(NODE_B, createReceipt("s", 1, 5), 5000);
+
+    assertThat(status.isTentative()).isFalse();
+    fleet.simulation.runFor(4000);
+    assertThat(fleet.cluster.isReady(NODE_A)).isFalse();
+    assertThat(fleet.getStatus(NODE_A).details()).containsEntry("has_uplink", false);
+
+    fleet.simulation.getNode(NODE_A).setDiskBlocked(false);
+    fleet.waitUntil(() -> fleet.cluster.isReady(NODE_A));
+    fleet.commitWrite(NODE_A, createReceipt("s", 2, 5));
+  }
+
+  @Test
+  void disconnectedSiteSaysWhy() {
+    fleet.cutSite(SITE);
+    fleet.simulation.runFor(30_000);
+    assertThat(fleet.getStatus(NODE_B).details().get("uplink_error"))
+        .asString()
+        .contains("hq-1, hq-2, hq-3, hq-4, hq-5: no connection", "topology file");
+
+    network.healAll();
+    fleet.simulation.runFor(5000);
+    assertThat(fleet.getStatus(NODE_B).details()).doesNotContainKey("uplink_error");
+  }
+
+  private void putLargeRecords() {
+    byte[] content = new byte[RANDOM_BYTES_PER_RECORD];
+    for (int sequence = 1; sequence <= RECORD_COUNT; sequence++) {
+      fleet.simulation.getRandom().nextBytes(content);
+      Map<String, Object> records =
+          Map.of("note/" + sequence, Map.of("text", HexFormat.of().formatHex(content)));
+      fleet.commitWrite(
+          "hq-1",
+          WriteRequest.createCall(
+              "load", sequence, "put_records", Map.of("partition", SITE, "records", records)));
+      fleet.simulation.runFor(500);
+    }
+    fleet.simulation.runFor(3000);
+  }
+}

@@ -1,32 +1,21 @@
 package io.oxbow.simulator;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.service.NodeService;
-import io.oxbow.storage.DamageMarker;
-import io.oxbow.storage.DamagedDataException;
-import io.oxbow.testkit.SimulatedCrash;
-import io.oxbow.testkit.SimulatedDisk;
+import io.oxbow.testkit.SimulatedDisk.Damage;
 import io.oxbow.testkit.SimulatedNetwork;
 import io.oxbow.testkit.SimulatedNode;
-import io.oxbow.testkit.Simulation;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Injects overlapping faults within the bounds of the promises: any crashes, pauses and cuts, one
- * lost disk per site, and one at a time in the commit group. Each run enables a random subset of
- * the kinds, so that rare combinations are not drowned out by the common ones.
+ * Injects overlapping faults. Each run enables a random subset of the kinds, so that rare
+ * combinations are not drowned out by the common ones.
  */
-final class FaultInjector {
+final class FaultInjector implements Participant {
+  private static final long HOUR_MILLIS = 3_600_000;
+
   private enum Kind {
     SITE_CUT,
     NODE_CUT,
@@ -35,6 +24,7 @@ final class FaultInjector {
     SLOW_LINK,
     PAUSE,
     SLOW_DISK,
+    BLOCKED_DISK,
     SLOW_REPLAY,
     KILL,
     POWER_LOSS,
@@ -43,11 +33,13 @@ final class FaultInjector {
     LEADER_POWER_LOSS,
     EMPTY_DISK,
     OLD_DISK,
-    BIT_FLIP,
+    DAMAGED_FILE,
     SYNC_ERROR,
     FULL_DISK,
     CLOCK_JUMP,
+    WRONG_LEADER_CLOCK,
     SUBSCRIPTION_CHANGE,
+    MEMBER_REPLACEMENT,
     POWER_LOSS_AFTER_ACKNOWLEDGEMENT,
     DISK_LOSS_AFTER_ACKNOWLEDGEMENT,
     DISK_LOSS_IN_BARE_MAJORITY,
@@ -55,208 +47,195 @@ final class FaultInjector {
     LAGGING_PEER
   }
 
+  private final RunContext run;
   private final SimulatedCluster cluster;
-  private final Simulation simulation;
   private final SimulatedNetwork network;
   private final RandomGenerator random;
-  private final Recorder recorder;
   private final Administrator administrator;
-  private final Consumer<String> trace;
+  private final FaultActions actions;
+  private final DiskFaults diskFaults;
+  private final ExcessDiskLosses excessLosses;
+  private final MemberReplacement replacement;
   private final List<Kind> kinds = new ArrayList<>();
   private final int meanGapMillis;
-  private final Map<String, SimulatedDisk> backups = new HashMap<>();
-  private final Set<String> nodesWithIoFault = new HashSet<>();
-  private final Set<String> nodesWithDamage = new HashSet<>();
 
-  /** Commit nodes that have marked their damage. It is gone once they are ready again. */
-  private final Set<String> repairingMembers = new HashSet<>();
-
-  /** For each site, the node that lost its disk; for headquarters, until it has caught up. */
-  private final Map<String, String> diskLosses = new HashMap<>();
-
-  private final List<Runnable> repairs = new ArrayList<>();
-  private boolean stopped;
-
-  FaultInjector(
-      SimulatedCluster cluster,
-      Recorder recorder,
-      Administrator administrator,
-      Consumer<String> trace) {
-    this.cluster = cluster;
-    this.simulation = cluster.getSimulation();
-    this.network = simulation.getNetwork();
-    this.random = simulation.getRandom();
-    this.recorder = recorder;
+  FaultInjector(RunContext run, Administrator administrator) {
+    this.run = run;
+    this.cluster = run.cluster();
+    this.network = cluster.getSimulation().getNetwork();
+    this.random = run.getRandom();
     this.administrator = administrator;
-    this.trace = trace;
+    actions = new FaultActions(run);
+    diskFaults = new DiskFaults(run, actions);
+    excessLosses = new ExcessDiskLosses(run, actions, diskFaults);
+    replacement = new MemberReplacement(run, actions, diskFaults);
     kinds.add(Kind.SITE_CUT);
     for (Kind kind : Kind.values()) {
       if (random.nextBoolean()) {
         kinds.add(kind);
       }
     }
-    meanGapMillis = random.nextInt(200, 1500);
-    for (SimulatedNode node : simulation.getNodes()) {
-      node.setFailureHandler(cause -> handleFailure(node, cause));
-      simulation.schedule(random.nextInt(8000), () -> takeBackup(node));
+    if (!OpenFault.WRONG_CLOCK.isFixed()) {
+      kinds.remove(Kind.WRONG_LEADER_CLOCK);
     }
+    meanGapMillis = random.nextInt(200, 1500);
     scheduleNextFault();
+    // These can stop the group, or void a site's promises, for the rest of a run, so few have them.
+    if (random.nextInt(6) == 0 && OpenFault.EMPTY_MEMBERS.isFixed()) {
+      actions.scheduleStep(random.nextInt(500, 8000), excessLosses::emptyMemberDisks);
+    }
+    if (random.nextInt(6) == 0) {
+      actions.scheduleStep(
+          random.nextInt(12_000), () -> excessLosses.emptySiteDisks(run.drawSite()));
+    }
   }
 
   /** Ends every fault. A node that stops afterwards on damaged data is still repaired. */
-  void stop() {
-    stopped = true;
-    List.copyOf(repairs).forEach(Runnable::run);
-    repairs.clear();
-    network.healAll();
-    simulation.getNodes().forEach(this::repairNode);
+  @Override
+  public void stop() {
+    actions.stop();
+    excessLosses.scheduleRecovery();
+  }
+
+  @Override
+  public boolean isFinished() {
+    return !replacement.isRunning();
+  }
+
+  @Override
+  public void checkFinalState() {
+    replacement.checkVoters();
+  }
+
+  @Override
+  public String toString() {
+    return "the replacement of a member of " + cluster.getMemberNames();
   }
 
   private void scheduleNextFault() {
-    simulation.schedule(
+    actions.scheduleStep(
         random.nextInt(2 * meanGapMillis),
         () -> {
-          if (!stopped) {
-            injectFault(kinds.get(random.nextInt(kinds.size())));
-            scheduleNextFault();
-          }
+          injectFault(run.drawElement(kinds));
+          scheduleNextFault();
         });
   }
 
   private void injectFault(Kind kind) {
-    SimulatedNode node = kind == Kind.LEADER_POWER_LOSS ? findLeader() : drawNode();
-    SimulatedNode other = drawNode();
+    SimulatedNode node =
+        kind == Kind.LEADER_POWER_LOSS || kind == Kind.WRONG_LEADER_CLOCK
+            ? actions.findLeader()
+            : run.drawElement(cluster.getNodes());
+    SimulatedNode other = run.drawElement(cluster.getNodes());
     String name = node.getName();
-    List<String> siteNodes = SimulatedCluster.getNodeNames(node.getSite());
-    trace.accept(kind + " " + name + " (other " + other.getName() + ")");
-    recorder.incrementCount("fault_" + kind.name().toLowerCase(Locale.ROOT));
+    List<String> siteNames = actions.getSiteNodeNames(node);
+    List<SimulatedNode> siteNodes = siteNames.stream().map(actions::getNode).toList();
+    run.trace().accept(kind + " " + name + " (other " + other.getName() + ")");
+    run.recorder().incrementCount("fault_" + kind.name().toLowerCase(Locale.ROOT));
     switch (kind) {
-      case SITE_CUT -> isolateNodes(siteNodes);
-      case NODE_CUT -> isolateNodes(List.of(name));
+      case SITE_CUT -> actions.isolateNodes(siteNames);
+      case NODE_CUT -> actions.isolateNodes(List.of(name));
       case ONE_WAY_CUT -> {
-        List<String> targets = SimulatedCluster.getNodeNames(other.getSite());
+        List<String> targets = actions.getSiteNodeNames(other);
         targets.forEach(target -> network.cutOneWay(name, target));
-        scheduleRepair(name, () -> targets.forEach(target -> network.heal(name, target)));
+        actions.scheduleRepair(name, () -> targets.forEach(target -> network.heal(name, target)));
       }
       case LINK_RESET ->
-          simulation.getNodes().forEach(peer -> network.resetLinks(name, peer.getName()));
-      case SLOW_LINK -> slowLinks(siteNodes, SimulatedCluster.getNodeNames(other.getSite()));
+          cluster.getNodes().forEach(peer -> network.resetLinks(name, peer.getName()));
+      case SLOW_LINK -> slowLinks(siteNames, actions.getSiteNodeNames(other));
       case PAUSE -> {
-        if (node.isRunning() && !node.isPaused()) {
-          node.pause();
-          scheduleRepair(name, () -> repairNode(node));
-        }
+        node.pause();
+        actions.scheduleNodeRepair(node);
       }
       case SLOW_DISK -> slowDisk(node);
+      case BLOCKED_DISK -> {
+        node.setDiskBlocked(true);
+        actions.scheduleRepair(name, () -> node.setDiskBlocked(false));
+      }
       case SLOW_REPLAY -> {
         // Rebases then overlap with requests, entries and frames.
-        siteNodes.forEach(
-            member -> simulation.getNode(member).setYieldMillis(random.nextInt(5, 150)));
-        repairs.add(
-            () -> siteNodes.forEach(member -> simulation.getNode(member).setYieldMillis(0)));
+        siteNodes.forEach(member -> member.setYieldMillis(random.nextInt(5, 150)));
+        actions.addFinalRepair(() -> siteNodes.forEach(member -> member.setYieldMillis(0)));
       }
       case KILL -> {
-        if (node.isRunning()) {
-          node.kill();
-        }
-        scheduleRepair(name, () -> repairNode(node));
+        node.kill();
+        actions.scheduleNodeRepair(node);
       }
-      case POWER_LOSS, LEADER_POWER_LOSS -> cutPower(node);
+      case POWER_LOSS, LEADER_POWER_LOSS -> actions.cutPower(node);
       case POWER_LOSS_DURING_IO -> {
         node.getDisk().crashAfterOperations(random.nextInt(1, 30));
-        scheduleRepair(name, () -> repairNode(node));
+        actions.scheduleNodeRepair(node);
       }
-      case GROUP_POWER_LOSS -> siteNodes.forEach(member -> cutPower(simulation.getNode(member)));
-      case EMPTY_DISK, OLD_DISK, BIT_FLIP -> loseDisk(node, kind);
-      case SYNC_ERROR, FULL_DISK -> {
-        nodesWithIoFault.add(name);
-        if (kind == Kind.SYNC_ERROR) {
-          node.getDisk().failNextSync();
-        } else {
-          node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes("") + random.nextInt(4096));
-        }
-        scheduleRepair(name, () -> repairNode(node));
+      case GROUP_POWER_LOSS -> siteNodes.forEach(actions::cutPower);
+      case EMPTY_DISK -> diskFaults.emptyDisk(node);
+      case OLD_DISK -> diskFaults.rollBackDisk(node);
+      case DAMAGED_FILE -> diskFaults.damageFile(node, run.drawElement(List.of(Damage.values())));
+      case SYNC_ERROR -> diskFaults.failNextSync(node);
+      case FULL_DISK -> diskFaults.fillDisk(node);
+      case CLOCK_JUMP -> node.jumpWallClock(random.nextLong(-HOUR_MILLIS, HOUR_MILLIS));
+      case WRONG_LEADER_CLOCK -> {
+        long errorMillis =
+            (random.nextBoolean() ? 24 : -24) * HOUR_MILLIS * random.nextInt(91, 400);
+        node.jumpWallClock(errorMillis);
+        actions.scheduleRepair(name, () -> node.jumpWallClock(-errorMillis));
       }
-      case CLOCK_JUMP -> node.jumpWallClock(random.nextLong(-3_600_000, 3_600_000));
-      case POWER_LOSS_AFTER_ACKNOWLEDGEMENT -> cutPowerAfterAcknowledgement(siteNodes);
-      case DISK_LOSS_AFTER_ACKNOWLEDGEMENT -> loseDiskAfterAcknowledgement(siteNodes);
-      case DISK_LOSS_IN_BARE_MAJORITY -> loseDiskInBareMajority();
-      case POWER_LOSS_AFTER_TRUNCATION -> siteNodes.forEach(this::cutPowerAfterTruncation);
-      case LAGGING_PEER -> reconnectLaggingPeer(node, siteNodes);
       case SUBSCRIPTION_CHANGE -> {
-        if (!node.getSite().equals(Catalog.HEADQUARTERS)) {
+        if (!FaultActions.isMember(node)) {
           administrator.putSite(node.getSite(), random.nextBoolean());
         }
       }
+      case MEMBER_REPLACEMENT -> replacement.startReplacement();
+      case POWER_LOSS_AFTER_ACKNOWLEDGEMENT -> cutPowerAfterAcknowledgement(siteNames, siteNodes);
+      case DISK_LOSS_AFTER_ACKNOWLEDGEMENT -> loseDiskAfterAcknowledgement(siteNames);
+      case DISK_LOSS_IN_BARE_MAJORITY -> loseDiskInBareMajority();
+      case POWER_LOSS_AFTER_TRUNCATION -> siteNodes.forEach(this::cutPowerAfterTruncation);
+      case LAGGING_PEER -> reconnectLaggingPeer(node, siteNames);
     }
   }
 
   /** Slow disks and a cut uplink leave an early acknowledgement with nothing behind it. */
-  private void cutPowerAfterAcknowledgement(List<String> siteNodes) {
-    List<SimulatedNode> nodes = siteNodes.stream().map(simulation::getNode).toList();
-    isolateNodes(siteNodes);
+  private void cutPowerAfterAcknowledgement(List<String> names, List<SimulatedNode> nodes) {
+    actions.isolateNodes(names);
     nodes.forEach(node -> node.setBackgroundDelayMillis(50));
-    scheduleRepair(
-        siteNodes.toString(), () -> nodes.forEach(node -> node.setBackgroundDelayMillis(0)));
-    runAfterAcknowledgement(siteNodes, _ -> nodes.forEach(this::cutPower));
+    actions.scheduleRepair(
+        names.toString(), () -> nodes.forEach(node -> node.setBackgroundDelayMillis(0)));
+    actions.runAfterAcknowledgement(names, _ -> nodes.forEach(actions::cutPower));
   }
 
   /** Whatever replaces a deleted log segment must have been durable before the deletion. */
-  private void cutPowerAfterTruncation(String name) {
-    SimulatedNode node = simulation.getNode(name);
+  private void cutPowerAfterTruncation(SimulatedNode node) {
     node.getDisk().crashAfterDeletion(".log", random.nextInt(1, 6));
-    scheduleRepair(name, () -> repairNode(node));
+    actions.scheduleNodeRepair(node);
   }
 
   /**
    * A node misses commits, and then tentative writes that follow them. It gets both at once from
    * its peers, and its slow disk delays the commits more.
    */
-  private void reconnectLaggingPeer(SimulatedNode node, List<String> siteNodes) {
+  private void reconnectLaggingPeer(SimulatedNode node, List<String> siteNames) {
     network.isolate(List.of(node.getName()));
-    scheduleUnlessStopped(
+    actions.scheduleStep(
         random.nextInt(500, 2500),
         () -> {
-          isolateNodes(siteNodes);
-          scheduleUnlessStopped(
+          actions.isolateNodes(siteNames);
+          actions.scheduleStep(
               random.nextInt(100, 1000),
               () -> {
                 slowDisk(node);
-                siteNodes.forEach(peer -> network.heal(node.getName(), peer));
+                siteNames.forEach(peer -> network.heal(node.getName(), peer));
               });
         });
   }
 
   private void slowDisk(SimulatedNode node) {
     node.setBackgroundDelayMillis(random.nextInt(5, 300));
-    scheduleRepair(node.getName(), () -> node.setBackgroundDelayMillis(0));
-  }
-
-  private void scheduleUnlessStopped(long delayMillis, Runnable step) {
-    simulation.schedule(
-        delayMillis,
-        () -> {
-          if (!stopped) {
-            step.run();
-          }
-        });
+    actions.scheduleRepair(node.getName(), () -> node.setBackgroundDelayMillis(0));
   }
 
   /** No node reaches another, so only the disk that is lost can hold the write. */
-  private void loseDiskAfterAcknowledgement(List<String> siteNodes) {
-    siteNodes.forEach(name -> isolateNodes(List.of(name)));
-    runAfterAcknowledgement(siteNodes, node -> loseDisk(node, Kind.EMPTY_DISK));
-  }
-
-  private void runAfterAcknowledgement(List<String> names, Consumer<SimulatedNode> fault) {
-    recorder.setAcknowledgementListener(
-        name -> {
-          if (!stopped && names.contains(name)) {
-            recorder.setAcknowledgementListener(_ -> {});
-            trace.accept("fault after an acknowledgement by " + name);
-            fault.accept(simulation.getNode(name));
-          }
-        });
+  private void loseDiskAfterAcknowledgement(List<String> siteNames) {
+    siteNames.forEach(name -> actions.isolateNodes(List.of(name)));
+    actions.runAfterAcknowledgement(siteNames, diskFaults::emptyDisk);
   }
 
   /**
@@ -264,157 +243,31 @@ final class FaultInjector {
    * those two, which makes a majority that has none of the commits.
    */
   private void loseDiskInBareMajority() {
-    List<String> members = new ArrayList<>(SimulatedCluster.COMMIT_NODES);
-    Collections.rotate(members, -members.indexOf(findLeader().getName()));
-    SimulatedNode forgetting = simulation.getNode(members.get(2));
+    List<String> members = actions.listMembersFromLeader();
+    SimulatedNode forgetting = actions.getNode(members.get(2));
     network.isolate(members.subList(3, 5));
-    simulation.schedule(
+    actions.scheduleStep(
         random.nextInt(500, 2500),
         () -> {
-          if (!stopped) {
-            healNodes(members.subList(3, 5));
-            isolateNodes(members.subList(0, 2));
-            loseDisk(forgetting, random.nextBoolean() ? Kind.OLD_DISK : Kind.EMPTY_DISK);
-            repairNode(forgetting);
+          actions.healNodes(members.subList(3, 5));
+          actions.isolateNodes(members.subList(0, 2));
+          if (random.nextBoolean()) {
+            diskFaults.rollBackDisk(forgetting);
+          } else {
+            diskFaults.emptyDisk(forgetting);
           }
+          actions.repairNode(forgetting);
         });
   }
 
-  private void healNodes(List<String> names) {
-    names.forEach(
-        name -> simulation.getNodes().forEach(peer -> network.heal(name, peer.getName())));
-  }
-
-  private void isolateNodes(List<String> names) {
-    network.isolate(names);
-    scheduleRepair(names.toString(), () -> healNodes(names));
-  }
-
   private void slowLinks(List<String> firstNames, List<String> secondNames) {
-    Consumer<Long> setBandwidth =
+    LongConsumer setBandwidth =
         bytesPerSecond ->
             firstNames.forEach(
                 first ->
                     secondNames.forEach(
                         second -> network.setBandwidth(first, second, bytesPerSecond)));
     setBandwidth.accept(random.nextLong(2_000, 50_000));
-    scheduleRepair(firstNames.toString(), () -> setBandwidth.accept(0L));
-  }
-
-  private void cutPower(SimulatedNode node) {
-    if (node.isRunning()) {
-      node.crash();
-    }
-    scheduleRepair(node.getName(), () -> repairNode(node));
-  }
-
-  private void takeBackup(SimulatedNode node) {
-    // Restoring a damaged copy would be two faults counted as one.
-    if (!nodesWithDamage.contains(node.getName())) {
-      backups.put(node.getName(), node.getDisk().copy());
-    }
-  }
-
-  private void loseDisk(SimulatedNode node, Kind kind) {
-    String site = node.getSite();
-    String previous = diskLosses.get(site);
-    if (previous != null && cluster.isReady(previous) && repairingMembers.remove(previous)) {
-      nodesWithDamage.remove(previous);
-    }
-    if (previous != null
-        && (!site.equals(Catalog.HEADQUARTERS)
-            || nodesWithDamage.contains(previous)
-            || !cluster.isReady(previous))) {
-      return;
-    }
-    diskLosses.put(site, node.getName());
-    recorder.recordDiskLoss(cluster.getReplicaSet(site));
-    cluster.getCsnMonitor().recordDiskLoss(node.getName());
-    recorder.incrementCount("disk_losses");
-    trace.accept("disk loss at " + node.getName());
-    if (kind == Kind.BIT_FLIP) {
-      nodesWithDamage.add(node.getName());
-      trace.accept("flipped a bit in " + node.getDisk().flipRandomBit(""));
-      if (random.nextBoolean()) {
-        cutPower(node);
-      }
-      return;
-    }
-    cutPower(node);
-    SimulatedDisk backup = backups.get(node.getName());
-    if (kind == Kind.OLD_DISK && backup != null) {
-      node.getDisk().restoreFrom(backup);
-    } else {
-      node.getDisk().wipe();
-    }
-  }
-
-  /** Acts as the supervisor, which restarts a stopped node. */
-  private void handleFailure(SimulatedNode node, Throwable failure) {
-    trace.accept(node.getName() + " stopped: " + failure);
-    if (hasCause(failure, DamagedDataException.class) && nodesWithDamage.contains(node.getName())) {
-      recorder.incrementCount("detected_damage");
-      recordDamage(node, failure);
-    } else if (!hasCause(failure, UncheckedIOException.class)
-        || !nodesWithIoFault.contains(node.getName())) {
-      throw new AssertionError(node.getName() + " stopped: " + failure, failure);
-    }
-    simulation.schedule(random.nextInt(10, 1000), () -> repairNode(node));
-  }
-
-  /** Does what the server does before it halts. */
-  private void recordDamage(SimulatedNode node, Throwable failure) {
-    try {
-      DamageMarker.recordFailure(node.getDisk(), failure);
-      if (node.getSite().equals(Catalog.HEADQUARTERS)
-          && DamageMarker.readReason(node.getDisk()) != null) {
-        repairingMembers.add(node.getName());
-      }
-    } catch (SimulatedCrash e) {
-      trace.accept(node.getName() + " lost power while it wrote its damage marker");
-    }
-  }
-
-  private void repairNode(SimulatedNode node) {
-    node.getDisk().clearFaults();
-    if (node.isRunning() && node.isPaused()) {
-      node.resume();
-    }
-    cluster.startNode(node.getName());
-  }
-
-  private void scheduleRepair(String target, Runnable repair) {
-    repairs.add(repair);
-    simulation.schedule(
-        random.nextInt(3) == 0 ? random.nextInt(300) : random.nextInt(8000),
-        () -> {
-          if (repairs.removeIf(pending -> pending.equals(repair))) {
-            trace.accept("repair " + target);
-            repair.run();
-          }
-        });
-  }
-
-  private SimulatedNode drawNode() {
-    return simulation.getNodes().get(random.nextInt(simulation.getNodes().size()));
-  }
-
-  private SimulatedNode findLeader() {
-    for (String name : SimulatedCluster.COMMIT_NODES) {
-      NodeService service = cluster.findService(name);
-      if (service != null && service.getStatus().leader()) {
-        return simulation.getNode(name);
-      }
-    }
-    return drawNode();
-  }
-
-  private static boolean hasCause(Throwable failure, Class<? extends Throwable> type) {
-    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (type.isInstance(cause)) {
-        return true;
-      }
-    }
-    return false;
+    actions.scheduleRepair(firstNames.toString(), () -> setBandwidth.accept(0));
   }
 }

@@ -44,13 +44,14 @@ final class RandomSettings {
         drawLimit(1, defaults.siteIdleSessions()),
         "",
         drawSnapshotSettings(),
-        random.nextBoolean() ? defaults.replay() : new ReplaySettings(16 << 10, 32 << 10),
+        // A cache of a few pages triples the cost of a run.
+        random.nextInt(8) > 0 ? defaults.replay() : new ReplaySettings(16 << 10, 32 << 10),
         drawDigestSettings());
   }
 
   CommitSettings drawCommitSettings() {
     CommitSettings defaults = CommitSettings.DEFAULTS;
-    RetentionSettings retention = defaults.retention();
+
     return new CommitSettings(
         new LogSettings(
             drawLimit(2 << 10, defaults.log().retentionBytes()), defaults.log().retentionMillis()),
@@ -58,17 +59,22 @@ final class RandomSettings {
         drawPipelineSettings(),
         drawFeedSettings(),
         drawSnapshotSettings(),
-        // Verdicts never expire, because the checker needs them all.
-        new RetentionSettings(
-            retention.acknowledgedVerdictMillis(),
-            retention.verdictMillis(),
-            drawLimit(500, retention.tombstoneMillis()),
-            retention.sweepMillis(),
-            drawLimit(2, retention.sweepRecordCount())),
+        drawRetentionSettings(),
         defaults.requests(),
         drawConsensusSettings(),
         defaults.link(),
         drawDigestSettings());
+  }
+
+  private RetentionSettings drawRetentionSettings() {
+    RetentionSettings defaults = RetentionSettings.DEFAULTS;
+    boolean verdictsExpire = random.nextInt(3) == 0 && OpenFault.WRONG_CLOCK.isFixed();
+    return new RetentionSettings(
+        verdictsExpire ? random.nextLong(1000, 3000) : defaults.acknowledgedVerdictMillis(),
+        verdictsExpire ? random.nextLong(3000, 10_000) : defaults.verdictMillis(),
+        drawLimit(500, defaults.tombstoneMillis()),
+        drawLimit(50, defaults.sweepMillis()),
+        drawLimit(8, defaults.sweepRecordCount()));
   }
 
   private DigestSettings drawDigestSettings() {

@@ -5,24 +5,27 @@ import io.oxbow.checker.CheckResult;
 import io.oxbow.checker.HistoryChecker;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordDigest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Collects one run's history for the checker, and the violations that need no model. */
 final class Recorder implements AutoCloseable {
+  private static final int MAX_MESSAGES_PER_CHECK = 3;
+
+  private final Map<Check, Integer> violationCounts = new HashMap<>();
   private final HistoryChecker checker = new HistoryChecker();
   private final List<String> violations = new ArrayList<>();
   private final Map<String, Long> counts = new TreeMap<>();
-  private final Set<String> replicaSetsWithDiskLoss = new HashSet<>();
+  private final Map<String, Integer> lostDiskCounts = new HashMap<>();
   private long highestVerdictCsn;
   private Consumer<String> acknowledgementListener = _ -> {};
 
@@ -48,7 +51,7 @@ final class Recorder implements AutoCloseable {
             status.csn(),
             !status.isRejected(),
             Outcome.valueOf(status.outcome().name()),
-            status.detail() == null ? Map.of() : toJava(status.detail()),
+            getDetail(status),
             isRetryResponse));
   }
 
@@ -57,16 +60,39 @@ final class Recorder implements AutoCloseable {
     return highestVerdictCsn;
   }
 
-  void recordDiskLoss(String replicaSet) {
-    replicaSetsWithDiskLoss.add(replicaSet);
+  /** Checks a {@code latest} read that started when {@code reportedCsn} was the highest verdict. */
+  void checkLatestRead(String node, long csn, long reportedCsn) {
+    incrementCount("latest_reads");
+    if (csn < reportedCsn) {
+      addViolation(
+          Check.COMMIT_IS_DURABLE,
+          "a latest read on %s at CSN %d followed a verdict at %d"
+              .formatted(node, csn, reportedCsn));
+    }
   }
 
-  boolean hasDiskLoss(String replicaSet) {
-    return replicaSetsWithDiskLoss.contains(replicaSet);
+  void recordDigest(
+      String node, String partition, long csn, Map<String, Map<String, Object>> records) {
+    RecordDigest digest = new RecordDigest();
+    records.forEach(digest::addRecord);
+    recordEvent(
+        new HistoryEvent.ReplicaDigest(
+            node, partition, csn, digest.getRecordCount(), digest.getDigest()));
+  }
+
+  void recordDiskLoss(String replicaSet, int diskCount) {
+    lostDiskCounts.merge(replicaSet, diskCount, Math::max);
+  }
+
+  /** Returns the most disks that one site of {@code replicaSet} has lost. */
+  int getLostDiskCount(String replicaSet) {
+    return lostDiskCounts.getOrDefault(replicaSet, 0);
   }
 
   void addViolation(Check check, String message) {
-    violations.add(check + ": " + message);
+    if (violationCounts.merge(check, 1, Integer::sum) <= MAX_MESSAGES_PER_CHECK) {
+      violations.add(check.getDisplayName() + ": " + message);
+    }
   }
 
   void incrementCount(String name) {
@@ -102,6 +128,10 @@ final class Recorder implements AutoCloseable {
       }
     }
     return converted;
+  }
+
+  static Map<String, Object> getDetail(WriteStatus status) {
+    return status.detail() == null ? Map.of() : toJava(status.detail());
   }
 
   /** Returns the map as the checker takes it, with JSON null as a Java null. */

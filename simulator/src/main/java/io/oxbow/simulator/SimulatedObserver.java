@@ -1,103 +1,230 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replay.TentativeView;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.service.NodeStatus;
 import io.oxbow.service.RecordPage;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
+import io.oxbow.site.PublishedView;
+import io.oxbow.site.SiteNode;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client that reads from any node without a token. A scanner's token makes a lagging node wait,
- * so only this client sees the views that such a node passes through.
+ * so only this client sees the views that such a node passes through. It compares each tentative
+ * read with the {@link ViewOracle}'s view at that moment.
  */
-final class SimulatedObserver {
-  private static final int MEAN_PAUSE_MILLIS = 25;
-  private static final long TIMEOUT_MILLIS = 3000;
-  private static final int READS_PER_LATEST_READ = 8;
+final class SimulatedObserver implements Participant {
+  private static final int MEAN_PAUSE_MILLIS = 20;
+  private static final int READS_PER_LATEST_READ = 10;
+  private static final int DRAIN_MILLIS = 5000;
+
+  /** A longer tail is checked less often, which bounds the oracle's work for each read. */
+  private static final int MEAN_CHECKED_WRITES = 40;
+
+  private static final List<String> KEY_PREFIXES =
+      List.of("stock/sku", "stock/own", "reservation/r", "pallet/", "dock/", "booking/");
   private static final RequestContext CONTEXT =
       new RequestContext(Administrator.CALLER, SessionToken.EMPTY);
 
-  private final SimulatedCluster cluster;
+  private final RunContext run;
   private final Recorder recorder;
   private final RandomGenerator random;
-  private final List<SimulatedScanner> scanners;
-  private boolean stopped;
+  private final ViewOracle oracle;
 
-  /** Starts to read the records of {@code scanners}, none of which may roam. */
-  SimulatedObserver(SimulatedCluster cluster, Recorder recorder, List<SimulatedScanner> scanners) {
-    this.cluster = cluster;
-    this.recorder = recorder;
-    this.random = cluster.getSimulation().getRandom();
-    this.scanners = scanners;
-    scheduleNextRead();
+  /** For each prefix, a key that some view had. */
+  private final Map<RecordKey, RecordKey> knownKeys = new HashMap<>();
+
+  private long endMillis = Long.MAX_VALUE;
+
+  /** A record in a form that has equality and a readable text. */
+  private record ComparableRecord(RecordKey key, @Nullable String json, boolean isTentative) {
+    ComparableRecord(RecordKey key, byte @Nullable [] value, boolean isTentative) {
+      this(key, value == null ? null : Values.toJson(value), isTentative);
+    }
+
+    ComparableRecord(RecordResult record) {
+      this(record.key(), record.value(), record.tentative());
+    }
   }
 
-  void stop() {
-    stopped = true;
+  SimulatedObserver(RunContext run, ViewOracle oracle) {
+    this.run = run;
+    this.recorder = run.recorder();
+    this.random = run.getRandom();
+    this.oracle = oracle;
+    startRead();
   }
 
-  private void scheduleNextRead() {
-    cluster.getSimulation().schedule(random.nextInt(2 * MEAN_PAUSE_MILLIS), this::startRead);
+  /** Reads on for a while, because the drain after the faults has the longest rebases. */
+  @Override
+  public void stop() {
+    endMillis = run.getNowMillis() + DRAIN_MILLIS;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return true;
   }
 
   private void startRead() {
-    if (stopped) {
+    if (run.getNowMillis() >= endMillis) {
       return;
     }
-    SimulatedScanner scanner = drawElement(scanners);
-    ExclusiveRecords records = scanner.getExclusiveRecords();
     if (random.nextInt(READS_PER_LATEST_READ) == 0) {
-      readLatestView(drawElement(SimulatedCluster.COMMIT_NODES), records);
+      readLatestView(run.drawElement(run.cluster().getMemberNames()));
     } else {
-      String node = drawElement(SimulatedCluster.getNodeNames(scanner.getSite()));
-      scanRecords(node, records, View.TENTATIVE, _ -> {});
+      String site = run.drawSite();
+      readTentativeView(
+          run.drawSiteNode(site),
+          random.nextBoolean()
+              ? SimulatedCluster.SHARED_PARTITION
+              : run.cluster().getReplicaSet(site));
     }
-    scheduleNextRead();
+    run.scheduleTask(random.nextInt(2 * MEAN_PAUSE_MILLIS), this::startRead);
   }
 
-  private void readLatestView(String node, ExclusiveRecords records) {
+  private void readLatestView(String node) {
     long reportedCsn = recorder.getHighestVerdictCsn();
-    scanRecords(
-        node,
-        records,
-        View.LATEST,
-        page -> {
-          if (page.csn() < reportedCsn) {
-            recorder.addViolation(
-                Check.COMMIT_IS_DURABLE,
-                "a latest read on %s at CSN %d followed a verdict at %d"
-                    .formatted(node, page.csn(), reportedCsn));
-          }
-        });
+    RecordKey key = RecordKey.of(SimulatedCluster.SHARED_PARTITION, "stock/sku-0");
+    run.cluster()
+        .<RecordResult>sendRequest(
+            node,
+            WriteApi.TIMEOUT_MILLIS,
+            (service, responder) -> service.getRecord(CONTEXT, key, View.LATEST, responder),
+            answer -> {
+              if (answer.value() != null) {
+                recorder.checkLatestRead(node, answer.value().csn(), reportedCsn);
+              }
+            });
   }
 
-  private void scanRecords(
-      String node, ExclusiveRecords records, View view, Consumer<RecordPage> onPage) {
+  private void readTentativeView(String node, String partition) {
+    if (run.cluster().findService(node) instanceof SiteNode service) {
+      run.cluster()
+          .getSimulation()
+          .getNode(node)
+          .getEnvironment()
+          .getMainLoop()
+          .execute(() -> compareRead(node, service, partition));
+    }
+  }
+
+  /** A read without a token may advance the view, and is then evaluated in the same task. */
+  private void compareRead(String node, SiteNode service, String partition) {
+    NodeStatus status = service.getStatus();
+    if (!status.ready() || random.nextLong(status.tentativeCount() + 1) > MEAN_CHECKED_WRITES) {
+      return;
+    }
     ScanRequest request =
-        new ScanRequest(records.getPartition(), records.getKeyPrefix(), null, 100, view);
-    cluster.<RecordPage>sendRequest(
-        node,
-        TIMEOUT_MILLIS,
-        (service, responder) -> service.scanRecords(CONTEXT, request, responder),
-        answer -> {
-          RecordPage page = answer.value();
-          if (page != null) {
-            recorder.incrementCount("observer_reads");
-            String violation =
-                records.findViolation(Recorder.toReadRecords(page.records()), page.csn());
-            if (violation != null) {
-              recorder.addViolation(Check.CONSISTENT_VIEW, node + ": " + violation);
-            }
-            onPage.accept(page);
-          }
-        });
+        new ScanRequest(partition, run.drawElement(KEY_PREFIXES), null, 10_000, View.TENTATIVE);
+    Comparison<RecordPage> scan =
+        new Comparison<>(
+            node,
+            "oracle_scans",
+            page -> page.records().stream().map(ComparableRecord::new).toList());
+    Comparison<RecordResult> pointRead =
+        new Comparison<>(node, "oracle_point_reads", ComparableRecord::new);
+    RecordKey prefix = RecordKey.of(partition, request.prefix());
+    RecordKey key = random.nextBoolean() ? knownKeys.get(prefix) : null;
+    if (key == null) {
+      service.scanRecords(CONTEXT, request, scan);
+    } else {
+      service.getRecord(CONTEXT, key, View.TENTATIVE, pointRead);
+    }
+    PublishedView published = service.readPublishedView();
+    TentativeView expected = oracle.checkView(node, published);
+    if (expected == null) {
+      return;
+    }
+    Map<RecordKey, ComparableRecord> records = listRecords(published.state(), expected, prefix);
+    if (key != null) {
+      pointRead.setExpected(
+          records.getOrDefault(key, new ComparableRecord(key, (byte[]) null, false)));
+    } else {
+      scan.setExpected(records.values().stream().filter(record -> record.json() != null).toList());
+    }
+    if (!records.isEmpty()) {
+      knownKeys.put(prefix, run.drawElement(List.copyOf(records.keySet())));
+    }
   }
 
-  private <T> T drawElement(List<T> elements) {
-    return elements.get(random.nextInt(elements.size()));
+  /** Returns the records and tentative deletions under {@code prefix}. */
+  private static Map<RecordKey, ComparableRecord> listRecords(
+      StateView state, TentativeView overlay, RecordKey prefix) {
+    Map<RecordKey, ComparableRecord> records = new TreeMap<>();
+    for (Effect record : state.scan(prefix, null, Integer.MAX_VALUE)) {
+      records.put(record.key(), new ComparableRecord(record.key(), record.value(), false));
+    }
+    overlay
+        .scan(prefix)
+        .forEachRemaining(
+            value -> {
+              if (value.key().startsWith(prefix)) {
+                records.put(value.key(), new ComparableRecord(value.key(), value.value(), true));
+              }
+            });
+    return records;
+  }
+
+  /** Compares a response with its expected value, whichever of the two comes first. */
+  private final class Comparison<T> implements Responder<T> {
+    private final String node;
+    private final String counter;
+    private final Function<T, Object> convert;
+    private @Nullable Object actual;
+    private @Nullable Object expected;
+
+    Comparison(String node, String counter, Function<T, Object> convert) {
+      this.node = node;
+      this.counter = counter;
+      this.convert = convert;
+    }
+
+    void setExpected(Object value) {
+      expected = value;
+      compareValues();
+    }
+
+    @Override
+    public void respond(T value, SessionToken token) {
+      actual = convert.apply(value);
+      compareValues();
+    }
+
+    @Override
+    public void refuse(Refusal refusal) {
+      if (!refusal.code().isRetrySafe()) {
+        recorder.addViolation(
+            Check.CONSISTENT_VIEW, node + " answered a valid read with " + refusal);
+      }
+    }
+
+    private void compareValues() {
+      if (actual != null && expected != null) {
+        recorder.incrementCount(counter);
+        if (!actual.equals(expected)) {
+          recorder.addViolation(
+              Check.CONSISTENT_VIEW,
+              "%s returned %s; a sequential run gives %s".formatted(node, actual, expected));
+        }
+      }
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.RecordPage;
@@ -15,9 +16,7 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
-import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
-import io.oxbow.service.WriteSubmission;
 import io.oxbow.simulator.SimulatedCluster.Answer;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +31,7 @@ import java.util.random.RandomGenerator;
  * a node lacks. The others rely on each acknowledgement as far as it promises, and a lost write
  * then never gets its verdict.
  */
-final class SimulatedScanner {
+final class SimulatedScanner implements Participant {
   private static final int MAX_PENDING_WRITES = 300;
 
   private final SimulatedCluster cluster;
@@ -41,7 +40,7 @@ final class SimulatedScanner {
   private final String session;
   private final Caller caller;
   private final ContendedWorkload workload;
-  private final ExclusiveRecords exclusiveRecords;
+  private final RunContext run;
   private final boolean roaming;
   private final int nodeSwitchPercent;
   private final int meanPauseMillis;
@@ -60,17 +59,17 @@ final class SimulatedScanner {
   private boolean issuing = true;
   private boolean finished;
 
-  SimulatedScanner(
-      SimulatedCluster cluster, Recorder recorder, String session, String site, boolean roaming) {
-    this.cluster = cluster;
-    this.recorder = recorder;
+  SimulatedScanner(RunContext run, String session, String site, boolean roaming) {
+    this.run = run;
+    this.cluster = run.cluster();
+    this.recorder = run.recorder();
     this.random = cluster.getSimulation().getRandom();
     this.session = session;
     this.site = site;
     this.roaming = roaming;
     caller = new Caller("user-" + session, "credential-" + session, Role.SCANNER, Caller.ANY_SITE);
     workload = new ContendedWorkload(random, session);
-    exclusiveRecords = new ExclusiveRecords(getOwnPartition(), workload.getExclusivePrefix());
+
     nodeSwitchPercent = random.nextBoolean() ? 2 : 40;
     meanPauseMillis = random.nextInt(20, 150);
     scheduleNextStep();
@@ -79,51 +78,14 @@ final class SimulatedScanner {
   /**
    * Stops issuing writes. The scanner goes on until it has every verdict and has read once more.
    */
-  void stopIssuing() {
+  @Override
+  public void stop() {
     issuing = false;
   }
 
-  String getSite() {
-    return site;
-  }
-
-  ExclusiveRecords getExclusiveRecords() {
-    return exclusiveRecords;
-  }
-
-  boolean isFinished() {
+  @Override
+  public boolean isFinished() {
     return finished;
-  }
-
-  /** Asks any site for the session's last verdict, as a client that has lost its token would. */
-  void fetchLastVerdictAnywhere() {
-    if (writes.isEmpty()) {
-      return;
-    }
-    String node = SimulatedCluster.SITES.get(random.nextInt(SimulatedCluster.SITES.size())) + "-a";
-    RequestContext context = new RequestContext(caller, SessionToken.EMPTY);
-    cluster.<List<WriteStatus>>sendRequest(
-        node,
-        4000,
-        (service, responder) ->
-            service.listVerdicts(context, session, writes.size() - 1L, 1, 0, responder),
-        answer -> {
-          if (answer.value() != null && answer.value().isEmpty()) {
-            recorder.addViolation(
-                Check.EXACTLY_ONE_VERDICT, node + " lists no last verdict of " + this);
-          } else if (answer.value() != null) {
-            recorder.recordVerdict(answer.value().getFirst(), /* isRetryResponse= */ false);
-          }
-        });
-  }
-
-  /** Reports why the scanner has not finished although the faults have ended. */
-  void reportUnfinished() {
-    if (verdictSequence < acknowledgedSequence) {
-      recorder.addViolation(Check.ACKNOWLEDGED_WRITE_SURVIVES, "no verdict reaches " + this);
-    } else if (!finished) {
-      recorder.addViolation(Check.CONVERGENCE, "no node serves " + this);
-    }
   }
 
   @Override
@@ -161,7 +123,14 @@ final class SimulatedScanner {
       listVerdicts();
     } else if (choice < 73 && !writes.isEmpty()) {
       lookUpWrite(random.nextBoolean() ? verdictSequence + 1 : random.nextLong(writes.size()) + 1);
-    } else if (choice < 77 && acknowledgedSequence > 0 && (roaming || verdictSequence > 0)) {
+    } else if (choice < 76 && verdictSequence > 0) {
+      run.api()
+          .checkStatusStaysFinal(
+              run.drawSiteNode(site),
+              token,
+              run.ledger().getContents(new WriteId(session, verdictSequence)).getFirst());
+      scheduleNextStep();
+    } else if (choice < 79 && acknowledgedSequence > 0 && (roaming || verdictSequence > 0)) {
       // A late duplicate, as from a request that was delayed in the network.
       submitWrites(random.nextLong(roaming ? acknowledgedSequence : verdictSequence) + 1, 1);
     } else {
@@ -181,13 +150,13 @@ final class SimulatedScanner {
               ? List.of(Math.max(1, sequence - random.nextLong(1, 6)))
               : List.of();
       if (exclusive) {
-        exclusiveRecords.recordWrite(sequence, operation);
+        run.ledger().markExclusive(new WriteId(session, sequence));
       }
       writes.add(
           WriteRequest.createCall(session, sequence, operation.procedure(), operation.arguments())
-              .withRequires(requires));
-      recorder.recordEvent(
-          new HistoryEvent.Write(session, sequence, operation, requires, exclusive));
+              .withRequires(requires)
+              .withRejectOnPredictedConflict(
+                  exclusive && random.nextBoolean() && OpenFault.LAGGING_NODE.isFixed()));
     }
   }
 
@@ -209,48 +178,34 @@ final class SimulatedScanner {
   }
 
   private void submitWrites(long firstSequence, int count) {
-    List<WriteSubmission> submissions =
-        writes.stream().skip(firstSequence - 1).limit(count).map(WriteSubmission::new).toList();
+    List<WriteRequest> requests = writes.stream().skip(firstSequence - 1).limit(count).toList();
     long waitMillis = random.nextInt(8) == 0 ? 200 : 0;
     String node = getNodeName();
     RequestContext context = createContext();
-    this.<List<WriteResult>>sendRequest(
-        (service, responder) -> {
-          recordPossibleDeferral(context.token(), firstSequence, service.getStatus().csn());
-          service.submitWrites(context, submissions, waitMillis, responder);
-        },
-        results -> {
-          for (int index = 0; index < results.size(); index++) {
-            switch (results.get(index)) {
-              case WriteStatus status -> handleAcknowledgement(status);
-              case Refusal refusal -> handleWriteRefusal(node, firstSequence + index, refusal);
-            }
-          }
-          if (!roaming && results.getLast() instanceof WriteStatus last && last.isTentative()) {
-            recorder.recordTentativeAcknowledgement(node);
-          }
-        },
-        refusal -> handleWriteRefusal(node, firstSequence, refusal));
-  }
-
-  /**
-   * A node that lacks a committed predecessor defers the next write, if the token shows that
-   * verdict.
-   */
-  private void recordPossibleDeferral(SessionToken sentToken, long firstSequence, long nodeCsn) {
-    for (SessionToken.Mark mark : sentToken.marks()) {
-      if (nodeCsn < sentToken.csn() && mark.verdictSequence() >= firstSequence - 1) {
-        exclusiveRecords.recordPossibleDeferral(mark.verdictSequence() + 1);
-      }
-    }
+    run.api()
+        .submitWrites(
+            node,
+            context,
+            requests,
+            waitMillis,
+            awaitAnswer(
+                results -> {
+                  for (int index = 0; index < results.size(); index++) {
+                    switch (results.get(index)) {
+                      case WriteStatus status -> handleAcknowledgement(status);
+                      case Refusal refusal -> handleWriteRefusal(refusal);
+                    }
+                  }
+                },
+                this::handleWriteRefusal));
   }
 
   private void handleAcknowledgement(WriteStatus status) {
     long sequence = status.sequence();
     if (!status.isTentative()) {
-      handleVerdict(status, /* isRetryResponse= */ sequence <= acknowledgedSequence);
+      handleVerdict(status);
     }
-    recorder.recordEvent(new HistoryEvent.Acknowledgement(session, sequence));
+
     acknowledgedSequence = Math.max(acknowledgedSequence, sequence);
     replicatedSequence = Math.max(replicatedSequence, status.singleDisk() ? 0 : sequence);
     if (sequence == nextSequenceToSend) {
@@ -258,9 +213,7 @@ final class SimulatedScanner {
     }
   }
 
-  private void handleWriteRefusal(String node, long sequence, Refusal refusal) {
-    recorder.recordEvent(
-        new HistoryEvent.Refusal(node, session, sequence, refusal.code().getCode()));
+  private void handleWriteRefusal(Refusal refusal) {
     if (refusal.code() == ErrorCode.SEQUENCE_GAP) {
       rewindTo(refusal.expectedSequence());
     }
@@ -269,57 +222,47 @@ final class SimulatedScanner {
   /** Resends from {@code sequence} on, but not the writes that the site has promised to keep. */
   private void rewindTo(long sequence) {
     long promisedSequence =
-        recorder.hasDiskLoss(cluster.getReplicaSet(site))
-            ? replicatedSequence
-            : acknowledgedSequence;
+        switch (recorder.getLostDiskCount(cluster.getReplicaSet(site))) {
+          case 0 -> acknowledgedSequence;
+          case 1 -> replicatedSequence;
+          default -> 0;
+        };
     nextSequenceToSend =
         Math.min(nextSequenceToSend, roaming ? sequence : Math.max(sequence, promisedSequence + 1));
     nodeIndex += roaming ? 0 : random.nextInt(2);
   }
 
   private void listVerdicts() {
-    RequestContext context = createContext();
-    long after = verdictSequence;
-    int limit = random.nextInt(1, 200);
-    long waitMillis = random.nextInt(100);
-    this.<List<WriteStatus>>sendRequest(
-        (service, responder) ->
-            service.listVerdicts(context, session, after, limit, waitMillis, responder),
-        statuses -> {
-          for (WriteStatus status : statuses) {
-            if (status.sequence() != verdictSequence + 1) {
-              recorder.addViolation(Check.EXACTLY_ONE_VERDICT, this + " was next sent " + status);
-            }
-            handleVerdict(status, /* isRetryResponse= */ false);
-          }
-        },
-        _ -> {});
+    run.api()
+        .listVerdicts(
+            getNodeName(),
+            createContext(),
+            new WriteId(session, verdictSequence),
+            random.nextInt(100),
+            awaitAnswer(statuses -> statuses.forEach(this::handleVerdict), _ -> {}));
   }
 
   private void lookUpWrite(long sequence) {
-    RequestContext context = createContext();
-    long waitMillis = random.nextInt(2) * 100L;
-    this.<WriteStatus>sendRequest(
-        (service, responder) -> service.getWrite(context, session, sequence, waitMillis, responder),
-        status -> {
-          if (!status.isTentative()) {
-            handleVerdict(status, /* isRetryResponse= */ false);
-          }
-        },
-        refusal -> {
-          if (refusal.code() == ErrorCode.EXPIRED
-              || (refusal.code() == ErrorCode.NOT_FOUND && sequence <= verdictSequence)) {
-            recorder.addViolation(
-                Check.EXACTLY_ONE_VERDICT, this + " got " + refusal + " for " + sequence);
-          } else if (refusal.code() == ErrorCode.NOT_FOUND) {
-            rewindTo(sequence);
-          }
-        });
+    run.api()
+        .getWrite(
+            getNodeName(),
+            createContext(),
+            new WriteId(session, sequence),
+            random.nextInt(2) * 100L,
+            awaitAnswer(
+                status -> {
+                  if (!status.isTentative()) {
+                    handleVerdict(status);
+                  }
+                },
+                refusal -> {
+                  if (refusal.code() == ErrorCode.NOT_FOUND) {
+                    rewindTo(sequence);
+                  }
+                }));
   }
 
-  private void handleVerdict(WriteStatus status, boolean isRetryResponse) {
-    recorder.recordVerdict(status, isRetryResponse);
-    exclusiveRecords.recordVerdict(status.sequence(), status.csn());
+  private void handleVerdict(WriteStatus status) {
     seenCsn = Math.max(seenCsn, status.csn());
     if (status.sequence() == verdictSequence + 1) {
       verdictSequence++;
@@ -375,7 +318,8 @@ final class SimulatedScanner {
           // The token may name a write that was on one lost disk only, from which this is the exit.
           if (last
               && refusal.code() == ErrorCode.SESSION_AHEAD
-              && SimulatedCluster.SITES.stream().anyMatch(recorder::hasDiskLoss)) {
+              && SimulatedCluster.SITES.stream()
+                  .anyMatch(name -> recorder.getLostDiskCount(name) > 0)) {
             finished = true;
           }
         });
@@ -386,24 +330,24 @@ final class SimulatedScanner {
       Consumer<T> onResponse,
       Consumer<Refusal> onRefusal) {
     long timeoutMillis = random.nextInt(10) == 0 ? random.nextInt(1, 5) : random.nextInt(300, 3000);
-    cluster.sendRequest(
-        getNodeName(),
-        timeoutMillis,
-        request,
-        (Answer<T> answer) -> {
-          if (answer.value() != null) {
-            token = answer.token();
-            onResponse.accept(answer.value());
-          } else {
-            if (answer.refusal() != null) {
-              onRefusal.accept(answer.refusal());
-            }
-            nodeIndex++;
-          }
-          if (!finished) {
-            scheduleNextStep();
-          }
-        });
+    cluster.sendRequest(getNodeName(), timeoutMillis, request, awaitAnswer(onResponse, onRefusal));
+  }
+
+  private <T> Consumer<Answer<T>> awaitAnswer(Consumer<T> onResponse, Consumer<Refusal> onRefusal) {
+    return answer -> {
+      if (answer.value() != null) {
+        token = answer.token();
+        onResponse.accept(answer.value());
+      } else {
+        if (answer.refusal() != null) {
+          onRefusal.accept(answer.refusal());
+        }
+        nodeIndex++;
+      }
+      if (!finished) {
+        scheduleNextStep();
+      }
+    };
   }
 
   private View drawCommittedView() {

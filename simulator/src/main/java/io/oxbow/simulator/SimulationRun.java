@@ -1,8 +1,10 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
-import io.oxbow.checker.history.HistoryEvent;
-import io.oxbow.checker.history.RecordDigest;
+import io.oxbow.commit.CommitNode;
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.RecordPage;
@@ -10,12 +12,15 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
+import io.oxbow.site.SiteNode;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -27,6 +32,7 @@ public final class SimulationRun {
   private static final long FAULT_PHASE_MILLIS = 20_000;
   private static final long CONVERGENCE_TIMEOUT_MILLIS = 90_000;
   private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final long FINAL_REQUEST_MILLIS = 1000;
   private static final int SCANNERS_PER_SITE = 2;
   private static final int ROAMING_SCANNER_COUNT = 2;
 
@@ -46,24 +52,33 @@ public final class SimulationRun {
           "consensus_checkpoints_fetched",
           "commit_duplicates",
           "commit_shared_commands",
+          "commit_withheld_commands",
           "commit_skipped_blocks");
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final Recorder recorder;
   private final Consumer<String> trace;
+  private final RunContext run;
+  private final RetentionSettings retention;
 
   private SimulationRun(long seed, Recorder recorder, Consumer<String> trace) {
     simulation = new Simulation(seed);
     this.recorder = recorder;
     this.trace = line -> trace.accept(simulation.getNowMillis() + " ms: " + line);
     RandomSettings settings = new RandomSettings(simulation.getRandom());
+    CommitSettings commitSettings = settings.drawCommitSettings();
+    retention = commitSettings.retention();
     cluster =
         new SimulatedCluster(
             simulation,
             settings.drawSiteSettings(),
-            settings.drawCommitSettings(),
+            commitSettings,
             /* hasPeerSites= */ simulation.getRandom().nextInt(3) == 0);
+    WriteLedger ledger = new WriteLedger(cluster, recorder, retention);
+    run =
+        new RunContext(
+            cluster, recorder, ledger, new WriteApi(cluster, recorder, ledger), this.trace);
   }
 
   /** Runs {@code seed} on the calling thread. {@code trace} gets a line for each fault. */
@@ -102,46 +117,58 @@ public final class SimulationRun {
       return;
     }
 
-    List<SimulatedScanner> scanners = createScanners();
-    SimulatedObserver observer =
-        new SimulatedObserver(
-            cluster, recorder, scanners.subList(0, scanners.size() - ROAMING_SCANNER_COUNT));
-    FaultInjector faults = new FaultInjector(cluster, recorder, administrator, trace);
+    ViewOracle oracle = new ViewOracle(recorder, run.ledger());
+    VerdictAudit audit = new VerdictAudit(run, retention);
+
+    List<Participant> participants = createParticipants(administrator, oracle);
     simulation.runFor(FAULT_PHASE_MILLIS);
     trace.accept("all faults end");
-    faults.stop();
-    scanners.forEach(SimulatedScanner::stopIssuing);
-
-    boolean converged =
-        waitUntil(
-            () ->
-                administrator.isIdle()
-                    && scanners.stream().allMatch(SimulatedScanner::isFinished)
-                    && hasConverged(recorder.getHighestVerdictCsn()));
-    observer.stop();
-    if (converged) {
-      simulation.getNodes().forEach(this::recordDigests);
-      scanners.forEach(SimulatedScanner::fetchLastVerdictAnywhere);
-      simulation.runFor(5000);
-      recorder.finishCheck();
-    } else {
-      scanners.forEach(SimulatedScanner::reportUnfinished);
-      reportStatuses("the cluster did not converge");
+    participants.forEach(Participant::stop);
+    String stall = simulation.getRandom().nextBoolean() ? new ProgressCheck(run).findStall() : null;
+    if (stall != null) {
+      reportStatuses(stall);
+      return;
     }
+    if (!waitUntil(
+        () ->
+            administrator.isIdle()
+                && participants.stream().allMatch(Participant::isFinished)
+                && isQuiescent())) {
+      reportStatuses(
+          "the cluster did not converge; unfinished: "
+              + participants.stream().filter(participant -> !participant.isFinished()).toList());
+      return;
+    }
+    participants.forEach(Participant::checkFinalState);
+    cluster.getNodes().forEach(this::recordDigests);
+    audit.fetchExceptions();
+    simulation.runFor(FINAL_REQUEST_MILLIS);
+    audit.checkWrites();
+    oracle.checkAgainstVerdicts();
+    run.ledger().finishHistory();
+    recorder.finishCheck();
   }
 
-  private List<SimulatedScanner> createScanners() {
-    List<SimulatedScanner> scanners = new ArrayList<>();
+  private List<Participant> createParticipants(Administrator administrator, ViewOracle oracle) {
+    List<Participant> participants = new ArrayList<>();
+    participants.add(new FaultInjector(run, administrator));
     for (String site : SimulatedCluster.SITES) {
+      participants.add(new GatewayClient(run, site));
       for (int index = 0; index < SCANNERS_PER_SITE; index++) {
-        scanners.add(new SimulatedScanner(cluster, recorder, "s" + scanners.size(), site, false));
+        participants.add(new SimulatedScanner(run, "s" + participants.size(), site, false));
       }
     }
     for (int index = 0; index < ROAMING_SCANNER_COUNT; index++) {
-      String site = SimulatedCluster.SITES.get(index);
-      scanners.add(new SimulatedScanner(cluster, recorder, "s" + scanners.size(), site, true));
+      participants.add(new SimulatedScanner(run, "s" + participants.size(), run.drawSite(), true));
     }
-    return scanners;
+    participants.add(new SimulatedObserver(run, oracle));
+    participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 150));
+    participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 4000));
+    return participants;
+  }
+
+  private boolean isQuiescent() {
+    return run.api().isIdle() && hasConverged(recorder.getHighestVerdictCsn());
   }
 
   private boolean waitUntil(BooleanSupplier condition) {
@@ -155,7 +182,7 @@ public final class SimulationRun {
   }
 
   private boolean hasConverged(long minimumCsn) {
-    for (SimulatedNode node : simulation.getNodes()) {
+    for (SimulatedNode node : cluster.getNodes()) {
       NodeService service = cluster.findService(node.getName());
       NodeStatus status = service == null ? null : service.getStatus();
       if (status == null
@@ -172,7 +199,7 @@ public final class SimulationRun {
   private void recordDigests(SimulatedNode node) {
     List<String> partitions = new ArrayList<>(List.of(SimulatedCluster.SHARED_PARTITION));
     partitions.add(SimulatedCluster.OPTIONAL_PARTITION);
-    boolean commitNode = SimulatedCluster.COMMIT_NODES.contains(node.getName());
+    boolean commitNode = FaultActions.isMember(node);
     partitions.addAll(
         commitNode ? SimulatedCluster.SITES : List.of(cluster.getReplicaSet(node.getSite())));
     RequestContext context = new RequestContext(Administrator.CALLER, SessionToken.EMPTY);
@@ -181,29 +208,36 @@ public final class SimulationRun {
       cluster.<RecordPage>sendRequest(
           node.getName(),
           900,
-          (service, responder) -> service.scanRecords(context, request, responder),
+          (service, responder) -> {
+            countTombstoneSweeps(service);
+            service.scanRecords(context, request, responder);
+          },
           answer -> {
             RecordPage page = answer.value();
             if (page != null) {
-              RecordDigest digest = new RecordDigest();
+              Map<String, Map<String, Object>> records = new HashMap<>();
               Recorder.toReadRecords(page.records())
-                  .forEach(record -> digest.addRecord(record.key(), record.value()));
+                  .forEach(record -> records.put(record.key(), record.value()));
               recorder.incrementCount("replica_digests");
-              recorder.recordEvent(
-                  new HistoryEvent.ReplicaDigest(
-                      node.getName(),
-                      partition,
-                      page.csn(),
-                      digest.getRecordCount(),
-                      digest.getDigest()));
+              recorder.recordDigest(node.getName(), partition, page.csn(), records);
             }
           });
     }
   }
 
+  private void countTombstoneSweeps(NodeService service) {
+    if (service instanceof CommitNode member
+        && member.readState(StateView::getTombstoneHorizon) > 0) {
+      recorder.incrementCount("swept_member_digests");
+    } else if (service instanceof SiteNode siteNode
+        && siteNode.readPublishedView().state().getTombstoneHorizon() > 0) {
+      recorder.incrementCount("swept_site_digests");
+    }
+  }
+
   private void reportStatuses(String summary) {
     StringBuilder message = new StringBuilder(summary);
-    for (SimulatedNode node : simulation.getNodes()) {
+    for (SimulatedNode node : cluster.getNodes()) {
       NodeService service = cluster.findService(node.getName());
       message.append("\n  ").append(node.getName()).append(' ');
       message.append(service == null ? "down" : service.getStatus());

@@ -1,0 +1,91 @@
+package io.oxbow.simulator;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.checker.Check;
+import io.oxbow.service.ChangePage;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Keeps a copy of the shared partition from the change feeds of random nodes. The history checker
+ * compares the copy with its model after every page. Long pauses put the cursor behind truncated
+ * logs and swept tombstones.
+ */
+final class ChangeFeedConsumer implements Participant {
+  private static final String PARTITION = SimulatedCluster.SHARED_PARTITION;
+  private static final RequestContext CONTEXT =
+      new RequestContext(Administrator.CALLER, SessionToken.EMPTY);
+
+  private final RunContext run;
+  private final int meanPauseMillis;
+  private final Map<String, Map<String, Object>> records = new HashMap<>();
+  private long csn;
+  private boolean stopped;
+
+  ChangeFeedConsumer(RunContext run, int meanPauseMillis) {
+    this.run = run;
+    this.meanPauseMillis = meanPauseMillis;
+    readNextPage();
+  }
+
+  @Override
+  public void stop() {
+    stopped = true;
+  }
+
+  @Override
+  public boolean isFinished() {
+    return true;
+  }
+
+  private void readNextPage() {
+    if (stopped) {
+      return;
+    }
+    RandomGenerator random = run.getRandom();
+    String node = run.drawElement(run.cluster().getNodes()).getName();
+    long afterCsn = csn;
+    int limit = random.nextInt(1, 200);
+    long waitMillis = random.nextInt(2) * 100L;
+    run.cluster()
+        .<ChangePage>sendRequest(
+            node,
+            500,
+            (service, responder) ->
+                service.listChanges(CONTEXT, PARTITION, afterCsn, limit, waitMillis, responder),
+            answer -> {
+              if (answer.value() != null) {
+                applyPage(node, answer.value());
+              } else if (WriteApi.hasCode(answer, ErrorCode.EXPIRED)) {
+                run.recorder().incrementCount("expired_change_cursors");
+                records.clear();
+                csn = 0;
+              }
+              run.scheduleTask(
+                  answer.value() == null ? 50 : random.nextInt(2 * meanPauseMillis),
+                  this::readNextPage);
+            });
+  }
+
+  private void applyPage(String node, ChangePage page) {
+    if (page.fromCsn() != csn || page.toCsn() < csn) {
+      run.recorder()
+          .addViolation(
+              Check.IDENTICAL_PREFIX,
+              "%s answered the cursor %d with CSNs (%d, %d]"
+                  .formatted(node, csn, page.fromCsn(), page.toCsn()));
+    }
+    for (RecordResult change : page.changes()) {
+      byte[] value = change.value();
+      records.compute(
+          change.key().getKey(), (_, _) -> value == null ? null : Recorder.toJava(value));
+    }
+    csn = page.toCsn();
+    run.recorder().incrementCount("change_pages");
+    run.recorder().recordDigest(node + "'s change feed", PARTITION, csn, records);
+  }
+}

@@ -1,0 +1,175 @@
+package io.oxbow.simulator;
+
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.testkit.SimulatedNetwork;
+import io.oxbow.testkit.SimulatedNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps some faults in place, and requires verdicts at every site that can still reach the commit
+ * group. Healing everything would hide a site that waits for a node that it does not need.
+ */
+final class ProgressCheck {
+  /** Covers the recovery from all earlier faults. */
+  private static final long RECOVERY_TIMEOUT_MILLIS = 90_000;
+
+  private static final long FAILOVER_TIMEOUT_MILLIS = 30_000;
+  private static final long PROBE_WAIT_MILLIS = 1000;
+  private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final RequestContext CONTEXT =
+      new RequestContext(RunContext.createCaller("probe"), SessionToken.EMPTY);
+
+  private enum Kind {
+    BLOCKED_LEADER_DISK,
+    PAUSED_LEADER,
+    TWO_MEMBERS_CUT,
+    BLOCKED_SITE_DISK,
+    SITE_NODE_CUT
+  }
+
+  private final RunContext run;
+  private final SimulatedCluster cluster;
+  private final SimulatedNetwork network;
+  private final FaultActions actions;
+  private final List<String> faults = new ArrayList<>();
+  private final List<String> connectedSites = new ArrayList<>(SimulatedCluster.SITES);
+  private final Set<String> cutNodes = new HashSet<>();
+  private int probeCount;
+
+  ProgressCheck(RunContext run) {
+    this.run = run;
+    this.cluster = run.cluster();
+    this.network = cluster.getSimulation().getNetwork();
+    this.actions = new FaultActions(run);
+  }
+
+  /** Runs the simulation under lasting faults. Returns what made no progress, or null. */
+  @Nullable String findStall() {
+    cutSite(run.drawSite());
+    String stall = awaitVerdicts(RECOVERY_TIMEOUT_MILLIS, cluster.getMemberNames());
+    if (stall == null && cluster.getMemberNames().size() == SimulatedCluster.COMMIT_NODES.size()) {
+      injectFault(run.drawElement(List.of(Kind.values())));
+      stall = awaitVerdicts(FAILOVER_TIMEOUT_MILLIS, List.of());
+    }
+    if (stall == null) {
+      actions.stop();
+    }
+    return stall;
+  }
+
+  private void cutSite(String site) {
+    List<String> names = SimulatedCluster.getNodeNames(site);
+    boolean hasPeerSite =
+        SimulatedCluster.SITES.stream()
+                .filter(other -> cluster.getReplicaSet(other).equals(cluster.getReplicaSet(site)))
+                .count()
+            > 1;
+    if (hasPeerSite && !OpenFault.PEER_SITE.isFixed()) {
+      return;
+    }
+    if (hasPeerSite && run.getRandom().nextBoolean()) {
+      names.forEach(name -> cluster.getMemberNames().forEach(member -> network.cut(name, member)));
+      recordFault("uplink_of_peer_site_cut", site);
+    } else {
+      network.isolate(names);
+      connectedSites.remove(site);
+      recordFault(hasPeerSite ? "peer_site_cut" : "site_cut", site);
+    }
+  }
+
+  private void injectFault(Kind kind) {
+    if ((kind == Kind.BLOCKED_LEADER_DISK && !OpenFault.BLOCKED_LEADER.isFixed())
+        || (kind == Kind.BLOCKED_SITE_DISK && !OpenFault.BLOCKED_SITE_NODE.isFixed())) {
+      return;
+    }
+    List<String> members = actions.listMembersFromLeader();
+    SimulatedNode node =
+        actions.getNode(
+            kind == Kind.BLOCKED_SITE_DISK || kind == Kind.SITE_NODE_CUT
+                ? run.drawSiteNode(run.drawElement(connectedSites))
+                : members.getFirst());
+    recordFault(kind.name().toLowerCase(Locale.ROOT), node.getName());
+    switch (kind) {
+      case BLOCKED_LEADER_DISK, BLOCKED_SITE_DISK -> {
+        node.setDiskBlocked(true);
+        actions.addFinalRepair(() -> node.setDiskBlocked(false));
+      }
+      case PAUSED_LEADER -> node.pause();
+      case TWO_MEMBERS_CUT -> network.isolate(members.subList(0, 2));
+      case SITE_NODE_CUT -> {
+        network.isolate(List.of(node.getName()));
+        cutNodes.add(node.getName());
+      }
+    }
+  }
+
+  private void recordFault(String kind, String target) {
+    faults.add(kind + " " + target);
+    run.trace().accept("lasting fault: " + faults.getLast());
+    run.recorder().incrementCount("progress_with_" + kind);
+  }
+
+  /**
+   * Waits until {@code members} are ready, and each connected site has returned a verdict. So must
+   * each of its nodes, unless it reports that it is not ready.
+   */
+  private @Nullable String awaitVerdicts(long timeoutMillis, List<String> members) {
+    Set<String> probedNodes = new HashSet<>();
+    Set<String> answeredNodes = new HashSet<>();
+    List<String> stalled = new ArrayList<>();
+    for (long millis = 0; millis < timeoutMillis; millis += POLL_INTERVAL_MILLIS) {
+      stalled.clear();
+      members.stream()
+          .filter(name -> cluster.getMemberNames().contains(name) && !cluster.isReady(name))
+          .forEach(stalled::add);
+      for (String site : connectedSites) {
+        List<String> names = SimulatedCluster.getNodeNames(site);
+        if (Collections.disjoint(names, answeredNodes)) {
+          stalled.add(site);
+        }
+        for (String name : names) {
+          if (!answeredNodes.contains(name) && !cutNodes.contains(name) && cluster.isReady(name)) {
+            stalled.add(name);
+            if (probedNodes.add(name)) {
+              sendProbe(name, () -> answeredNodes.add(name), () -> probedNodes.remove(name));
+            }
+          }
+        }
+      }
+      if (stalled.isEmpty()) {
+        return null;
+      }
+      cluster.getSimulation().runFor(POLL_INTERVAL_MILLIS);
+    }
+    return "%s made no progress for %d ms under %s".formatted(stalled, timeoutMillis, faults);
+  }
+
+  private void sendProbe(String node, Runnable onVerdict, Runnable onFailure) {
+    WriteRequest request = WriteRequest.createCall("probe-" + probeCount++, 1, "noop", Map.of());
+    run.api()
+        .submitWrites(
+            node,
+            CONTEXT,
+            List.of(request),
+            PROBE_WAIT_MILLIS,
+            answer -> {
+              List<WriteResult> results = answer.value();
+              boolean hasVerdict =
+                  results != null
+                      && results.getFirst() instanceof WriteStatus status
+                      && !status.isTentative();
+              (hasVerdict ? onVerdict : onFailure).run();
+            });
+  }
+}

@@ -1,0 +1,43 @@
+package io.oxbow.simulator;
+
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Role;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** What the participants of one run share. {@code trace} gets a line for each fault. */
+record RunContext(
+    SimulatedCluster cluster,
+    Recorder recorder,
+    WriteLedger ledger,
+    WriteApi api,
+    Consumer<String> trace) {
+  RandomGenerator getRandom() {
+    return cluster.getSimulation().getRandom();
+  }
+
+  long getNowMillis() {
+    return cluster.getSimulation().getNowMillis();
+  }
+
+  void scheduleTask(long delayMillis, Runnable task) {
+    cluster.getSimulation().schedule(delayMillis, task);
+  }
+
+  <T> T drawElement(List<T> elements) {
+    return elements.get(getRandom().nextInt(elements.size()));
+  }
+
+  String drawSite() {
+    return drawElement(SimulatedCluster.SITES);
+  }
+
+  String drawSiteNode(String site) {
+    return drawElement(SimulatedCluster.getNodeNames(site));
+  }
+
+  static Caller createCaller(String principal) {
+    return new Caller(principal, "credential-" + principal, Role.SCANNER, Caller.ANY_SITE);
+  }
+}

@@ -1,0 +1,182 @@
+package io.oxbow.simulator;
+
+import io.oxbow.checker.Check;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
+import io.oxbow.replay.Prediction;
+import io.oxbow.replay.TentativeValue;
+import io.oxbow.replay.TentativeView;
+import io.oxbow.replay.TextbookView;
+import io.oxbow.replication.Entry;
+import io.oxbow.site.PublishedView;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a node's published view again, by running its whole tail on its committed prefix as
+ * Bayou does, and compares every value and prediction. Once the verdicts are known, it also checks
+ * that the view ran each write once, and after its predecessor.
+ */
+final class ViewOracle {
+  private static final RecordKey FIRST_KEY = RecordKey.of("", "");
+
+  private final Recorder recorder;
+  private final WriteLedger ledger;
+
+  /** The last view in which each write had an effect. Its verdict must be later. */
+  private final Map<WriteId, Sighting> lastExecutions = new LinkedHashMap<>();
+
+  /** The first view that ran a successor of each write without holding it. Its verdict is due. */
+  private final Map<WriteId, Sighting> firstAbsences = new LinkedHashMap<>();
+
+  private record Sighting(String node, long csn) {}
+
+  ViewOracle(Recorder recorder, WriteLedger ledger) {
+    this.recorder = recorder;
+    this.ledger = ledger;
+  }
+
+  /**
+   * Checks the view of {@code node}, and returns the expected one; null if there is no single one.
+   */
+  @Nullable TentativeView checkView(String node, PublishedView published) {
+    Sighting sighting = new Sighting(node, published.state().getPosition().getCsn());
+    TentativeView expected =
+        new TextbookView(published.runner(), published.base(), (_, _, _) -> {});
+    // For each write in the view, its nearest predecessor that is not in the view.
+    Map<WriteId, Optional<WriteId>> absentPredecessors = new HashMap<>();
+    for (Entry entry : published.entries()) {
+      List<Write> writes = entry.decodeWrites();
+      for (int index = 0; index < writes.size(); index++) {
+        Write write = writes.get(index);
+        WriteId id = new WriteId(write.getSessionKey().getSession(), write.getSequence());
+        Prediction prediction = published.view().getPrediction(entry.getStamp(index));
+        if (prediction == null) {
+          if (!absentPredecessors.containsKey(id)) {
+            recordAbsence(id, sighting);
+          }
+          continue;
+        }
+        if (mayRequireExpiredVerdict(id, sighting.csn())) {
+          return null;
+        }
+        Execution execution = expected.predict(write);
+        expected.appendPredicted(entry.getStamp(index), write);
+        if (!prediction.equals(Prediction.of(execution))) {
+          reportViolation(
+              sighting,
+              "predicts %s for %s; a sequential run gives %s"
+                  .formatted(prediction.outcome(), id, execution));
+        }
+        recordPresence(
+            id, execution.getOutcome() != Outcome.DEFERRED, sighting, absentPredecessors);
+      }
+    }
+    compareValues(sighting, published.view(), expected);
+    compareValues(sighting, expected, published.view());
+    if (expected.getWriteCount() != published.view().getWriteCount()) {
+      reportViolation(
+          sighting,
+          "has %d writes, but its tail has %d"
+              .formatted(published.view().getWriteCount(), expected.getWriteCount()));
+    }
+    recorder.getCounts().merge("oracle_predictions", expected.getWriteCount(), Long::sum);
+    return expected;
+  }
+
+  /** Call it once the ledger has every verdict. */
+  void checkAgainstVerdicts() {
+    lastExecutions.forEach(
+        (id, sighting) -> {
+          if (ledger.getVerdictCsn(id) <= sighting.csn() && OpenFault.SECOND_SITE_COPY.isFixed()) {
+            reportViolation(
+                sighting,
+                "runs %s again, which committed at CSN %d".formatted(id, ledger.getVerdictCsn(id)));
+          }
+        });
+    firstAbsences.forEach(
+        (id, sighting) -> {
+          if (ledger.getVerdictCsn(id) > sighting.csn()
+              && !ledger.isSkipped(id)
+              && OpenFault.LAGGING_NODE.isFixed()) {
+            reportViolation(
+                sighting,
+                "omits %s, which it holds or builds on, before its CSN %d"
+                    .formatted(id, ledger.getVerdictCsn(id)));
+          }
+        });
+  }
+
+  /** A prediction that rests on a rejection stays when that verdict expires, and is still true. */
+  private boolean mayRequireExpiredVerdict(WriteId id, long csn) {
+    for (SentWrite write : ledger.getContents(id)) {
+      for (WriteId required : write.getRequiredIds()) {
+        if (ledger.getVerdictCsn(required) <= csn && ledger.mayHaveExpired(required)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void recordPresence(
+      WriteId id,
+      boolean isExecuted,
+      Sighting sighting,
+      Map<WriteId, Optional<WriteId>> absentPredecessors) {
+    List<SentWrite> contents = ledger.getContents(id);
+    if (contents.isEmpty()) {
+      return;
+    }
+    WriteId previous = contents.getFirst().findPredecessor();
+    Optional<WriteId> absent =
+        previous == null
+            ? Optional.empty()
+            : absentPredecessors.getOrDefault(previous, Optional.of(previous));
+    if (absentPredecessors.containsKey(id)) {
+      reportViolation(sighting, "holds two copies of " + id);
+    }
+    absentPredecessors.put(id, absent);
+    if (isExecuted) {
+      absent.ifPresent(predecessor -> recordAbsence(predecessor, sighting));
+      if (contents.size() == 1) {
+        lastExecutions.merge(
+            id, sighting, (first, second) -> first.csn() >= second.csn() ? first : second);
+      }
+    }
+  }
+
+  private void recordAbsence(WriteId id, Sighting sighting) {
+    if (!ledger.getContents(id).isEmpty()) {
+      firstAbsences.merge(
+          id, sighting, (first, second) -> first.csn() <= second.csn() ? first : second);
+    }
+  }
+
+  /** Checks that {@code second} has every tentative value and deletion of {@code first}. */
+  private void compareValues(Sighting sighting, TentativeView first, TentativeView second) {
+    first
+        .scan(FIRST_KEY)
+        .forEachRemaining(
+            value -> {
+              TentativeValue other = second.get(value.key());
+              if (other == null || !Arrays.equals(value.value(), other.value())) {
+                reportViolation(sighting, "differs from a sequential run in " + value.key());
+              }
+            });
+  }
+
+  private void reportViolation(Sighting sighting, String description) {
+    recorder.addViolation(
+        Check.CONSISTENT_VIEW,
+        "the view of %s at CSN %d %s".formatted(sighting.node(), sighting.csn(), description));
+  }
+}

@@ -1,0 +1,172 @@
+package io.oxbow.simulator;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.checker.Check;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.simulator.SimulatedCluster.Answer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the clients' requests about writes, and shows each request and answer to the ledger. */
+final class WriteApi {
+  static final long TIMEOUT_MILLIS = 12_000;
+
+  private final SimulatedCluster cluster;
+  private final Recorder recorder;
+  private final WriteLedger ledger;
+  private int openSubmissionCount;
+
+  WriteApi(SimulatedCluster cluster, Recorder recorder, WriteLedger ledger) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+    this.ledger = ledger;
+  }
+
+  /** Returns whether no submission is in flight. */
+  boolean isIdle() {
+    return openSubmissionCount == 0;
+  }
+
+  void submitWrites(
+      String node,
+      RequestContext context,
+      List<WriteRequest> requests,
+      long waitMillis,
+      Consumer<Answer<List<WriteResult>>> onAnswer) {
+    List<SentWrite> writes =
+        requests.stream()
+            .map(request -> ledger.recordSubmission(context.caller(), request))
+            .toList();
+    openSubmissionCount++;
+    List<WriteSubmission> submissions = requests.stream().map(WriteSubmission::new).toList();
+    cluster.<List<WriteResult>>sendRequest(
+        node,
+        TIMEOUT_MILLIS,
+        (service, responder) -> service.submitWrites(context, submissions, waitMillis, responder),
+        answer -> {
+          openSubmissionCount--;
+          List<WriteResult> results = answer.value();
+          if (results != null) {
+            for (int index = 0; index < writes.size(); index++) {
+              ledger.recordResult(node, writes.get(index), results.get(index));
+            }
+          } else if (answer.refusal() != null) {
+            ledger.recordResult(node, writes.getFirst(), answer.refusal());
+          }
+          onAnswer.accept(answer);
+        });
+  }
+
+  void getWrite(
+      String node,
+      RequestContext context,
+      WriteId id,
+      long waitMillis,
+      Consumer<Answer<WriteStatus>> onAnswer) {
+    cluster.<WriteStatus>sendRequest(
+        node,
+        TIMEOUT_MILLIS,
+        (service, responder) ->
+            service.getWrite(context, id.session(), id.sequence(), waitMillis, responder),
+        answer -> {
+          if (answer.value() != null) {
+            ledger.recordStatus(answer.value());
+          } else if (hasCode(answer, ErrorCode.EXPIRED)) {
+            ledger.recordExpiry(node, id);
+          }
+          onAnswer.accept(answer);
+        });
+  }
+
+  /** Lists the verdicts that follow {@code after} in its session. */
+  void listVerdicts(
+      String node,
+      RequestContext context,
+      WriteId after,
+      long waitMillis,
+      Consumer<Answer<List<WriteStatus>>> onAnswer) {
+    int limit = cluster.getSimulation().getRandom().nextInt(1, 200);
+    cluster.<List<WriteStatus>>sendRequest(
+        node,
+        TIMEOUT_MILLIS,
+        (service, responder) ->
+            service.listVerdicts(
+                context, after.session(), after.sequence(), limit, waitMillis, responder),
+        answer -> {
+          if (answer.value() != null) {
+            recordVerdictList(node, after, answer.value());
+          }
+          onAnswer.accept(answer);
+        });
+  }
+
+  /**
+   * Looks up or retries a write whose verdict the holder of {@code token} has seen. The node may
+   * refuse, but must not call the write tentative or unknown.
+   */
+  void checkStatusStaysFinal(String node, SessionToken token, SentWrite write) {
+    if (!OpenFault.LAGGING_NODE.isFixed()) {
+      return;
+    }
+    RequestContext context = new RequestContext(write.caller, token);
+    Consumer<@Nullable WriteResult> checkResult =
+        result -> {
+          if ((result instanceof WriteStatus status && status.isTentative())
+              || (result instanceof Refusal refusal && refusal.code() == ErrorCode.NOT_FOUND)) {
+            recorder.addViolation(
+                Check.EXACTLY_ONE_VERDICT,
+                "%s was final, but %s answered %s to the token %s"
+                    .formatted(write.getId(), node, result, token));
+          } else if (result instanceof WriteStatus) {
+            recorder.incrementCount("repeated_verdicts");
+          }
+        };
+    if (cluster.getSimulation().getRandom().nextBoolean()) {
+      getWrite(
+          node,
+          context,
+          write.getId(),
+          0,
+          answer -> checkResult.accept(answer.value() == null ? answer.refusal() : answer.value()));
+    } else {
+      submitWrites(
+          node,
+          context,
+          List.of(write.request),
+          0,
+          answer -> checkResult.accept(answer.value() == null ? null : answer.value().getFirst()));
+    }
+  }
+
+  static boolean hasCode(Answer<?> answer, ErrorCode code) {
+    return answer.refusal() != null && answer.refusal().code() == code;
+  }
+
+  /** A list may omit only skipped writes and expired verdicts. */
+  private void recordVerdictList(String node, WriteId after, List<WriteStatus> statuses) {
+    long sequence = after.sequence() + 1;
+    for (WriteStatus status : statuses) {
+      if (status.sequence() < sequence) {
+        recorder.addViolation(
+            Check.EXACTLY_ONE_VERDICT,
+            "%s listed %s in place of sequence %d".formatted(node, status, sequence));
+      }
+      for (; sequence < status.sequence(); sequence++) {
+        WriteId omitted = new WriteId(after.session(), sequence);
+        if (!ledger.isSkipped(omitted)) {
+          ledger.recordExpiry(node, omitted);
+        }
+      }
+      sequence++;
+      ledger.recordStatus(status);
+    }
+  }
+}

@@ -1,0 +1,254 @@
+package io.oxbow.simulator;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.checker.Check;
+import io.oxbow.checker.history.HistoryEvent;
+import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every write that a client sent, and every answer about it. It checks each answer as it arrives,
+ * and gives the history checker its events, so no check depends on what a client makes of an
+ * answer.
+ */
+final class WriteLedger {
+  private final SimulatedCluster cluster;
+  private final Recorder recorder;
+  private final RetentionSettings retention;
+
+  /** An id has several contents only if a client reused it. */
+  private final Map<WriteId, List<SentWrite>> writesById = new LinkedHashMap<>();
+
+  private final Map<WriteId, SentWrite> undecidedWrites = new LinkedHashMap<>();
+  private final Set<WriteId> exclusiveIds = new HashSet<>();
+  private final Set<WriteId> skippedIds = new HashSet<>();
+  private final Map<String, Long> acknowledgedSequences = new HashMap<>();
+
+  WriteLedger(SimulatedCluster cluster, Recorder recorder, RetentionSettings retention) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+    this.retention = retention;
+  }
+
+  /** Declares that only the write's own session writes its records. */
+  void markExclusive(WriteId id) {
+    exclusiveIds.add(id);
+  }
+
+  boolean isExclusive(WriteId id) {
+    return exclusiveIds.contains(id);
+  }
+
+  boolean isSkipped(WriteId id) {
+    return skippedIds.contains(id);
+  }
+
+  List<SentWrite> getWrites() {
+    return writesById.values().stream().flatMap(List::stream).toList();
+  }
+
+  List<SentWrite> getContents(WriteId id) {
+    return writesById.getOrDefault(id, List.of());
+  }
+
+  /** Returns a write of each id without a known verdict, oldest first. */
+  Collection<SentWrite> getUndecidedWrites() {
+    return undecidedWrites.values();
+  }
+
+  /** Returns the CSN of the id's verdict, or {@link Long#MAX_VALUE} if none is known. */
+  long getVerdictCsn(WriteId id) {
+    for (SentWrite write : getContents(id)) {
+      if (write.verdict != null) {
+        return write.verdict.csn();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  SentWrite recordSubmission(Caller caller, WriteRequest request) {
+    WriteId id = new WriteId(request.session(), request.sequence());
+    long contentHash = Write.computeContentHash(request);
+    SentWrite write = findContent(id, contentHash);
+    if (write == null) {
+      write = new SentWrite(caller, request, contentHash, cluster.getSimulation().getNowMillis());
+      if (!writesById.containsKey(id)) {
+        undecidedWrites.put(id, write);
+      }
+      writesById.computeIfAbsent(id, _ -> new ArrayList<>()).add(write);
+    }
+    write.sendCount++;
+    acknowledgedSequences.merge(request.session(), request.acknowledgedSequence(), Math::max);
+    WriteLink link = request.link();
+    if (link != null) {
+      link.skipped().forEach(this::recordSkip);
+    }
+    return write;
+  }
+
+  void recordSkip(WriteId id) {
+    if (skippedIds.add(id)) {
+      recorder.recordEvent(new HistoryEvent.Skip(id.session(), id.sequence()));
+    }
+  }
+
+  /** Records the answer of {@code node} to a submission of {@code write}. */
+  void recordResult(String node, SentWrite write, WriteResult result) {
+    switch (result) {
+      case WriteStatus status when status.isTentative() -> {
+        write.acknowledgements.merge(getSite(node), !status.singleDisk(), Boolean::logicalOr);
+        addPrediction(write, status);
+      }
+      case WriteStatus status -> {
+        if (status.contentHash() != write.contentHash) {
+          recorder.addViolation(
+              Check.EXACTLY_ONE_VERDICT, node + " gave the verdict of another write to " + write);
+        }
+        recordVerdict(status, /* isRetryResponse= */ write.sendCount > 1);
+      }
+      case Refusal refusal -> recordRefusal(node, write, refusal);
+    }
+  }
+
+  /** Records a status from a look-up, a list or a stream. */
+  void recordStatus(WriteStatus status) {
+    List<SentWrite> contents = getContents(getId(status));
+    if (!status.isTentative()) {
+      recordVerdict(status, /* isRetryResponse= */ false);
+    } else if (contents.size() == 1) {
+      addPrediction(contents.getFirst(), status);
+    }
+  }
+
+  void recordExpiry(String node, WriteId id) {
+    recorder.incrementCount("expired_verdicts");
+    if (!mayHaveExpired(id)) {
+      recorder.addViolation(
+          Check.EXACTLY_ONE_VERDICT,
+          "%s reports %s as expired after %d ms, within %s"
+              .formatted(node, id, getAgeMillis(id), retention));
+    }
+  }
+
+  /** Judges by true time, whatever the nodes' clocks say. A verdict is younger than its write. */
+  boolean mayHaveExpired(WriteId id) {
+    boolean isAcknowledged = id.sequence() <= acknowledgedSequences.getOrDefault(id.session(), 0L);
+    return getAgeMillis(id)
+        >= (isAcknowledged ? retention.acknowledgedVerdictMillis() : retention.verdictMillis());
+  }
+
+  /** Adds the writes that never ran to the history. Call it once all verdicts are known. */
+  void finishHistory() {
+    undecidedWrites.values().forEach(this::addToHistory);
+  }
+
+  static WriteId getId(WriteStatus status) {
+    return new WriteId(status.session(), status.sequence());
+  }
+
+  private void recordVerdict(WriteStatus status, boolean isRetryResponse) {
+    WriteId id = getId(status);
+    SentWrite write = findContent(id, status.contentHash());
+    if (write == null) {
+      recorder.addViolation(Check.EXACTLY_ONE_VERDICT, "no client sent the write of " + status);
+    } else if (getContents(id).size() > 1
+        && ErrorCode.SEQUENCE_REUSED.getCode().equals(Recorder.getDetail(status).get("code"))) {
+      recorder.incrementCount("sequence_reused_verdicts");
+    } else {
+      if (undecidedWrites.remove(id) != null) {
+        write.verdict = status;
+        addToHistory(write);
+      }
+      recorder.recordVerdict(status, isRetryResponse);
+    }
+  }
+
+  private void recordRefusal(String node, SentWrite write, Refusal refusal) {
+    WriteId id = write.getId();
+    if (refusal.code() == ErrorCode.EXPIRED) {
+      recordExpiry(node, id);
+    } else if (refusal.code() == ErrorCode.SEQUENCE_REUSED && getContents(id).size() > 1) {
+      recorder.incrementCount("sequence_reused_refusals");
+    } else if (refusal.code() == ErrorCode.FORBIDDEN
+        && isInOtherSitesPartition(write, getSite(node))) {
+      recorder.incrementCount("forbidden_writes");
+    } else if (write.verdict == null || !refusal.code().isRetrySafe()) {
+      // Only the retry of a decided write may depend on the commit group, which has its verdict.
+      recorder.recordEvent(
+          new HistoryEvent.Refusal(node, id.session(), id.sequence(), refusal.code().getCode()));
+    }
+  }
+
+  private boolean isInOtherSitesPartition(SentWrite write, String site) {
+    return write.getOperation().arguments().get("partition") instanceof String partition
+        && SimulatedCluster.SITES.contains(partition)
+        && !partition.equals(cluster.getReplicaSet(site));
+  }
+
+  private void addToHistory(SentWrite write) {
+    WriteRequest request = write.request;
+    String session = request.session();
+    long sequence = request.sequence();
+    recorder.recordEvent(
+        new HistoryEvent.Write(
+            session,
+            sequence,
+            write.getOperation(),
+            request.requires(),
+            isExclusive(write.getId())));
+    WriteId previous = write.findPredecessor();
+    if (request.link() != null) {
+      recorder.recordEvent(
+          previous == null
+              ? HistoryEvent.Link.createFirst(session, sequence)
+              : new HistoryEvent.Link(session, sequence, previous.session(), previous.sequence()));
+    }
+    for (WriteId required : request.requiredIds()) {
+      recorder.recordEvent(
+          new HistoryEvent.Requirement(session, sequence, required.session(), required.sequence()));
+    }
+  }
+
+  private static void addPrediction(SentWrite write, WriteStatus status) {
+    if (status.outcome() != Outcome.DEFERRED) {
+      write.predictions.add(status);
+    }
+  }
+
+  private @Nullable SentWrite findContent(WriteId id, long contentHash) {
+    for (SentWrite write : getContents(id)) {
+      if (write.contentHash == contentHash) {
+        return write;
+      }
+    }
+    return null;
+  }
+
+  private long getAgeMillis(WriteId id) {
+    List<SentWrite> contents = getContents(id);
+    return contents.isEmpty()
+        ? 0
+        : cluster.getSimulation().getNowMillis() - contents.getFirst().firstSendMillis;
+  }
+
+  private String getSite(String node) {
+    return cluster.getSimulation().getNode(node).getSite();
+  }
+}

@@ -45,6 +45,7 @@ final class FakeService implements NodeService {
   final List<ExceptionRecord> exceptions = new CopyOnWriteArrayList<>();
   volatile RequestContext lastContext;
   volatile ScanRequest lastScan;
+  volatile byte[] scanValue;
   volatile boolean isReady = true;
   volatile boolean isAlone;
   volatile RuntimeException readFailure;
@@ -121,7 +122,8 @@ final class FakeService implements NodeService {
   public void scanRecords(
       RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
     lastScan = request;
-    RecordResult record = createRecord(RecordKey.of(request.partition(), request.prefix() + "1"));
+    RecordKey key = RecordKey.of(request.partition(), request.prefix() + "1");
+    RecordResult record = scanValue == null ? createRecord(key) : new RecordResult(key, scanValue, 7, true, CSN);
     responder.respond(new RecordPage(List.of(record), null, CSN), context.token());
   }
 

@@ -17,7 +17,9 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +30,16 @@ public final class ChangeReads {
   /** Converts a request's limit into the size at which a page ends. */
   private static final int COMPRESSED_BYTES_PER_CHANGE = 16;
 
+  /** Bounds the pages in memory when one commit ends the wait of many requests. */
+  private static final int MAX_RUNNING_READS = 16;
+
   private final Clock clock;
   private final EventLoop loop;
   private final Executor readers;
   private final ViewReads reads;
   private final FeedServer feed;
+  private final Queue<Runnable> waitingReads = new ArrayDeque<>();
+  private int runningReadCount;
 
   /** A request whose token has been resolved. */
   private record Request(
@@ -74,6 +81,11 @@ public final class ChangeReads {
 
   /** Reads on from {@code csn}, before which the request has found no change. */
   private void readAfter(Request request, long csn) {
+    if (runningReadCount == MAX_RUNNING_READS) {
+      waitingReads.add(() -> readAfter(request, csn));
+      return;
+    }
+    runningReadCount++;
     feed.readChanges(
         request.partition(),
         csn,
@@ -101,6 +113,10 @@ public final class ChangeReads {
   }
 
   private void handlePage(Request request, @Nullable ChangePage page, boolean full) {
+    runningReadCount--;
+    if (!waitingReads.isEmpty()) {
+      waitingReads.remove().run();
+    }
     if (page == null) {
       readFromState(request);
     } else if (page.changes().isEmpty()

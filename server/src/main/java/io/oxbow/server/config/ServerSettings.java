@@ -2,6 +2,8 @@ package io.oxbow.server.config;
 
 import static io.oxbow.runtime.SettingRanges.checkPositive;
 
+import io.oxbow.service.CommittedReads;
+
 /**
  * The settings of the process around a node's role.
  *
@@ -10,7 +12,7 @@ import static io.oxbow.runtime.SettingRanges.checkPositive;
 public record ServerSettings(Http http, Transport transport, boolean debugLog) {
   public static final ServerSettings DEFAULTS =
       new ServerSettings(
-          new Http(4 << 20, 32 << 10, 32L << 20, 10_000, 10_000, 100_000, 300_000, 60_000, "*"),
+          new Http(4 << 20, 32 << 10, 32L << 20, 256L << 20, 10_000, 10_000, 100_000, 300_000, 60_000, "*"),
           new Transport(2, 8 << 20, 10_000),
           false);
 
@@ -18,14 +20,16 @@ public record ServerSettings(Http http, Transport transport, boolean debugLog) {
    * The limits of the HTTP API.
    *
    * @param maxBufferedBytes the total of the large request bodies that the node holds at once
+   * @param maxResponseBytes the total of the large responses that clients have not read yet
    * @param principalRequestsPerSecond each principal's rate, and also its burst
-   * @param bodyTimeoutMillis the time from a request's headers to the end of its body
+   * @param bodyTimeoutMillis how long a request's body may make no progress
    * @param corsOrigin the origin whose pages may call the API, or {@code *}
    */
   public record Http(
       int maxBodyBytes,
       int maxHeaderBytes,
       long maxBufferedBytes,
+      long maxResponseBytes,
       int maxConnections,
       int maxInFlightRequests,
       int principalRequestsPerSecond,
@@ -42,6 +46,9 @@ public record ServerSettings(Http http, Transport transport, boolean debugLog) {
       checkPositive("http.body_timeout_millis", bodyTimeoutMillis);
       if (maxBufferedBytes < maxBodyBytes) {
         throw new IllegalArgumentException("http.max_buffered_bytes is below http.max_body_bytes");
+      }
+      if (maxResponseBytes < CommittedReads.MAX_PAGE_BYTES) {
+        throw new IllegalArgumentException("http.max_response_bytes is below " + CommittedReads.MAX_PAGE_BYTES);
       }
       if (corsOrigin.chars().anyMatch(character -> character <= ' ' || character > '~')) {
         throw new IllegalArgumentException("http.cors_origin is neither one origin nor *");

@@ -5,6 +5,9 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
 import io.oxbow.server.security.Credential;
 import io.oxbow.server.security.TokenVerifier;
+import io.netty.handler.codec.http.HttpRequest;
+import io.oxbow.service.Refusal;
+import java.util.function.Supplier;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -25,7 +28,9 @@ final class Authenticator {
   private final Executor worker;
   private final Map<String, Identity> identitiesByHeader = createLruCache();
   private final Map<String, RateLimiter> rateLimitersByPrincipal = createLruCache();
-  private int pendingVerificationCount;
+
+  /** By remote address, since the principal is not known yet. */
+  private final FairBudget pendingVerifications = new FairBudget(MAX_PENDING_VERIFICATIONS);
 
   /** A verified token. It holds only while {@code verifier} is the node's current key set. */
   record Identity(
@@ -36,33 +41,34 @@ final class Authenticator {
     worker = api.threads().createWorkerPool("token-verifier", 1);
   }
 
-  /** Passes the request's identity to {@code nextStep}, now or later, or refuses the request. */
-  void authenticate(Exchange exchange, Consumer<Identity> nextStep) {
-    String header = exchange.getHeader(HttpHeaderNames.AUTHORIZATION);
+  /** Calls exactly one of the two callbacks, now or later. */
+  void authenticate(HttpRequest head, String remoteHost, Consumer<Identity> onIdentity, Consumer<Refusal> onRefusal) {
+    String header = head.headers().get(HttpHeaderNames.AUTHORIZATION);
     if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-      throw createUnauthorized("the request has no 'Authorization: Bearer TOKEN' header");
+      String message = "the request has no 'Authorization: Bearer TOKEN' header";
+      onRefusal.accept(createUnauthorized(message).getRefusal());
+      return;
     }
     TokenVerifier verifier = api.tokenVerifier().get();
     Identity cached = identitiesByHeader.get(header);
     if (cached != null && cached.verifier().equals(verifier)) {
-      checkValidity(cached);
-      nextStep.accept(cached);
+      reportIdentity(() -> cached, onIdentity, onRefusal);
       return;
     }
-    if (pendingVerificationCount >= MAX_PENDING_VERIFICATIONS) {
-      throw new RefusedException(ErrorCode.OVERLOADED, null, "too many new tokens await a check");
+    FairBudget.Lease lease = pendingVerifications.createLease(remoteHost, null);
+    if (!lease.tryGrow(1)) {
+      onRefusal.accept(new Refusal(ErrorCode.OVERLOADED, "too many new tokens await a check"));
+      return;
     }
-    pendingVerificationCount++;
     worker.execute(
         () -> {
           Credential credential = verifier.verifyToken(header.substring(SCHEME.length()).strip());
-          Runnable step = () -> nextStep.accept(cacheIdentity(header, credential, verifier));
           api.threads()
               .getMainLoop()
               .execute(
                   () -> {
-                    pendingVerificationCount--;
-                    exchange.runStep(step);
+                    lease.release();
+                    reportIdentity(() -> cacheIdentity(header, credential, verifier), onIdentity, onRefusal);
                   });
         });
   }
@@ -81,6 +87,18 @@ final class Authenticator {
     }
   }
 
+  private void reportIdentity(Supplier<Identity> source, Consumer<Identity> onIdentity, Consumer<Refusal> onRefusal) {
+    Identity identity;
+    try {
+      identity = source.get();
+      checkValidity(identity);
+    } catch (RefusedException e) {
+      onRefusal.accept(e.getRefusal());
+      return;
+    }
+    onIdentity.accept(identity);
+  }
+
   private Identity cacheIdentity(
       String header, @Nullable Credential credential, TokenVerifier verifier) {
     if (credential == null) {
@@ -97,7 +115,6 @@ final class Authenticator {
                 _ -> new RateLimiter(api.settings().principalRequestsPerSecond())),
             verifier);
     identitiesByHeader.put(header, identity);
-    checkValidity(identity);
     return identity;
   }
 

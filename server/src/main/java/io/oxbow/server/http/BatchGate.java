@@ -2,7 +2,9 @@ package io.oxbow.server.http;
 
 import io.oxbow.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
@@ -16,7 +18,10 @@ final class BatchGate {
 
   private final EventLoop mainLoop;
   private final int maxOpenCount;
-  private final Queue<Consumer<Permit>> waitingBatches = new ArrayDeque<>();
+
+  /** By principal, in the order of their turns. No queue is empty. */
+  private final SequencedMap<String, Queue<Consumer<Permit>>> waitingBatches = new LinkedHashMap<>();
+
   private int openCount;
 
   /** Held by an open batch. It expires after {@link #MAX_OPEN_MILLIS}. */
@@ -37,9 +42,9 @@ final class BatchGate {
     this.maxOpenCount = maxOpenCount;
   }
 
-  /** Calls {@code onOpen}, in order of arrival, once fewer than the maximum are open. */
-  void addBatch(Consumer<Permit> onOpen) {
-    waitingBatches.add(onOpen);
+  /** Calls {@code onOpen} once fewer than the maximum are open. Principals take turns. */
+  void addBatch(String principal, Consumer<Permit> onOpen) {
+    waitingBatches.computeIfAbsent(principal, _ -> new ArrayDeque<>()).add(onOpen);
     openNextBatch();
   }
 
@@ -48,7 +53,12 @@ final class BatchGate {
       openCount++;
       Permit permit = new Permit();
       mainLoop.schedule(MAX_OPEN_MILLIS, permit::release);
-      waitingBatches.remove().accept(permit);
+      var turn = waitingBatches.pollFirstEntry();
+      Consumer<Permit> onOpen = turn.getValue().remove();
+      if (!turn.getValue().isEmpty()) {
+        waitingBatches.putLast(turn.getKey(), turn.getValue());
+      }
+      onOpen.accept(permit);
     }
   }
 }

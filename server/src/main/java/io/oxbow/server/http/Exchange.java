@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
@@ -22,6 +23,8 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.Caller;
 import io.oxbow.runtime.MalformedDataException;
+import io.netty.channel.ChannelFuture;
+import io.oxbow.service.CommittedReads;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
@@ -57,6 +60,7 @@ final class Exchange {
   private boolean isStreaming;
   private @Nullable Runnable onFinish;
   private boolean isFinished;
+  private FairBudget.@Nullable Lease pageReservation;
 
   /** Null if the request's token is unreadable. A response then has none to overwrite it with. */
   private @Nullable SessionToken token;
@@ -123,6 +127,12 @@ final class Exchange {
 
   void setResponseHeader(CharSequence name, CharSequence value) {
     responseHeaders.set(name, value);
+  }
+
+  /** Reserves a full page in the response budget, so that a page that cannot be sent is not read. */
+  boolean tryReservePage() {
+    pageReservation = connection.getServer().getBudgets().responseBytes.createLease(getOwnerName(), null);
+    return pageReservation.tryGrow(CommittedReads.MAX_PAGE_BYTES);
   }
 
   /** Merges the request's session tokens. */
@@ -230,23 +240,36 @@ final class Exchange {
 
   void sendResponse(
       HttpResponseStatus status, @Nullable CharSequence contentType, ByteBuf content) {
+    if (pageReservation != null) {
+      pageReservation.release();
+    }
+    ResponseWriter writer = content.readableBytes() > HttpBudgets.SMALL_MESSAGE_BYTES ? createWriter(content) : null;
+    // Any other request may have had an effect, which a refusal would deny.
+    if (writer != null && !writer.isWithinBudget() && request.head().method().equals(HttpMethod.GET)) {
+      content.release();
+      long limit = dispatcher.getApi().settings().maxResponseBytes();
+      sendProblem(HttpBudgets.createRefusal("http.max_response_bytes", limit));
+      return;
+    }
     if (contentType != null) {
       responseHeaders.add(HttpHeaderNames.CONTENT_TYPE, contentType);
     }
     responseHeaders.addInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
     addCommonHeaders(request.isLast());
-    DefaultFullHttpResponse response =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, status, content, responseHeaders, EmptyHttpHeaders.INSTANCE);
     Channel socket = connection.getSocket();
-    var _ =
-        socket
-            .writeAndFlush(response)
-            .addListener(
-                request.isLast()
-                    ? ChannelFutureListener.CLOSE
-                    : ChannelFutureListener.CLOSE_ON_FAILURE);
+    ChannelFuture written;
+    if (writer == null) {
+      written = socket.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content, responseHeaders, EmptyHttpHeaders.INSTANCE));
+    } else {
+      var _ = socket.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, responseHeaders));
+      written = writer.writeContent(/* endsResponse= */ true);
+    }
+    var _ = written.addListener(request.isLast() ? ChannelFutureListener.CLOSE : ChannelFutureListener.CLOSE_ON_FAILURE);
     finish();
+  }
+
+  ResponseWriter createWriter(ByteBuf content) {
+    return new ResponseWriter(connection, getOwnerName(), content);
   }
 
   /** Sends the head of a chunked response, after which the connection closes. */
@@ -276,6 +299,11 @@ final class Exchange {
         onFinish.run();
       }
     }
+  }
+
+  /** Requests without a token share one name, which no principal has. */
+  private String getOwnerName() {
+    return identity == null ? "" : identity.caller().principal();
   }
 
   private ByteBuf encodeJson(JsonBody body) {

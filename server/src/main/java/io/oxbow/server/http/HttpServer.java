@@ -1,6 +1,7 @@
 package io.oxbow.server.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.oxbow.runtime.Metrics;
@@ -13,32 +14,35 @@ import java.util.Set;
 
 /** Accepts clients' connections on the main loop, and holds the limits that they share. */
 public final class HttpServer {
-  /** Connections beyond the limit that still get a 429. Any more are closed without a response. */
+  /** Room beyond the principals' connections, in which new ones can show their tokens. */
   private static final int MAX_EXCESS_CONNECTIONS = 256;
+
+  /** A connection starts no request while more than this is unsent, outside any budget. */
+  private static final WriteBufferWaterMark UNSENT_LIMIT = new WriteBufferWaterMark(HttpBudgets.SMALL_MESSAGE_BYTES, 2 * HttpBudgets.SMALL_MESSAGE_BYTES);
 
   private static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
   private static final long MAX_TIMEOUT_CHECK_INTERVAL_MILLIS = 1000;
 
   private final ApiContext api;
   private final ServerSettings.Http settings;
+  private final HttpBudgets budgets;
+  private final Authenticator authenticator;
   private final RequestDispatcher dispatcher;
   private final HttpDecoderConfig decoderConfig;
   private final Set<HttpConnection> connections = new HashSet<>();
-  private long bufferedBodyBytes;
 
   public HttpServer(ApiContext api) {
     this.api = api;
     settings = api.settings();
-    dispatcher = new RequestDispatcher(api);
+    budgets = new HttpBudgets(settings, api.metrics());
+    authenticator = new Authenticator(api);
+    dispatcher = new RequestDispatcher(api, authenticator, budgets);
     decoderConfig =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(settings.maxHeaderBytes())
             .setMaxChunkSize(settings.maxBodyBytes());
-    Metrics metrics = api.metrics();
-    metrics.registerGauge("http_connections", "Open client connections", connections::size);
-    metrics.registerGauge(
-        "http_buffered_bytes", "Bytes of large request bodies held", () -> bufferedBodyBytes);
+    api.metrics().registerGauge("http_connections", "Open client connections", connections::size);
   }
 
   /** Starts to serve on {@code address}. It blocks, so no loop may call it. */
@@ -68,16 +72,12 @@ public final class HttpServer {
     return dispatcher;
   }
 
-  boolean reserveBodyBytes(long byteCount) {
-    if (bufferedBodyBytes + byteCount > settings.maxBufferedBytes()) {
-      return false;
-    }
-    bufferedBodyBytes += byteCount;
-    return true;
+  Authenticator getAuthenticator() {
+    return authenticator;
   }
 
-  void releaseBodyBytes(long byteCount) {
-    bufferedBodyBytes -= byteCount;
+  HttpBudgets getBudgets() {
+    return budgets;
   }
 
   void removeConnection(HttpConnection connection) {
@@ -85,15 +85,14 @@ public final class HttpServer {
   }
 
   private void acceptConnection(Channel socket) {
-    int excessCount = connections.size() + 1 - settings.maxConnections();
-    if (excessCount > MAX_EXCESS_CONNECTIONS) {
-      IoThreads.closeChannel(socket);
-      return;
+    if (connections.size() - MAX_EXCESS_CONNECTIONS >= settings.maxConnections()) {
+      var _ = budgets.anonymousConnections.revokeLargerOwnersLease(0);
     }
+    socket.config().setWriteBufferWaterMark(UNSENT_LIMIT);
     if (api.tls() != null) {
       socket.pipeline().addLast(api.tls().get().httpServer().newHandler(socket.alloc()));
     }
-    HttpConnection connection = new HttpConnection(this, socket, excessCount > 0);
+    HttpConnection connection = new HttpConnection(this, socket);
     connections.add(connection);
     socket.pipeline().addLast(new HttpServerCodec(decoderConfig), connection);
   }

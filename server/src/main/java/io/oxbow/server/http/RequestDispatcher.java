@@ -24,6 +24,7 @@ final class RequestDispatcher {
 
   private final ApiContext api;
   private final Authenticator authenticator;
+  private final HttpBudgets budgets;
   private final WriteEndpoints writes;
   private final SessionEndpoints sessions;
   private final RecordEndpoints records;
@@ -31,23 +32,20 @@ final class RequestDispatcher {
   private final StaticFiles staticFiles;
   private final Map<Route, Metrics.Counter> requestCounters = new EnumMap<>(Route.class);
   private final Map<ErrorCode, Metrics.Counter> refusalCounters = new EnumMap<>(ErrorCode.class);
-  private int inFlightCount;
   private int unacknowledgedRequestCount;
 
   /** Set once the node is stopping. */
   private @Nullable Runnable onDrained;
 
-  RequestDispatcher(ApiContext api) {
+  RequestDispatcher(ApiContext api, Authenticator authenticator, HttpBudgets budgets) {
     this.api = api;
-    authenticator = new Authenticator(api);
+    this.authenticator = authenticator;
+    this.budgets = budgets;
     writes = new WriteEndpoints(api);
     sessions = new SessionEndpoints(api, authenticator);
     records = new RecordEndpoints(api.service());
     operators = new OperatorEndpoints(api);
     staticFiles = new StaticFiles(api);
-    api.metrics()
-        .registerGauge(
-            "http_in_flight_requests", "Requests and streams being served", () -> inFlightCount);
   }
 
   ApiContext getApi() {
@@ -103,11 +101,13 @@ final class RequestDispatcher {
       serveRequest(exchange, route);
       return;
     }
-    authenticator.authenticate(
-        exchange,
-        identity -> {
-          exchange.setIdentity(identity);
-          checkRole(identity, route, role);
+    HttpConnection connection = exchange.getConnection();
+    Runnable serveAuthenticated =
+        () -> {
+          if (!connection.tryAssignPrincipal(exchange.getCaller().principal())) {
+            throw createOverloaded("http.max_connections", api.settings().maxConnections());
+          }
+          checkRole(exchange.getIdentity(), route, role);
           exchange.setParameters(
               match.pathParameters(),
               queryStart < 0
@@ -115,7 +115,15 @@ final class RequestDispatcher {
                   : QueryParameters.parse(uri.substring(queryStart + 1), route.queryParameters));
           admitRequest(exchange, route);
           serveRequest(exchange, route);
-        });
+        };
+    authenticator.authenticate(
+        head,
+        connection.getRemoteHost(),
+        identity -> {
+          exchange.setIdentity(identity);
+          exchange.runStep(serveAuthenticated);
+        },
+        exchange::sendProblem);
   }
 
   private void admitRequest(Exchange exchange, Route route) {
@@ -124,22 +132,25 @@ final class RequestDispatcher {
       throw createOverloaded(
           "the principal exceeds " + api.settings().principalRequestsPerSecond() + " requests/s");
     }
+    if (isPageRequest(exchange, route) && !exchange.tryReservePage()) {
+      throw createOverloaded("http.max_response_bytes", api.settings().maxResponseBytes());
+    }
+    FairBudget.Lease lease = budgets.requests.createLease(exchange.getCaller().principal(), null);
     // An operator needs the status most when the node is overloaded.
-    if (inFlightCount >= api.settings().maxInFlightRequests() && route != Route.GET_STATUS) {
-      throw createOverloaded("this node is serving " + inFlightCount + " requests already");
+    if (!lease.tryGrow(1) && route != Route.GET_STATUS) {
+      throw createOverloaded("http.max_in_flight_requests", api.settings().maxInFlightRequests());
     }
     boolean awaitsAcknowledgement =
         (route == Route.SUBMIT_WRITE || route == Route.SUBMIT_BATCH)
             && exchange.getQuery().getWaitMillis() == 0;
-    inFlightCount++;
     if (!awaitsAcknowledgement) {
-      exchange.setOnFinish(() -> inFlightCount--);
+      exchange.setOnFinish(lease::release);
       return;
     }
     unacknowledgedRequestCount++;
     exchange.setOnFinish(
         () -> {
-          inFlightCount--;
+          lease.release();
           operators.recordAcknowledgement(startNanos);
           if (--unacknowledgedRequestCount == 0 && onDrained != null) {
             onDrained.run();
@@ -196,6 +207,17 @@ final class RequestDispatcher {
       throw new RefusedException(
           ErrorCode.FORBIDDEN, null, route.template + " needs the " + roleName + " role");
     }
+  }
+
+  /** A request that waits reserves nothing meanwhile. Its page is charged when it is sent. */
+  private static boolean isPageRequest(Exchange exchange, Route route) {
+    return route == Route.SCAN_RECORDS
+        || route == Route.LIST_EXCEPTIONS
+        || (route == Route.LIST_CHANGES && exchange.getQuery().getWaitMillis() == 0);
+  }
+
+  private static RefusedException createOverloaded(String setting, long limit) {
+    return createOverloaded(HttpBudgets.createRefusal(setting, limit).message());
   }
 
   private static RefusedException createOverloaded(String message) {

@@ -81,8 +81,7 @@ final class VerdictStream {
             : "event: token\ndata: " + exchange.getContext().token().encode() + "\n\n",
         US_ASCII);
     var _ =
-        socket
-            .writeAndFlush(new DefaultHttpContent(events))
+        exchange.createWriter(events).writeContent(/* endsResponse= */ false)
             .addListener(_ -> api.threads().getMainLoop().execute(this::continueStream));
   }
 

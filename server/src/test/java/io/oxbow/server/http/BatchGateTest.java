@@ -29,7 +29,7 @@ final class BatchGateTest {
   @Test
   void eachPermitOpensOneFurtherBatchWhetherReleasedOrExpired() {
     for (int index = 0; index < 5; index++) {
-      gate.addBatch(permits::add);
+      gate.addBatch("ana", permits::add);
     }
     assertThat(permits).hasSize(2);
 
@@ -40,5 +40,17 @@ final class BatchGateTest {
     timers.get(1).run();
     permits.get(1).release();
     assertThat(permits).hasSize(4);
+  }
+
+  @Test
+  void principalsTakeTurns() {
+    List<String> opened = new ArrayList<>();
+    for (String principal : List.of("ana", "ana", "ana", "ana", "ana", "bo")) {
+      gate.addBatch(principal, _ -> opened.add(principal));
+    }
+    timers.get(0).run();
+    timers.get(1).run();
+
+    assertThat(opened).containsExactly("ana", "ana", "ana", "bo");
   }
 }

@@ -65,7 +65,8 @@ final class FleetStatus {
   private static void addReport(Map<String, Object> site, Clock clock, SiteReports.Entry entry) {
     SiteReport report = entry.report();
     long ageMillis = clock.getMonotonicMillis() - entry.receiveMillis();
-    boolean connected = ageMillis <= CONNECTED_REPORT_AGE_MILLIS;
+    // On a slow link, the next report waits behind the blocks that are arriving.
+    boolean connected = ageMillis <= CONNECTED_REPORT_AGE_MILLIS || entry.link().isReceivingData();
     site.put("connected", connected);
     site.put("report_age_ms", ageMillis);
     site.put("lane", entry.backlogged() ? "backlog" : "live");

@@ -48,6 +48,7 @@ public final class MessageLink {
   private boolean closed;
   private boolean sentSinceTick;
   private long silentMillis;
+  private long millisWithoutData;
   private long lastPartialBytes;
 
   private MessageLink(EventLoop loop, Timeouts timeouts, Link link, Handler handler) {
@@ -55,6 +56,7 @@ public final class MessageLink {
     this.timeouts = timeouts;
     this.link = link;
     this.handler = handler;
+    millisWithoutData = timeouts.silenceMillis();
     loop.schedule(timeouts.heartbeatMillis(), this::checkLiveness);
   }
 
@@ -118,6 +120,11 @@ public final class MessageLink {
     return link.getPartialMessageBytes() > 0;
   }
 
+  /** Returns whether bytes other than heartbeats have arrived within the silence timeout. */
+  public boolean isReceivingData() {
+    return isOpen() && millisWithoutData < timeouts.silenceMillis();
+  }
+
   /** Closes the link because the peer sent something that {@code cause} describes. */
   public void closeMalformed(Exception cause) {
     LOG.warn("closing the link to {}: malformed message: {}", getPeerName(), cause.getMessage());
@@ -143,6 +150,7 @@ public final class MessageLink {
     boolean progressed = partialBytes > lastPartialBytes;
     lastPartialBytes = partialBytes;
     silentMillis = progressed ? 0 : silentMillis + timeouts.heartbeatMillis();
+    millisWithoutData = progressed ? 0 : millisWithoutData + timeouts.heartbeatMillis();
     if (silentMillis >= (open ? timeouts.silenceMillis() : timeouts.connectMillis())) {
       close();
       return;
@@ -170,6 +178,7 @@ public final class MessageLink {
     try {
       Envelope message = Envelope.parseFrom(bytes);
       if (!message.hasHeartbeat()) {
+        millisWithoutData = 0;
         handler.onMessage(this, message);
       }
     } catch (InvalidProtocolBufferException | MalformedDataException e) {

@@ -123,7 +123,8 @@ final class FakeService implements NodeService {
       RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
     lastScan = request;
     RecordKey key = RecordKey.of(request.partition(), request.prefix() + "1");
-    RecordResult record = scanValue == null ? createRecord(key) : new RecordResult(key, scanValue, 7, true, CSN);
+    RecordResult record =
+        scanValue == null ? createRecord(key) : new RecordResult(key, scanValue, 7, true, CSN);
     responder.respond(new RecordPage(List.of(record), null, CSN), context.token());
   }
 

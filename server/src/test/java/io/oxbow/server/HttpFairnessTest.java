@@ -3,7 +3,6 @@ package io.oxbow.server;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.value.Values;
 import java.io.IOException;
@@ -57,7 +56,9 @@ final class HttpFairnessTest extends FleetTestBase {
     String chunkedStart = "Transfer-Encoding: chunked\r\n\r\n3d0900\r\n" + LARGE_BODY;
 
     for (String head :
-        List.of("POST /v1/writes HTTP/1.1\r\n", scanner.withToken("x").formatHead("POST", "/v1/writes"))) {
+        List.of(
+            "POST /v1/writes HTTP/1.1\r\n",
+            scanner.withToken("x").formatHead("POST", "/v1/writes"))) {
       assertThat(readStatus(openSocket(head + start))).isEqualTo(401);
       assertThat(readStatus(openSocket(head + chunkedStart))).isEqualTo(401);
     }
@@ -73,7 +74,8 @@ final class HttpFairnessTest extends FleetTestBase {
     Socket unfinished = openSocket(formatPostHead("/v1/writes", 100_000) + " ".repeat(99_000));
     TestFleet.waitUntil(() -> readGauge("http_buffered_bytes") >= 99_000);
 
-    assertThat(createClient("bo", Role.SCANNER).post("/v1/writes", LARGE_BODY).getStatus()).isEqualTo(201);
+    assertThat(createClient("bo", Role.SCANNER).post("/v1/writes", LARGE_BODY).getStatus())
+        .isEqualTo(201);
     assertThat(readStatus(unfinished)).isEqualTo(429);
   }
 
@@ -125,7 +127,8 @@ final class HttpFairnessTest extends FleetTestBase {
       statuses.add(readStatus(openSocket(request)));
     }
 
-    assertThat(createClient("bo", Role.SCANNER).post("/v1/writes", NOOP).getStatus()).isEqualTo(201);
+    assertThat(createClient("bo", Role.SCANNER).post("/v1/writes", NOOP).getStatus())
+        .isEqualTo(201);
     assertThat(Collections.frequency(statuses, 200)).isEqualTo(15);
     assertThat(readStatus(openSocket(request))).isEqualTo(429);
   }
@@ -146,7 +149,11 @@ final class HttpFairnessTest extends FleetTestBase {
   }
 
   private long readGauge(String name) throws Exception {
-    return scanner.get("/metrics").response().body().lines()
+    return scanner
+        .get("/metrics")
+        .response()
+        .body()
+        .lines()
         .filter(line -> line.startsWith("oxbow_" + name + " "))
         .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' '))))
         .findFirst()

@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 public final class QueryServer {
   private static final int MAX_LIMIT = 10_000;
   private static final int MAX_WAIT_MILLIS = 60_000;
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
+  private static final int SMALL_REPLY_BYTES = 4 << 10;
 
   private final NodeService service;
 
@@ -83,6 +85,16 @@ public final class QueryServer {
     }
   }
 
+  /** Returns {@code reply}, or a refusal if it is large and its link has too much unsent. */
+  public static byte[] limitReply(byte[] reply, long queuedBytes) {
+    if (reply.length <= SMALL_REPLY_BYTES || queuedBytes < MAX_QUEUED_BYTES) {
+      return reply;
+    }
+    String message =
+        queuedBytes + " bytes of replies await the site's link; the limit is " + MAX_QUEUED_BYTES;
+    return encodeRefusal(new Refusal(ErrorCode.OVERLOADED, message));
+  }
+
   private static String readPartition(ByteReader input) {
     String partition = input.readString();
     if (partition.indexOf(0) >= 0) {
@@ -117,11 +129,15 @@ public final class QueryServer {
 
       @Override
       public void refuse(Refusal refusal) {
-        ByteWriter output = new ByteWriter(128);
-        QueryCodec.writeFlag(output, false);
-        QueryCodec.writeRefusal(output, refusal);
-        onReply.accept(output.toByteArray());
+        onReply.accept(encodeRefusal(refusal));
       }
     };
+  }
+
+  private static byte[] encodeRefusal(Refusal refusal) {
+    ByteWriter output = new ByteWriter(128);
+    QueryCodec.writeFlag(output, false);
+    QueryCodec.writeRefusal(output, refusal);
+    return output.toByteArray();
   }
 }

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
  */
 final class CommitQueries implements QueryClient.Transport, MessageLink.Handler {
   private static final long REPLY_TIMEOUT_MILLIS = 3000;
+  private static final long PROGRESS_CHECK_MILLIS = 500;
   private static final long IDLE_TIMEOUT_MILLIS = 120_000;
   private static final int MAX_PENDING_QUERIES = 4096;
 
@@ -36,6 +37,7 @@ final class CommitQueries implements QueryClient.Transport, MessageLink.Handler 
   private final ReconnectingLink connection;
   private final Map<Long, Pending> pendingQueries = new LinkedHashMap<>();
   private long lastQueryId;
+  private long highestAnsweredQueryId;
   private long idleMillis;
 
   CommitQueries(Environment environment, SiteIdentity identity, BooleanSupplier isSiteConnected) {
@@ -84,7 +86,9 @@ final class CommitQueries implements QueryClient.Transport, MessageLink.Handler 
                     .setPayload(UnsafeByteOperations.unsafeWrap(payload)))
             .build()
             .toByteArray();
-    EventLoop.Timer timer = loop.schedule(waitMillis + REPLY_TIMEOUT_MILLIS, () -> expire(queryId));
+    EventLoop.Timer timer =
+        loop.schedule(
+            waitMillis + REPLY_TIMEOUT_MILLIS, () -> checkOverdueQuery(queryId, lastQueryId));
     pendingQueries.put(queryId, new Pending(message, onReply, onFailure, timer));
     idleMillis = 0;
     connection.setEnabled(true);
@@ -105,6 +109,7 @@ final class CommitQueries implements QueryClient.Transport, MessageLink.Handler 
       throw new MalformedDataException(message.getBodyCase() + " on a query link");
     }
     long queryId = message.getQueryReply().getQueryId();
+    highestAnsweredQueryId = Math.max(highestAnsweredQueryId, queryId);
     Pending pending = pendingQueries.get(queryId);
     if (pending != null) {
       // A malformed reply throws here, and leaves the query to be sent again or to time out.
@@ -128,12 +133,23 @@ final class CommitQueries implements QueryClient.Transport, MessageLink.Handler 
     }
   }
 
-  private void expire(long queryId) {
-    Pending pending = pendingQueries.remove(queryId);
-    if (pending != null) {
-      switchMember();
-      pending.onFailure().accept(createUnreachableRefusal());
+  /**
+   * Fails the query, unless its reply may be queued behind what is arriving. It is not, once a
+   * query from after its deadline has been answered.
+   */
+  private void checkOverdueQuery(long queryId, long lastQueryIdAtDeadline) {
+    Pending pending = pendingQueries.get(queryId);
+    if (pending == null) {
+      return;
     }
+    MessageLink link = connection.getOpenLink();
+    if (link != null && link.isReceivingData() && highestAnsweredQueryId <= lastQueryIdAtDeadline) {
+      loop.schedule(PROGRESS_CHECK_MILLIS, () -> checkOverdueQuery(queryId, lastQueryIdAtDeadline));
+      return;
+    }
+    pendingQueries.remove(queryId);
+    switchMember();
+    pending.onFailure().accept(createUnreachableRefusal());
   }
 
   private static Refusal createUnreachableRefusal() {

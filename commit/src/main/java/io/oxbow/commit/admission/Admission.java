@@ -143,7 +143,7 @@ public final class Admission {
       } else if (message.hasUpload() && upload != null) {
         upload.receiveUpload(message.getUpload());
       } else if (message.hasSiteReport() && upload != null) {
-        reports.record(link.getPeerSite(), message.getSiteReport(), upload.isBacklogged());
+        reports.record(link, message.getSiteReport(), upload.isBacklogged());
       } else {
         throw new MalformedDataException("unexpected " + message.getBodyCase() + " on an upload");
       }

@@ -2,6 +2,7 @@ package io.oxbow.commit.admission;
 
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.runtime.Clock;
 import java.util.HashMap;
@@ -22,7 +23,11 @@ public final class SiteReports {
    * @param drainPerSecond how fast the site's backlog shrinks
    */
   public record Entry(
-      SiteReport report, long receiveMillis, boolean backlogged, double drainPerSecond) {}
+      MessageLink link,
+      SiteReport report,
+      long receiveMillis,
+      boolean backlogged,
+      double drainPerSecond) {}
 
   private final Clock clock;
   private final Map<String, Entry> entriesBySite = new HashMap<>();
@@ -45,7 +50,8 @@ public final class SiteReports {
     return csn;
   }
 
-  void record(String site, SiteReport report, boolean backlogged) {
+  void record(MessageLink link, SiteReport report, boolean backlogged) {
+    String site = link.getPeerSite();
     long nowMillis = clock.getMonotonicMillis();
     Entry previous = entriesBySite.get(site);
     double rate = previous == null ? 0 : previous.drainPerSecond();
@@ -54,6 +60,6 @@ public final class SiteReports {
       double latest = Math.max(0, drainedCount * 1000 / (nowMillis - previous.receiveMillis()));
       rate = rate == 0 ? latest : RATE_WEIGHT * latest + (1 - RATE_WEIGHT) * rate;
     }
-    entriesBySite.put(site, new Entry(report, nowMillis, backlogged, rate));
+    entriesBySite.put(site, new Entry(link, report, nowMillis, backlogged, rate));
   }
 }

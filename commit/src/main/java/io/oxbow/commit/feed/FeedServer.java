@@ -268,13 +268,16 @@ public final class FeedServer {
 
     private void answerQuery(MessageLink from, Query query) {
       Consumer<byte[]> onReply =
-          payload -> {
-            QueryReply.Builder reply =
-                QueryReply.newBuilder()
-                    .setQueryId(query.getQueryId())
-                    .setPayload(UnsafeByteOperations.unsafeWrap(payload));
-            loop.execute(() -> from.send(Envelope.newBuilder().setQueryReply(reply)));
-          };
+          payload ->
+              loop.execute(
+                  () -> {
+                    byte[] limited = QueryServer.limitReply(payload, from.getQueuedBytes());
+                    QueryReply.Builder reply =
+                        QueryReply.newBuilder()
+                            .setQueryId(query.getQueryId())
+                            .setPayload(UnsafeByteOperations.unsafeWrap(limited));
+                    from.send(Envelope.newBuilder().setQueryReply(reply));
+                  });
       environment
           .getMainLoop()
           .execute(

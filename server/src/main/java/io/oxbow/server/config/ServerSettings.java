@@ -12,7 +12,17 @@ import io.oxbow.service.CommittedReads;
 public record ServerSettings(Http http, Transport transport, boolean debugLog) {
   public static final ServerSettings DEFAULTS =
       new ServerSettings(
-          new Http(4 << 20, 32 << 10, 32L << 20, 256L << 20, 10_000, 10_000, 100_000, 300_000, 60_000, "*"),
+          new Http(
+              4 << 20,
+              32 << 10,
+              32L << 20,
+              256L << 20,
+              10_000,
+              10_000,
+              100_000,
+              300_000,
+              60_000,
+              "*"),
           new Transport(2, 8 << 20, 10_000),
           false);
 
@@ -48,7 +58,8 @@ public record ServerSettings(Http http, Transport transport, boolean debugLog) {
         throw new IllegalArgumentException("http.max_buffered_bytes is below http.max_body_bytes");
       }
       if (maxResponseBytes < CommittedReads.MAX_PAGE_BYTES) {
-        throw new IllegalArgumentException("http.max_response_bytes is below " + CommittedReads.MAX_PAGE_BYTES);
+        throw new IllegalArgumentException(
+            "http.max_response_bytes is below " + CommittedReads.MAX_PAGE_BYTES);
       }
       if (corsOrigin.chars().anyMatch(character -> character <= ' ' || character > '~')) {
         throw new IllegalArgumentException("http.cors_origin is neither one origin nor *");

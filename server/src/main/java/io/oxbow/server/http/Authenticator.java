@@ -1,17 +1,17 @@
 package io.oxbow.server.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
 import io.oxbow.server.security.Credential;
 import io.oxbow.server.security.TokenVerifier;
-import io.netty.handler.codec.http.HttpRequest;
 import io.oxbow.service.Refusal;
-import java.util.function.Supplier;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,11 @@ final class Authenticator {
   }
 
   /** Calls exactly one of the two callbacks, now or later. */
-  void authenticate(HttpRequest head, String remoteHost, Consumer<Identity> onIdentity, Consumer<Refusal> onRefusal) {
+  void authenticate(
+      HttpRequest head,
+      String remoteHost,
+      Consumer<Identity> onIdentity,
+      Consumer<Refusal> onRefusal) {
     String header = head.headers().get(HttpHeaderNames.AUTHORIZATION);
     if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       String message = "the request has no 'Authorization: Bearer TOKEN' header";
@@ -68,7 +72,8 @@ final class Authenticator {
               .execute(
                   () -> {
                     lease.release();
-                    reportIdentity(() -> cacheIdentity(header, credential, verifier), onIdentity, onRefusal);
+                    reportIdentity(
+                        () -> cacheIdentity(header, credential, verifier), onIdentity, onRefusal);
                   });
         });
   }
@@ -87,7 +92,8 @@ final class Authenticator {
     }
   }
 
-  private void reportIdentity(Supplier<Identity> source, Consumer<Identity> onIdentity, Consumer<Refusal> onRefusal) {
+  private void reportIdentity(
+      Supplier<Identity> source, Consumer<Identity> onIdentity, Consumer<Refusal> onRefusal) {
     Identity identity;
     try {
       identity = source.get();

@@ -20,7 +20,8 @@ final class BatchGate {
   private final int maxOpenCount;
 
   /** By principal, in the order of their turns. No queue is empty. */
-  private final SequencedMap<String, Queue<Consumer<Permit>>> waitingBatches = new LinkedHashMap<>();
+  private final SequencedMap<String, Queue<Consumer<Permit>>> waitingBatches =
+      new LinkedHashMap<>();
 
   private int openCount;
 

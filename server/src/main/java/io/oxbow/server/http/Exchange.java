@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
@@ -23,7 +24,6 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.Caller;
 import io.oxbow.runtime.MalformedDataException;
-import io.netty.channel.ChannelFuture;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
@@ -129,9 +129,12 @@ final class Exchange {
     responseHeaders.set(name, value);
   }
 
-  /** Reserves a full page in the response budget, so that a page that cannot be sent is not read. */
+  /**
+   * Reserves a full page in the response budget, so that a page that cannot be sent is not read.
+   */
   boolean tryReservePage() {
-    pageReservation = connection.getServer().getBudgets().responseBytes.createLease(getOwnerName(), null);
+    pageReservation =
+        connection.getServer().getBudgets().responseBytes.createLease(getOwnerName(), null);
     return pageReservation.tryGrow(CommittedReads.MAX_PAGE_BYTES);
   }
 
@@ -243,9 +246,12 @@ final class Exchange {
     if (pageReservation != null) {
       pageReservation.release();
     }
-    ResponseWriter writer = content.readableBytes() > HttpBudgets.SMALL_MESSAGE_BYTES ? createWriter(content) : null;
+    ResponseWriter writer =
+        content.readableBytes() > HttpBudgets.SMALL_MESSAGE_BYTES ? createWriter(content) : null;
     // Any other request may have had an effect, which a refusal would deny.
-    if (writer != null && !writer.isWithinBudget() && request.head().method().equals(HttpMethod.GET)) {
+    if (writer != null
+        && !writer.isWithinBudget()
+        && request.head().method().equals(HttpMethod.GET)) {
       content.release();
       long limit = dispatcher.getApi().settings().maxResponseBytes();
       sendProblem(HttpBudgets.createRefusal("http.max_response_bytes", limit));
@@ -259,12 +265,23 @@ final class Exchange {
     Channel socket = connection.getSocket();
     ChannelFuture written;
     if (writer == null) {
-      written = socket.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content, responseHeaders, EmptyHttpHeaders.INSTANCE));
+      written =
+          socket.writeAndFlush(
+              new DefaultFullHttpResponse(
+                  HttpVersion.HTTP_1_1,
+                  status,
+                  content,
+                  responseHeaders,
+                  EmptyHttpHeaders.INSTANCE));
     } else {
       var _ = socket.write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status, responseHeaders));
       written = writer.writeContent(/* endsResponse= */ true);
     }
-    var _ = written.addListener(request.isLast() ? ChannelFutureListener.CLOSE : ChannelFutureListener.CLOSE_ON_FAILURE);
+    var _ =
+        written.addListener(
+            request.isLast()
+                ? ChannelFutureListener.CLOSE
+                : ChannelFutureListener.CLOSE_ON_FAILURE);
     finish();
   }
 

@@ -50,7 +50,8 @@ final class FairBudget {
     /** Grows to {@code newAmount}, or returns false and stays as it is. */
     boolean tryGrow(long newAmount) {
       while (!fits(newAmount)) {
-        if (!revokeLargerOwnersLease(getHeldAmount() - amount + newAmount) && !revokeStalledLease()) {
+        if (!revokeLargerOwnersLease(getHeldAmount() - amount + newAmount)
+            && !revokeStalledLease()) {
           return false;
         }
       }
@@ -155,7 +156,8 @@ final class FairBudget {
     }
     Owner largest = null;
     for (Owner owner : ownersByName.values()) {
-      if (owner.heldAmount > (largest == null ? amount : largest.heldAmount) && !owner.revocableLeases.isEmpty()) {
+      if (owner.heldAmount > (largest == null ? amount : largest.heldAmount)
+          && !owner.revocableLeases.isEmpty()) {
         largest = owner;
       }
     }

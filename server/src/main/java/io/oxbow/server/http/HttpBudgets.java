@@ -27,12 +27,19 @@ final class HttpBudgets {
     requests = new FairBudget(settings.maxInFlightRequests());
     bodyBytes = new FairBudget(settings.maxBufferedBytes(), STALL_NANOS, System::nanoTime);
     responseBytes = new FairBudget(settings.maxResponseBytes(), STALL_NANOS, System::nanoTime);
-    metrics.registerGauge("http_in_flight_requests", "Requests and streams being served", requests::getUsedAmount);
-    metrics.registerGauge("http_buffered_bytes", "Bytes of large request bodies held", bodyBytes::getUsedAmount);
-    metrics.registerGauge("http_response_bytes", "Bytes of large responses held or reserved", responseBytes::getUsedAmount);
+    metrics.registerGauge(
+        "http_in_flight_requests", "Requests and streams being served", requests::getUsedAmount);
+    metrics.registerGauge(
+        "http_buffered_bytes", "Bytes of large request bodies held", bodyBytes::getUsedAmount);
+    metrics.registerGauge(
+        "http_response_bytes",
+        "Bytes of large responses held or reserved",
+        responseBytes::getUsedAmount);
   }
 
   static Refusal createRefusal(String setting, long limit) {
-    return new Refusal(ErrorCode.OVERLOADED, "the principal's share of " + setting + "=" + limit + " is in use at this node");
+    return new Refusal(
+        ErrorCode.OVERLOADED,
+        "the principal's share of " + setting + "=" + limit + " is in use at this node");
   }
 }

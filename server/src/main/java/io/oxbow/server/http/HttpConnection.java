@@ -1,27 +1,18 @@
 package io.oxbow.server.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.ReferenceCountUtil;
-import io.oxbow.api.ErrorCode;
-import io.oxbow.api.Protocol;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.process.IoThreads;
 import io.oxbow.service.Refusal;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client connection. It serves one request at
- * a time. It stops reading while a pipelined request waits, and starts none while the client is not
- * reading responses, so a connection's memory is bounded.
+ * One client connection. It serves one request at a time. It stops reading while a pipelined
+ * request waits, and starts none while the client is not reading responses, so a connection's
+ * memory is bounded.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -57,7 +48,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
    * @param isLast whether the connection closes after the response
    */
   record Request(
-      HttpRequest head, byte[] body, int bodyLength, FairBudget.@Nullable Lease bodyLease, @Nullable Refusal refusal, boolean isLast) {
+      HttpRequest head,
+      byte[] body,
+      int bodyLength,
+      FairBudget.@Nullable Lease bodyLease,
+      @Nullable Refusal refusal,
+      boolean isLast) {
     void releaseBody() {
       if (bodyLease != null) {
         bodyLease.release();
@@ -69,7 +65,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.server = server;
     this.settings = server.getApi().settings();
     this.socket = socket;
-    remoteHost = socket.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
+    remoteHost =
+        socket.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
     reader = new RequestReader(server, this);
     lease = server.getBudgets().anonymousConnections.createLease(remoteHost, this::abort);
     var _ = lease.tryGrow(1);
@@ -124,7 +121,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Charges the connection to the first principal that uses it, or returns false. */
   boolean tryAssignPrincipal(String principal) {
     if (isAnonymous && socket.isActive()) {
-      FairBudget.Lease assigned = server.getBudgets().connections.createLease(principal, this::abort);
+      FairBudget.Lease assigned =
+          server.getBudgets().connections.createLease(principal, this::abort);
       if (!assigned.tryGrow(1)) {
         return false;
       }
@@ -161,7 +159,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (activeExchange != null && !activeExchange.isStreaming()) {
       return;
     }
-    long timeoutMillis = reader.isReadingBody() ? settings.bodyTimeoutMillis() : settings.idleTimeoutMillis();
+    long timeoutMillis =
+        reader.isReadingBody() ? settings.bodyTimeoutMillis() : settings.idleTimeoutMillis();
     if (System.nanoTime() - lastProgressNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis)) {
       IoThreads.closeChannel(socket);
     }
@@ -169,8 +168,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Asks for the body of a request with {@code Expect: 100-continue}. */
   void answerExpectation(HttpRequest head) {
-    if (HttpUtil.is100ContinueExpected(head) && activeExchange == null && waitingRequests.isEmpty()) {
-      var _ = socket.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    if (HttpUtil.is100ContinueExpected(head)
+        && activeExchange == null
+        && waitingRequests.isEmpty()) {
+      var _ =
+          socket.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
   }
 

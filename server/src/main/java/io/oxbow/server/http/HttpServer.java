@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.oxbow.runtime.Metrics;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.process.IoThreads;
 import java.net.InetSocketAddress;
@@ -18,7 +17,9 @@ public final class HttpServer {
   private static final int MAX_EXCESS_CONNECTIONS = 256;
 
   /** A connection starts no request while more than this is unsent, outside any budget. */
-  private static final WriteBufferWaterMark UNSENT_LIMIT = new WriteBufferWaterMark(HttpBudgets.SMALL_MESSAGE_BYTES, 2 * HttpBudgets.SMALL_MESSAGE_BYTES);
+  private static final WriteBufferWaterMark UNSENT_LIMIT =
+      new WriteBufferWaterMark(
+          HttpBudgets.SMALL_MESSAGE_BYTES, 2 * HttpBudgets.SMALL_MESSAGE_BYTES);
 
   private static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
   private static final long MAX_TIMEOUT_CHECK_INTERVAL_MILLIS = 1000;

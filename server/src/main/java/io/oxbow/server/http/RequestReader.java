@@ -92,20 +92,33 @@ final class RequestReader {
     if (head.decoderResult().isFailure()) {
       return;
     }
-    maxBodyLength = HttpUtil.isTransferEncodingChunked(head) ? settings.maxBodyBytes() : HttpUtil.getContentLength(head, 0L);
+    maxBodyLength =
+        HttpUtil.isTransferEncodingChunked(head)
+            ? settings.maxBodyBytes()
+            : HttpUtil.getContentLength(head, 0L);
     if (maxBodyLength > settings.maxBodyBytes()) {
       refuseHead(head, createBodyTooLarge());
     } else if (maxBodyLength <= HttpBudgets.SMALL_MESSAGE_BYTES) {
       connection.answerExpectation(head);
     } else {
       isVerifyingToken = true;
-      server.getAuthenticator().authenticate(head, connection.getRemoteHost(), identity -> startLargeBody(head, identity), refusal -> refuseHead(head, refusal));
+      server
+          .getAuthenticator()
+          .authenticate(
+              head,
+              connection.getRemoteHost(),
+              identity -> startLargeBody(head, identity),
+              refusal -> refuseHead(head, refusal));
       connection.updateReading();
     }
   }
 
   private void startLargeBody(HttpRequest head, Authenticator.Identity identity) {
-    bodyLease = server.getBudgets().bodyBytes.createLease(identity.caller().principal(), this::refuseForBudget);
+    bodyLease =
+        server
+            .getBudgets()
+            .bodyBytes
+            .createLease(identity.caller().principal(), this::refuseForBudget);
     connection.answerExpectation(head);
     resumeReading();
   }
@@ -137,7 +150,9 @@ final class RequestReader {
     }
     if (newLength > body.length) {
       int capacity = (int) Math.min(2L * newLength, maxBodyLength);
-      if (bodyLease != null && newLength > HttpBudgets.SMALL_MESSAGE_BYTES && !bodyLease.tryGrow(capacity)) {
+      if (bodyLease != null
+          && newLength > HttpBudgets.SMALL_MESSAGE_BYTES
+          && !bodyLease.tryGrow(capacity)) {
         refuseForBudget();
         return;
       }
@@ -156,13 +171,18 @@ final class RequestReader {
   }
 
   private void refuseForBudget() {
-    completeRequest(HttpBudgets.createRefusal("http.max_buffered_bytes", settings.maxBufferedBytes()), false);
+    completeRequest(
+        HttpBudgets.createRefusal("http.max_buffered_bytes", settings.maxBufferedBytes()), false);
   }
 
   private void refuseMalformedRequest(Throwable cause) {
     completeRequest(
         cause instanceof TooLongFrameException
-            ? new Refusal(ErrorCode.TOO_LARGE, "the request line or the headers are too long", Protocol.HEADERS_FIELD, 0)
+            ? new Refusal(
+                ErrorCode.TOO_LARGE,
+                "the request line or the headers are too long",
+                Protocol.HEADERS_FIELD,
+                0)
             : new Refusal(ErrorCode.INVALID, "the request is not valid HTTP/1.1"),
         true);
   }
@@ -177,7 +197,8 @@ final class RequestReader {
       return;
     }
     boolean isLast = mustClose || !HttpUtil.isKeepAlive(head);
-    HttpConnection.Request request = new HttpConnection.Request(head, body, bodyLength, bodyLease, null, isLast);
+    HttpConnection.Request request =
+        new HttpConnection.Request(head, body, bodyLength, bodyLease, null, isLast);
     if (refusal != null) {
       request.releaseBody();
       request = new HttpConnection.Request(head, NO_BODY, 0, null, refusal, isLast);
@@ -192,6 +213,7 @@ final class RequestReader {
   }
 
   private Refusal createBodyTooLarge() {
-    return new Refusal(ErrorCode.TOO_LARGE, "the request body exceeds " + settings.maxBodyBytes() + " bytes");
+    return new Refusal(
+        ErrorCode.TOO_LARGE, "the request body exceeds " + settings.maxBodyBytes() + " bytes");
   }
 }

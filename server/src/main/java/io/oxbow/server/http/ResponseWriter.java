@@ -24,7 +24,8 @@ final class ResponseWriter {
     lease = server.getBudgets().responseBytes.createLease(ownerName, connection::abort);
     // A response that exceeds the whole budget can still be sent, alone.
     long byteCount = Math.min(content.capacity(), server.getApi().settings().maxResponseBytes());
-    isWithinBudget = content.readableBytes() <= HttpBudgets.SMALL_MESSAGE_BYTES || lease.tryGrow(byteCount);
+    isWithinBudget =
+        content.readableBytes() <= HttpBudgets.SMALL_MESSAGE_BYTES || lease.tryGrow(byteCount);
   }
 
   boolean isWithinBudget() {
@@ -35,9 +36,13 @@ final class ResponseWriter {
   ChannelFuture writeContent(boolean endsResponse) {
     Channel socket = connection.getSocket();
     while (content.readableBytes() > SLICE_BYTES) {
-      var _ = socket.write(new DefaultHttpContent(content.readRetainedSlice(SLICE_BYTES))).addListener(_ -> recordProgress());
+      var _ =
+          socket
+              .write(new DefaultHttpContent(content.readRetainedSlice(SLICE_BYTES)))
+              .addListener(_ -> recordProgress());
     }
-    HttpContent rest = endsResponse ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content);
+    HttpContent rest =
+        endsResponse ? new DefaultLastHttpContent(content) : new DefaultHttpContent(content);
     ChannelFuture written = socket.writeAndFlush(rest).addListener(_ -> lease.release());
     if (!isWithinBudget && !written.isDone()) {
       connection.abort();

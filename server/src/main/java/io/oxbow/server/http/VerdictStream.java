@@ -81,7 +81,9 @@ final class VerdictStream {
             : "event: token\ndata: " + exchange.getContext().token().encode() + "\n\n",
         US_ASCII);
     var _ =
-        exchange.createWriter(events).writeContent(/* endsResponse= */ false)
+        exchange
+            .createWriter(events)
+            .writeContent(/* endsResponse= */ false)
             .addListener(_ -> api.threads().getMainLoop().execute(this::continueStream));
   }
 

@@ -68,7 +68,8 @@ final class WriteEndpoints {
     if (exchange.getRequest().bodyLength() < MIN_WORKER_BODY_BYTES) {
       submitParsedBatch(exchange, RequestJson.readBody(exchange, WriteParser::readBatch), () -> {});
     } else {
-      batchGate.addBatch(exchange.getCaller().principal(),
+      batchGate.addBatch(
+          exchange.getCaller().principal(),
           permit ->
               runOnWorker(
                   exchange,

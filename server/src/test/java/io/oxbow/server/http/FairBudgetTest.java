@@ -66,7 +66,9 @@ final class FairBudgetTest {
         case 1 -> leases[index].disableRevocation();
         default -> amounts[index] = leases[index].tryGrow(newAmount) ? newAmount : amounts[index];
       }
-      assertThat(budget.getUsedAmount()).isEqualTo(Arrays.stream(amounts).sum()).isLessThanOrEqualTo(CAPACITY);
+      assertThat(budget.getUsedAmount())
+          .isEqualTo(Arrays.stream(amounts).sum())
+          .isLessThanOrEqualTo(CAPACITY);
     }
   }
 }

@@ -84,7 +84,8 @@ public final class LocalDisk implements Disk {
         path,
         file -> {
           createDirectories(resolvePath(Disk.getParent(path)));
-          return new LocalFile(file, FileChannel.open(file, CREATE, READ, WRITE));
+          return new LocalFile(
+              file, FileChannel.open(file, CREATE, READ, WRITE), /* persistent= */ true);
         });
   }
 
@@ -96,7 +97,9 @@ public final class LocalDisk implements Disk {
         file -> {
           Files.createDirectories(resolvePath(SCRATCH_DIRECTORY));
           return new LocalFile(
-              file, FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE));
+              file,
+              FileChannel.open(file, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE),
+              /* persistent= */ false);
         });
   }
 

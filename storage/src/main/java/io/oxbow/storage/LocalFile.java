@@ -18,12 +18,16 @@ final class LocalFile implements DiskFile {
   private final Path path;
   private final FileChannel channel;
 
+  /** False for a scratch file, which a restart rebuilds without a repair. */
+  private final boolean persistent;
+
   /** Opened with O_DSYNC on demand. A sync closes it, so a finished file has one descriptor. */
   private @Nullable FileChannel durableChannel;
 
-  LocalFile(Path path, FileChannel channel) {
+  LocalFile(Path path, FileChannel channel, boolean persistent) {
     this.path = path;
     this.channel = channel;
+    this.persistent = persistent;
   }
 
   @Override
@@ -46,8 +50,12 @@ final class LocalFile implements DiskFile {
         }
         doneBytes += count;
       }
-    } catch (IOException e) {
+    } catch (ClosedChannelException | EOFException e) {
       throw createError("read", e);
+    } catch (IOException e) {
+      throw persistent
+          ? new DamagedDataException("cannot read " + path + ": " + e.getMessage(), e)
+          : createError("read", e);
     }
   }
 

@@ -4,12 +4,13 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a possibly damaged {@link SegmentLog} up to its first invalid or missing record, and
- * changes nothing. It ignores segment headers, because a record's checksum covers its position. One
- * thread at a time uses it.
+ * Reads a possibly damaged {@link SegmentLog} up to its first invalid, unreadable or missing
+ * record, and changes nothing. It ignores segment headers, because a record's checksum covers its
+ * position. One thread at a time uses it.
  */
 public final class LogPrefixReader implements AutoCloseable {
-  private static final int READ_AHEAD_BYTES = 64 << 10;
+  /** Reading further ahead could meet a bad sector, and lose the records before it. */
+  private static final int READ_AHEAD_BYTES = Segment.RECORD_HEADER_BYTES;
 
   private final Disk disk;
   private final String directory;
@@ -36,7 +37,12 @@ public final class LogPrefixReader implements AutoCloseable {
               ? Long.MAX_VALUE
               : SegmentLog.parseStartPosition(segmentNames.getFirst()));
     }
-    byte[] record = segment == null ? null : reader.readRecord(segment, position);
+    byte[] record;
+    try {
+      record = segment == null ? null : reader.readRecord(segment, position);
+    } catch (DamagedDataException _) {
+      return null;
+    }
     if (record != null) {
       position = SegmentLog.getNextPosition(position, record);
     }

@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
-import org.rocksdb.Status;
 
 /** Verifies the files of a RocksDB checkpoint. Any thread may use it, and every call blocks. */
 final class RocksCheckpoints {
@@ -28,19 +27,7 @@ final class RocksCheckpoints {
       reader.open(path.toString());
       reader.verifyChecksum();
     } catch (RocksDBException e) {
-      throw translateError(e);
+      throw RocksErrors.translateError(e);
     }
-  }
-
-  /** A damaged name or format field shows as a missing file or an unsupported format. */
-  static RuntimeException translateError(RocksDBException error) {
-    Status status = error.getStatus();
-    boolean ioError =
-        status != null
-            && status.getCode() == Status.Code.IOError
-            && !String.valueOf(error.getMessage()).contains("No such file");
-    return ioError
-        ? RocksErrors.translateError(error)
-        : new DamagedDataException("checkpoint is damaged: " + error.getMessage(), error);
   }
 }

@@ -46,6 +46,7 @@ final class RocksStore implements KeyValueStore {
   }
 
   static RocksStore open(LocalDisk disk, String name, StoreOptions options) {
+    RocksManifest.checkHeaders(disk, name);
     RocksDB.loadLibrary();
     RocksConfiguration configuration = new RocksConfiguration(options);
     try {
@@ -58,6 +59,7 @@ final class RocksStore implements KeyValueStore {
   }
 
   static RocksStore openCheckpoint(LocalDisk disk, String directory) {
+    RocksManifest.checkHeaders(disk, directory);
     RocksConfiguration configuration = RocksCheckpoints.createConfiguration();
     try {
       String path = disk.resolvePath(directory).toString();
@@ -65,7 +67,7 @@ final class RocksStore implements KeyValueStore {
           disk, configuration, RocksDB.openReadOnly(configuration.getOptions(), path));
     } catch (RocksDBException e) {
       configuration.close();
-      throw RocksCheckpoints.translateError(e);
+      throw RocksErrors.translateError(e);
     }
   }
 

@@ -91,7 +91,7 @@ final class Segment implements AutoCloseable {
     // as clean, so syncing them takes a second write.
     for (long start = markPosition; start < position; start += readAheadBytes) {
       int length = (int) Math.min(readAheadBytes, position - start);
-      file.write(getOffset(start), file.read(getOffset(start), length));
+      file.write(getOffset(start), read(start, length));
     }
     syncFile();
     truncate(position);
@@ -115,7 +115,18 @@ final class Segment implements AutoCloseable {
   }
 
   void read(long position, byte[] target, int offset, int length) {
-    file.read(getOffset(position), target, offset, length);
+    try {
+      file.read(getOffset(position), target, offset, length);
+    } catch (DamagedDataException e) {
+      // A repair finds the log to replace by the message.
+      throw createDamageError("is unreadable: " + e.getMessage());
+    }
+  }
+
+  private byte[] read(long position, int length) {
+    byte[] bytes = new byte[length];
+    read(position, bytes, 0, length);
+    return bytes;
   }
 
   /** Writes records from {@link #encodeRecord} at the end, without syncing. */
@@ -196,7 +207,7 @@ final class Segment implements AutoCloseable {
     if (fileBytes < HEADER_BYTES) {
       throw createDamageError("has only " + fileBytes + " bytes");
     }
-    ByteBuffer header = ByteBuffer.wrap(file.read(0, HEADER_BYTES));
+    ByteBuffer header = ByteBuffer.wrap(read(startPosition - HEADER_BYTES, HEADER_BYTES));
     int checksumOffset = IDENTITY_BYTES - Integer.BYTES;
     if (header.getInt(checksumOffset)
         != computeChecksum(startPosition, header.array(), 0, checksumOffset)) {

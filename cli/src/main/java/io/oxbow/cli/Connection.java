@@ -124,17 +124,19 @@ public final class Connection {
 
   public Topology getTopology() {
     resolveSource();
-    if (cluster != null) {
-      return cluster.getTopology();
-    }
-    if (topologyFile == null) {
+    return cluster != null ? cluster.getTopology() : Topology.read(getTopologyFile());
+}
+
+public Path getTopologyFile() {
+resolveSource();
+if (cluster != null) { return cluster.getTopologyFile(); }
+if (topologyFile == null) {
       throw new CommandException("this command needs --topology or --dir");
     }
-    return Topology.read(topologyFile);
+    return topologyFile;
   }
 
-  /** Ends the HTTP client that all clients of this connection share. */
-  void close() {}
+  
 
   private String getTarget() {
     return Objects.requireNonNullElse(target, ClusterNames.HEADQUARTERS);

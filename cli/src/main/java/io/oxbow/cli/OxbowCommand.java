@@ -76,7 +76,6 @@ public final class OxbowCommand {
         .setExpandAtFiles(false)
         .registerConverter(Duration.class, Quantities::parseDuration)
         .setParameterExceptionHandler(ErrorReporter::reportUsageError)
-        .setExecutionStrategy(OxbowCommand::runAndDisconnect)
         .setExecutionExceptionHandler(ErrorReporter::reportFailure);
   }
 
@@ -92,17 +91,4 @@ public final class OxbowCommand {
     return SUBCOMMANDS;
   }
 
-  /** The JVM's exit waits 300 ms for the selector thread of an HTTP client that is still open. */
-  private static int runAndDisconnect(ParseResult parseResult) {
-    try {
-      return new RunLast().execute(parseResult);
-    } finally {
-      for (CommandSpec mixin :
-          parseResult.asCommandLineList().getLast().getCommandSpec().mixins().values()) {
-        if (mixin.userObject() instanceof Connection connection) {
-          connection.close();
-        }
-      }
-    }
   }
-}

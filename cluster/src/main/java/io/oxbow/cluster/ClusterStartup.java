@@ -1,5 +1,6 @@
 package io.oxbow.cluster;
 
+import io.oxbow.server.config.Topology;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.OxbowException;
 import io.oxbow.client.ProcedureCall;
@@ -99,13 +100,15 @@ final class ClusterStartup {
     }
   }
 
-  private long registerCatalog() {
-    List<ProcedureCall> calls = new ArrayList<>(CatalogAdmin.createFreightCalls());
-    cluster.getTopology().sites().forEach(site -> calls.add(CatalogAdmin.createSiteCall(site)));
-    try {
-      List<WriteReply> verdicts = new CatalogAdmin(cluster.createAdminClient()).commitCalls(calls);
-      return Objects.requireNonNull(verdicts.getLast().csn());
-    } catch (OxbowException e) {
+  private long registerCatalog() throws IOException {
+CatalogAdmin admin = new CatalogAdmin(cluster.createAdminClient());
+Topology topology = cluster.getTopology();
+try {
+admin.commitCalls(CatalogAdmin.createFreightCalls(/* keepPreviousOpen= */ false));
+WriteReply verdict = admin.applyTopology(topology);
+topology.withRevision(CatalogAdmin.getRevision(verdict)).write(files.getTopologyFile());
+return Objects.requireNonNull(verdict.csn());
+} catch (OxbowException e) {
       throw new ClusterException("cannot register the sites and procedures: " + e.getMessage(), e);
     }
   }

@@ -121,6 +121,8 @@ public final class LocalCluster implements AutoCloseable {
     return topology;
   }
 
+public Path getTopologyFile() { return files.getTopologyFile(); }
+
   public KeyDirectory getKeys() {
     return files.getKeys();
   }

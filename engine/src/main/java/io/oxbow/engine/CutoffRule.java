@@ -101,9 +101,10 @@ final class CutoffRule {
     return "version " + version + " of procedure '" + procedure + "' is closed";
   }
 
-  private boolean isRejectedBy(@Nullable Revocation revocation) {
+  /** Headquarters acknowledges nothing before its verdict, so a revocation applies there at once. */
+private boolean isRejectedBy(@Nullable Revocation revocation) {
     return revocation != null
-        && (revocation.cutoffCsn() <= effectiveCsn
+        && (site == null || revocation.cutoffCsn() <= effectiveCsn
             || revocation.sinceMillis() <= write.getAcceptTimeMillis());
   }
 

@@ -30,7 +30,8 @@ public record Seal(
   /** The built-in procedure of markers. No client can call it. */
   static final String MARKER_PROCEDURE = "_mark_applied";
 
-  private static final Seal INITIAL = new Seal(0, Map.of(), 0, 0);
+  /** The seal of a replica set that has logged no marker. */
+public static final Seal INITIAL = new Seal(0, Map.of(), 0, 0);
 
   /** Returns the seal of {@code replicaSet} in the state of {@code reader}. */
   public static Seal readFrom(RecordReader reader, String replicaSet) {

@@ -26,7 +26,10 @@ public record TopologyChange(Kind kind, String subject, String value) {
     }
   }
 
-  @Override
+  /** Returns whether the subject is a site. */
+public boolean isSiteChange() { return kind != Kind.SET_HOST && kind != Kind.REMOVE_HOST; }
+
+@Override
   public String toString() {
     return kind.format.formatted(subject, value);
   }

@@ -1,5 +1,7 @@
 package io.oxbow.cli.admin;
 
+import java.time.OffsetDateTime;
+import java.util.HashMap;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
@@ -28,21 +30,20 @@ final class RevocationCommands {
     @Mixin private Connection connection;
     @Mixin private Output output;
 
-    void commitChange(String procedure, String pastTense) {
-      Map<String, String> arguments;
+    void commitChange(String procedure, Map<String, Object> options, String pastTense, String consequence) {
+Map<String, Object> arguments = new HashMap<>(options);
       if (credentialId != null && principal == null) {
-        arguments = Map.of("credential_id", credentialId);
+        arguments.put("credential_id", credentialId);
       } else if (principal != null && credentialId == null) {
-        arguments = Map.of("principal", principal);
+        arguments.put("principal", principal);
       } else {
         throw new CommandException("name either --credential-id or --principal");
       }
       WriteReply verdict =
           new CatalogAdmin(connection.createClient())
-              .commitCalls(List.of(ProcedureCall.of(procedure, arguments)))
-              .getFirst();
+              .commitCall(procedure, arguments);
       output.printResult(
-          pastTense + " at CSN " + verdict.csn() + ". A site learns of it when its link is up.",
+          pastTense + " at CSN " + verdict.csn() + ". A site learns of it when its link is up." + consequence,
           ApiJson.MAPPER.valueToTree(verdict));
     }
   }
@@ -51,10 +52,22 @@ final class RevocationCommands {
   static final class Revoke implements Runnable {
     @Mixin private Subject subject;
 
-    @Override
-    public void run() {
-      subject.commitChange("revoke", "Revoked");
-    }
+    @Option(names = "--since", paramLabel = "TIME", description = "Also rejects pending writes accepted from TIME, as in 2027-03-01T09:00:00Z.")
+private @Nullable OffsetDateTime since;
+
+@Option(names = "--all-pending-writes", description = "Rejects every write that has no verdict yet.")
+private boolean rejectsAllPendingWrites;
+
+@Override public void run() {
+Map<String, Object> options = new HashMap<>();
+options.put("all_pending_writes", rejectsAllPendingWrites);
+String consequence = " Writes that it accepted until then run, and are listed as exceptions.";
+if (since != null) {
+  options.put("since", since.toInstant().toString());
+  consequence = " Pending writes accepted from " + since.toInstant() + " are rejected.";
+}
+subject.commitChange("revoke", options, "Revoked", rejectsAllPendingWrites ? " All pending writes are rejected." : consequence);
+}
   }
 
   @Command(name = "reinstate", description = "Ends a revocation.")
@@ -63,7 +76,7 @@ final class RevocationCommands {
 
     @Override
     public void run() {
-      subject.commitChange("reinstate", "Reinstated");
+      subject.commitChange("reinstate", Map.of(), "Reinstated", "");
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.oxbow.cli.bulk;
 
+import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.cli.CommandException;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
@@ -26,17 +27,8 @@ final class CallValidator {
   private final Catalog catalog;
 
   CallValidator(OxbowClient client) {
-    Catalog.Builder builder = Catalog.EMPTY.toBuilder();
-    client
-        .scanRecords(Catalog.SYSTEM_PARTITION, "", View.LATEST)
-        .forEach(
-            record ->
-                builder.applyRecord(
-                    RecordKey.of(Catalog.SYSTEM_PARTITION, record.key()),
-                    record.version(),
-                    Values.fromJson(record.value().toString())));
-    catalog = builder.build();
-  }
+    catalog = new CatalogAdmin(client).readCatalog(View.LATEST);
+}
 
   ParameterList getParameters(String procedure) {
     ProcedureRecord record = catalog.getProcedure(procedure, WriteRequest.LATEST_VERSION);

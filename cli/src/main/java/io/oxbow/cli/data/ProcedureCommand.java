@@ -1,5 +1,8 @@
 package io.oxbow.cli.data;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.stream.IntStream;
+import io.oxbow.engine.ProcedureRecord;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.RecordReply;
 import io.oxbow.api.WriteReply;
@@ -31,11 +34,13 @@ import picocli.CommandLine.Parameters;
 /** {@code oxbow procedure}. */
 @Command(
     name = "procedure",
-    description = "Registers and lists stored procedures.",
+    description = "Registers and lists stored procedures, and opens or closes their versions.",
     subcommands = {
       ProcedureCommand.Register.class,
       ProcedureCommand.ListAll.class,
-      ProcedureCommand.Show.class
+      ProcedureCommand.Show.class,
+ProcedureCommand.Open.class,
+ProcedureCommand.Close.class
     })
 public final class ProcedureCommand {
   private record Version(String name, int version, JsonNode value) {}
@@ -48,6 +53,9 @@ public final class ProcedureCommand {
     @Option(names = "--freight", description = "Registers the freight procedures.")
     private boolean freight;
 
+@Option(names = "--keep-previous-open", description = "Lets clients go on pinning each version that this one supersedes.")
+private boolean keepPreviousOpen;
+
     @Mixin private Connection connection;
     @Mixin private Output output;
 
@@ -55,12 +63,11 @@ public final class ProcedureCommand {
     public Integer call() throws IOException {
       List<ProcedureCall> calls = new ArrayList<>();
       if (freight) {
-        calls.addAll(CatalogAdmin.createFreightCalls());
+        calls.addAll(CatalogAdmin.createFreightCalls(keepPreviousOpen));
       }
       for (Path file : files) {
         calls.add(
-            ProcedureCall.of(
-                "register_procedure", Map.of("definition", JsonInput.readObject(file))));
+            CatalogAdmin.createRegistrationCall(JsonInput.readObject(file), keepPreviousOpen));
       }
       if (calls.isEmpty()) {
         throw new CommandException("name a FILE or --freight");
@@ -77,25 +84,22 @@ public final class ProcedureCommand {
     }
   }
 
-  @Command(name = "list", description = "Lists the procedures with their latest versions.")
+  @Command(name = "list", description = "Lists the procedures with their latest and open versions.")
   static final class ListAll implements Runnable {
     @Mixin private Connection connection;
     @Mixin private Output output;
 
     @Override
     public void run() {
-      Map<String, Integer> latestVersions = new TreeMap<>();
-      for (Version version : listVersions(connection, "")) {
-        latestVersions.merge(version.name(), version.version(), Math::max);
-      }
-      TextTable table = new TextTable("PROCEDURE", "VERSION");
-      List<Map<String, ?>> results = new ArrayList<>();
-      latestVersions.forEach(
-          (name, version) -> {
-            table.addRow(name, version);
-            results.add(Map.of("name", name, "version", version));
-          });
-      output.printResult(table, Map.of("procedures", results));
+      Catalog catalog = new CatalogAdmin(connection.createClient()).readCatalog(View.COMMITTED);
+TextTable table = new TextTable("PROCEDURE", "VERSION", "OPEN");
+List<Map<String, ?>> results = new ArrayList<>();
+for (ProcedureRecord latest : catalog.getLatestProcedures()) {
+  List<Integer> openVersions = IntStream.rangeClosed(1, latest.version()).filter(version -> catalog.isVersionOpen(latest.name(), version)).boxed().toList();
+  table.addRow(latest.name(), latest.version(), openVersions);
+  results.add(Map.of("name", latest.name(), "version", latest.version(), "open_versions", openVersions));
+}
+output.printResult(table, Map.of("procedures", results));
     }
   }
 
@@ -128,7 +132,37 @@ public final class ProcedureCommand {
     }
   }
 
-  private static List<Version> listVersions(Connection connection, String prefix) {
+  static final class VersionChange {
+@Parameters(index = "0", paramLabel = "NAME", description = "The procedure.")
+private String name;
+
+@Parameters(index = "1", paramLabel = "VERSION", description = "A superseded version.")
+private int version;
+
+@Mixin private Connection connection;
+@Mixin private Output output;
+
+void commitChange(String procedure, String state) {
+  new CatalogAdmin(connection.createClient()).commitCall(procedure, Map.of("name", name, "version", version));
+  output.printResult("Version %d of %s is %s.".formatted(version, name, state), Map.of("name", name, "version", version, "state", state));
+}
+}
+
+@Command(name = "open", description = "Lets clients pin a superseded version.")
+static final class Open implements Runnable {
+@Mixin private VersionChange change;
+
+@Override public void run() { change.commitChange("open_procedure_version", "open"); }
+}
+
+@Command(name = "close", description = "Makes nodes refuse new writes for a superseded version.")
+static final class Close implements Runnable {
+@Mixin private VersionChange change;
+
+@Override public void run() { change.commitChange("close_procedure_version", "closed"); }
+}
+
+private static List<Version> listVersions(Connection connection, String prefix) {
     return connection
         .createClient()
         .scanRecords(Catalog.SYSTEM_PARTITION, "procedure/" + prefix, View.COMMITTED)

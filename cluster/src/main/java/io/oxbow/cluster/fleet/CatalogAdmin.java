@@ -1,5 +1,9 @@
 package io.oxbow.cluster.fleet;
 
+import java.util.stream.Collectors;
+import io.oxbow.client.View;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Catalog;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.BatchReply;
@@ -33,12 +37,12 @@ public final class CatalogAdmin {
   }
 
   /** Returns the calls that register the freight procedures. */
-  public static List<ProcedureCall> createFreightCalls() {
+  public static List<ProcedureCall> createFreightCalls(boolean keepPreviousOpen) {
     List<ProcedureCall> calls = new ArrayList<>();
     for (byte[] arguments : FreightPack.getRegistrationArgs()) {
       try {
         JsonNode json = ApiJson.MAPPER.readTree(Values.toJson(arguments));
-        calls.add(ProcedureCall.of("register_procedure", json));
+        calls.add(createRegistrationCall(json.path("definition"), keepPreviousOpen));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -46,18 +50,50 @@ public final class CatalogAdmin {
     return calls;
   }
 
-  /** Returns the call that registers {@code site}, or changes its partitions. */
-  public static ProcedureCall createSiteCall(Topology.Site site) {
-    return ProcedureCall.of(
-        "put_site",
-        Map.of(
+  public static ProcedureCall createRegistrationCall(JsonNode definition, boolean keepPreviousOpen) {
+return ProcedureCall.of("register_procedure", Map.of("definition", definition, "keep_previous_open", keepPreviousOpen));
+}
+
+/** Returns the arguments of {@code apply_topology}. */
+public static Map<String, Object> describeTopology(Topology topology) {
+  return Map.of("revision", topology.revision(),
+    "hosts", topology.nodes().stream().collect(Collectors.toMap(Topology.Node::name, Topology.Node::host)),
+    "sites", topology.sites().stream().map(site -> describeSite(site, topology.listNodeNames(site.name()))).toList());
+}
+
+/** Returns the arguments of {@code put_site}. */
+public static Map<String, Object> describeSite(Topology.Site site, List<String> nodeNames) {
+  return Map.of(
             "site", site.name(),
             "replica_set", site.replicaSet(),
             "subscriptions", site.subscriptions(),
-            "writable_partitions", site.writablePartitions()));
-  }
+            "writable_partitions", site.writablePartitions(),
+            "nodes", nodeNames);
+}
 
-  /** Returns the verdicts of {@code calls}, and throws at the first that does not commit. */
+/** Returns the topology's revision after a committed {@code apply_topology} or {@code put_site}. */
+public static long getRevision(WriteReply verdict) {
+  return Objects.requireNonNull(verdict.result()).path("revision").asLong();
+}
+
+/** Commits all of {@code topology} in one write, or throws. */
+public WriteReply applyTopology(Topology topology) {
+  return commitCall("apply_topology", describeTopology(topology));
+}
+
+/** Returns a copy of the catalog in {@code view}. */
+public Catalog readCatalog(View view) {
+    Catalog.Builder builder = Catalog.EMPTY.toBuilder();
+    client.scanRecords(Catalog.SYSTEM_PARTITION, "", view).forEach(record -> builder.applyRecord(RecordKey.of(Catalog.SYSTEM_PARTITION, record.key()), record.version(), Values.fromJson(record.value().toString())));
+    return builder.build();
+}
+
+/** Returns the verdict of one call, and throws if it does not commit. */
+public WriteReply commitCall(String procedure, Map<String, ?> arguments) {
+  return commitCalls(List.of(ProcedureCall.of(procedure, arguments))).getFirst();
+}
+
+/** Returns the verdicts of {@code calls}, and throws at the first that does not commit. */
   public List<WriteReply> commitCalls(List<ProcedureCall> calls) {
     String session = "admin-" + UUID.randomUUID();
     List<WriteReply> verdicts = new ArrayList<>();

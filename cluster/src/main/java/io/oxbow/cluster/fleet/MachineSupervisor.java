@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the nodes that a topology file assigns to one host running. It restarts a node that exits,
- * follows changes of the file, and adopts the nodes that a killed supervisor left running. It never
+ * follows the file as far as {@link AcceptedTopology} allows, and adopts the nodes that a killed supervisor left running. It never
  * deletes data. One thread calls {@link #superviseNodes}; any may call {@link #stopNodes}.
  */
 public final class MachineSupervisor {
@@ -67,7 +67,8 @@ public final class MachineSupervisor {
   private final ProcessGroup processes;
   private final Consumer<String> log;
   private final Map<String, Child> children = new TreeMap<>();
-  private String topologyText = "";
+  private final AcceptedTopology topology;
+private @Nullable List<Topology.Node> localNodes;
   private boolean stopped;
 
   public MachineSupervisor(Machine machine, Consumer<String> log) throws IOException {
@@ -77,6 +78,7 @@ public final class MachineSupervisor {
     this.machine = machine;
     this.processes = ProcessGroup.createInCurrentSession(machine.directory());
     this.log = log;
+topology = new AcceptedTopology(machine.topologyFile(), machine.directory().toAbsolutePath(), machine.host(), log);
   }
 
   /** Returns after {@link #stopNodes}. {@code onLocked} runs once no other supervisor can run. */
@@ -87,8 +89,8 @@ public final class MachineSupervisor {
       if (lock.tryLock() == null) {
         throw new ClusterException("another supervisor uses " + machine.directory());
       }
-      List<Topology.Node> nodes = listLocalNodes();
-      if (nodes.isEmpty()) {
+      topology.reloadSource();
+List<Topology.Node> nodes = topology.listLocalNodes(); if (nodes.isEmpty()) {
         throw new ClusterException(
             machine.topologyFile() + " has no node with host " + machine.host() + "; see --host");
       }
@@ -125,23 +127,12 @@ public final class MachineSupervisor {
     return true;
   }
 
-  /** A file that is missing or invalid, as during an edit, changes nothing. */
   private void reloadTopology() {
-    String previousText = topologyText;
-    List<Topology.Node> nodes;
-    try {
-      topologyText = Files.readString(machine.topologyFile());
-      if (topologyText.equals(previousText)) {
-        return;
-      }
-      nodes = listLocalNodes();
-    } catch (IOException _) {
-      return;
-    } catch (ConfigurationException e) {
-      log.accept("keeping the previous topology: " + e.getMessage());
-      return;
-    }
-    children.values().removeIf(child -> !nodes.contains(child.node) && stopNode(child));
+topology.reloadSource();
+List<Topology.Node> nodes = topology.listLocalNodes();
+if (nodes.equals(localNodes)) { return; }
+localNodes = nodes;
+children.values().removeIf(child -> !nodes.contains(child.node) && stopNode(child));
     Map<String, ProcessHandle> running = processes.findProcesses();
     for (Topology.Node node : nodes) {
       children.putIfAbsent(node.name(), new Child(node, running.get(node.name())));
@@ -197,7 +188,7 @@ public final class MachineSupervisor {
     Integer proxyOffset = machine.linkProxyOffset();
     new NodeConfiguration(
             NodeConfiguration.FORMAT_VERSION,
-            machine.topologyFile().toAbsolutePath(),
+            topology.getFile(),
             node.name(),
             directory.getDataDirectory(),
             keys.getTokenPublicKeyFile(),
@@ -226,9 +217,4 @@ public final class MachineSupervisor {
     }
   }
 
-  private List<Topology.Node> listLocalNodes() {
-    return Topology.read(machine.topologyFile()).nodes().stream()
-        .filter(node -> node.host().equals(machine.host()))
-        .toList();
   }
-}

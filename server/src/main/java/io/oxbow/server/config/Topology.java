@@ -1,5 +1,6 @@
 package io.oxbow.server.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static io.oxbow.server.config.ConfigurationFiles.requireField;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -12,13 +13,15 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The topology file: every node and site of the fleet. Running nodes reload it when it changes.
+ * The topology file: the nodes' addresses, and the sites that an admin registers in the catalog. Running nodes reload it when it changes.
  *
+ * @param revision the catalog's revision from which the file was edited; 0 if it states none
  * @param nodes all nodes; those of site {@value #COMMIT_SITE} form the commit group
  * @param sites all sites but {@value #COMMIT_SITE}
  */
-public record Topology(int formatVersion, String clusterId, List<Node> nodes, List<Site> sites) {
-  public static final int FORMAT_VERSION = 1;
+public record Topology(int formatVersion, String clusterId, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long revision, List<Node> nodes, List<Site> sites) {
+  /** Version 1 has no revision. */
+public static final int FORMAT_VERSION = 2;
 
   /** The site of the commit nodes. */
   public static final String COMMIT_SITE = "hq";
@@ -58,9 +61,8 @@ public record Topology(int formatVersion, String clusterId, List<Node> nodes, Li
   }
 
   /**
-   * A site. Nodes take only {@code replicaSet} from here. Subscriptions and write rights are
-   * replicated state, which an admin registers with the commit group from this description.
-   */
+   * A site, as an admin registers it. A node uses {@code replicaSet} only to find its first peers, and follows the catalog once it has one.
+*/
   public record Site(
       String name, String replicaSet, List<String> subscriptions, List<String> writablePartitions) {
     public Site {
@@ -76,7 +78,8 @@ public record Topology(int formatVersion, String clusterId, List<Node> nodes, Li
   }
 
   public Topology {
-    ConfigurationFiles.checkFormatVersion(formatVersion, FORMAT_VERSION);
+    if (formatVersion != 1) { ConfigurationFiles.checkFormatVersion(formatVersion, FORMAT_VERSION); }
+if (revision < 0) { throw new ConfigurationException("revision is " + revision + ", expected at least 0"); }
     checkName(clusterId, "cluster_id");
     nodes = List.copyOf(requireField(nodes, "nodes"));
     sites = List.copyOf(requireField(sites, "sites"));
@@ -84,8 +87,19 @@ public record Topology(int formatVersion, String clusterId, List<Node> nodes, Li
   }
 
   public Topology(String clusterId, List<Node> nodes, List<Site> sites) {
-    this(FORMAT_VERSION, clusterId, nodes, sites);
+    this(FORMAT_VERSION, clusterId, 0, nodes, sites); }
+
+public Topology withRevision(long newRevision) { return new Topology(FORMAT_VERSION, clusterId, newRevision, nodes, sites); }
+
+/** Throws if {@code next} is of another cluster, or states an earlier revision than this one. */
+public void checkSuccessor(Topology next) {
+  if (!next.clusterId.equals(clusterId)) {
+    throw new ConfigurationException("cluster_id changed from " + clusterId + " to " + next.clusterId);
   }
+  if (next.revision != 0 && next.revision < revision) {
+    throw new ConfigurationException("revision went back from " + revision + " to " + next.revision);
+  }
+}
 
   public static Topology read(Path file) {
     return ConfigurationFiles.readJson(file, Topology.class);
@@ -113,7 +127,11 @@ public record Topology(int formatVersion, String clusterId, List<Node> nodes, Li
     return nodes.stream().filter(Node::isCommitNode).toList();
   }
 
-  /** Returns the nodes of all sites of {@code replicaSet}, in file order. */
+  public List<String> listNodeNames(String site) {
+ return nodes.stream().filter(node -> node.site().equals(site)).map(Node::name).toList();
+}
+
+/** Returns the nodes of all sites of {@code replicaSet}, in file order. */
   public List<Node> listReplicaSetNodes(String replicaSet) {
     List<String> siteNames =
         sites.stream()

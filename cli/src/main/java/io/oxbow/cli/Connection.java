@@ -125,18 +125,18 @@ public final class Connection {
   public Topology getTopology() {
     resolveSource();
     return cluster != null ? cluster.getTopology() : Topology.read(getTopologyFile());
-}
+  }
 
-public Path getTopologyFile() {
-resolveSource();
-if (cluster != null) { return cluster.getTopologyFile(); }
-if (topologyFile == null) {
+  public Path getTopologyFile() {
+    resolveSource();
+    if (cluster != null) {
+      return cluster.getTopologyFile();
+    }
+    if (topologyFile == null) {
       throw new CommandException("this command needs --topology or --dir");
     }
     return topologyFile;
   }
-
-  
 
   private String getTarget() {
     return Objects.requireNonNullElse(target, ClusterNames.HEADQUARTERS);

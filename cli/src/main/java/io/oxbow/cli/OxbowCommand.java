@@ -21,9 +21,6 @@ import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.ParseResult;
-import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code oxbow} command. A subcommand fails by returning non-zero or by throwing. */
@@ -90,5 +87,4 @@ public final class OxbowCommand {
     }
     return SUBCOMMANDS;
   }
-
-  }
+}

@@ -123,7 +123,9 @@ record ClusterFiles(Path directory) {
             settings,
             options.getCpuLists(),
             options.getJvmOptions());
-    Topology topology = LocalTopology.createTopology(stored.clusterId(), stored.sites(), basePort).withRevision(stored.revision());
+    Topology topology =
+        LocalTopology.createTopology(stored.clusterId(), stored.sites(), basePort)
+            .withRevision(stored.revision());
     checkTargets(manifest, topology);
     writeConfiguration(manifest, topology, options.areLinksProxied());
     manifest.writeTo(directory);

@@ -1,14 +1,13 @@
 package io.oxbow.cluster;
 
-import io.oxbow.server.config.Topology;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.OxbowException;
-import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.ClusterManifest.Phase;
 import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.cluster.fleet.JvmOptions;
 import io.oxbow.cluster.fleet.Polling;
 import io.oxbow.cluster.fleet.ProcessGroup;
+import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
@@ -18,7 +17,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,14 +99,14 @@ final class ClusterStartup {
   }
 
   private long registerCatalog() throws IOException {
-CatalogAdmin admin = new CatalogAdmin(cluster.createAdminClient());
-Topology topology = cluster.getTopology();
-try {
-admin.commitCalls(CatalogAdmin.createFreightCalls(/* keepPreviousOpen= */ false));
-WriteReply verdict = admin.applyTopology(topology);
-topology.withRevision(CatalogAdmin.getRevision(verdict)).write(files.getTopologyFile());
-return Objects.requireNonNull(verdict.csn());
-} catch (OxbowException e) {
+    CatalogAdmin admin = new CatalogAdmin(cluster.createAdminClient());
+    Topology topology = cluster.getTopology();
+    try {
+      admin.commitCalls(CatalogAdmin.createFreightCalls(/* keepPreviousOpen= */ false));
+      WriteReply verdict = admin.applyTopology(topology);
+      topology.withRevision(CatalogAdmin.getRevision(verdict)).write(files.getTopologyFile());
+      return Objects.requireNonNull(verdict.csn());
+    } catch (OxbowException e) {
       throw new ClusterException("cannot register the sites and procedures: " + e.getMessage(), e);
     }
   }

@@ -121,7 +121,9 @@ public final class LocalCluster implements AutoCloseable {
     return topology;
   }
 
-public Path getTopologyFile() { return files.getTopologyFile(); }
+  public Path getTopologyFile() {
+    return files.getTopologyFile();
+  }
 
   public KeyDirectory getKeys() {
     return files.getKeys();

@@ -76,6 +76,7 @@ public final class CommitNode implements NodeService {
   private final CommitWrites writes;
   private final ChangeReads changes;
   private final AdminCommands adminCommands;
+  private final SealMonitor seals;
 
   /** Opens the member's state, and starts to take part in its group. It blocks on the disk. */
   public CommitNode(
@@ -156,6 +157,8 @@ public final class CommitNode implements NodeService {
     adminCommands = new AdminCommands(environment, disk, pipeline, reads, log);
     new VerdictExpiry(environment, settings.retention(), state, readers, admission).start();
     feed.start(settings.link());
+    seals = new SealMonitor(environment.getMainLoop(), readers, state);
+    seals.scheduleRefresh();
     new CommitIntegrity(state, readiness, readers)
         .startDigests(environment, settings.digest(), nodeName, commitNodeNames);
     CommitRepair.deleteDamagedFilesWhenReady(environment, disk, readiness, readers);
@@ -280,7 +283,8 @@ public final class CommitNode implements NodeService {
             environment.getClock(),
             applied.catalog(),
             admission.getReports(),
-            feed.getSiteFeeds()));
+            feed.getSiteFeeds(),
+            seals));
     return new NodeStatus(readiness.isReady(), admission.isLeader(), applied.csn(), 0, details);
   }
 

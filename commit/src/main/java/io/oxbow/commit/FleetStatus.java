@@ -39,7 +39,11 @@ final class FleetStatus {
   }
 
   static List<Map<String, Object>> describeSites(
-      Clock clock, Catalog catalog, SiteReports reports, Map<String, SiteFeed> feeds) {
+      Clock clock,
+      Catalog catalog,
+      SiteReports reports,
+      Map<String, SiteFeed> feeds,
+      SealMonitor seals) {
     List<Map<String, Object>> sites = new ArrayList<>();
     for (SiteRecord record : catalog.getSites()) {
       Map<String, Object> site = new LinkedHashMap<>();
@@ -57,6 +61,8 @@ final class FleetStatus {
           site.put("snapshot_bytes", feed.snapshotBytes());
         }
       }
+      site.compute(
+          "pending_seal", (_, _) -> seals.describePendingSeal(catalog, record.replicaSet()));
       sites.add(site);
     }
     return sites;

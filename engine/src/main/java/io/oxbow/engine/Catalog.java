@@ -300,6 +300,12 @@ public final class Catalog {
     return sitesByName.get(write.getBuffer(), write.siteStart, write.siteEnd);
   }
 
+  /** Like {@link #getAcceptingSite}, but also returns a site that was retired. */
+  public @Nullable SiteRecord getAcceptingOrRetiredSite(Write write) {
+    SiteRecord site = getAcceptingSite(write);
+    return site != null || records.retiredSites.isEmpty() ? site : getRetiredSite(write.getSite());
+  }
+
   /** Collects {@code _system} records in any order. Owned by one thread. */
   public static final class Builder {
     private final Map<String, SiteRecord> sites = new TreeMap<>();

@@ -101,10 +101,13 @@ final class CutoffRule {
     return "version " + version + " of procedure '" + procedure + "' is closed";
   }
 
-  /** Headquarters acknowledges nothing before its verdict, so a revocation applies there at once. */
-private boolean isRejectedBy(@Nullable Revocation revocation) {
+  /**
+   * Headquarters acknowledges nothing before its verdict, so a revocation applies there at once.
+   */
+  private boolean isRejectedBy(@Nullable Revocation revocation) {
     return revocation != null
-        && (site == null || revocation.cutoffCsn() <= effectiveCsn
+        && (site == null
+            || revocation.cutoffCsn() <= effectiveCsn
             || revocation.sinceMillis() <= write.getAcceptTimeMillis());
   }
 

@@ -31,7 +31,7 @@ public record Seal(
   static final String MARKER_PROCEDURE = "_mark_applied";
 
   /** The seal of a replica set that has logged no marker. */
-public static final Seal INITIAL = new Seal(0, Map.of(), 0, 0);
+  public static final Seal INITIAL = new Seal(0, Map.of(), 0, 0);
 
   /** Returns the seal of {@code replicaSet} in the state of {@code reader}. */
   public static Seal readFrom(RecordReader reader, String replicaSet) {

@@ -27,9 +27,11 @@ public record TopologyChange(Kind kind, String subject, String value) {
   }
 
   /** Returns whether the subject is a site. */
-public boolean isSiteChange() { return kind != Kind.SET_HOST && kind != Kind.REMOVE_HOST; }
+  public boolean isSiteChange() {
+    return kind != Kind.SET_HOST && kind != Kind.REMOVE_HOST;
+  }
 
-@Override
+  @Override
   public String toString() {
     return kind.format.formatted(subject, value);
   }

@@ -172,13 +172,13 @@ class CutoffRuleTest {
   }
 
   @Test
-void revocationAppliesAtHeadquartersAtOnce() throws Exception {
-Write inFlight = store.accept(createCall("reinstate", "{`principal`:`root`}"), ADMIN, "hq");
-store.commitCall("revoke", "{`principal`:`root`}");
-assertRejected(store.commit(inFlight), "forbidden");
-}
+  void revocationAppliesAtHeadquartersAtOnce() throws Exception {
+    Write inFlight = store.accept(createCall("reinstate", "{`principal`:`root`}"), ADMIN, "hq");
+    store.commitCall("revoke", "{`principal`:`root`}");
+    assertRejected(store.commit(inFlight), "forbidden");
+  }
 
-@Test
+  @Test
   void repeatedRevocationNeverRejectsFewerWrites() throws Exception {
     store.commitCall("revoke", "{`principal`:`scanner`}");
     Write late = Write.create(COPY.withCsns(store.csn, 0), SCANNER, "a", 0);

@@ -1,8 +1,7 @@
 package io.oxbow.server;
 
 import io.netty.channel.Channel;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Environment;
 import io.oxbow.server.config.ConfigurationException;
 import io.oxbow.server.config.NodeConfiguration;
@@ -15,7 +14,6 @@ import io.oxbow.server.http.HttpServer;
 import io.oxbow.server.process.NodeMetrics;
 import io.oxbow.server.process.NodeThreads;
 import io.oxbow.server.process.ProcessEnvironment;
-import io.oxbow.server.security.NodeIdentity;
 import io.oxbow.server.security.TlsContexts;
 import io.oxbow.server.security.TokenVerifier;
 import io.oxbow.server.transport.SocketNetwork;
@@ -44,9 +42,6 @@ import org.jspecify.annotations.Nullable;
  * starts and stops it.
  */
 public final class NodeServer {
-  /** A node's certificates are all revoked by revoking this prefix and its name as a principal. */
-  public static final String NODE_PRINCIPAL_PREFIX = "node:";
-
   private static final long RELOAD_INTERVAL_MILLIS = 1000;
   private static final long DRAIN_TIMEOUT_MILLIS = 2000;
   private static final long THREAD_STOP_TIMEOUT_MILLIS = 5000;
@@ -54,7 +49,7 @@ public final class NodeServer {
   private final NodeConfiguration configuration;
   private final ServerSettings settings;
   private final Topology.Node self;
-  private final String clusterId;
+
   private final ReloadingValue<Topology> topology;
   private final ReloadingValue<TokenVerifier> tokenVerifier;
   private final @Nullable ReloadingValue<TlsContexts> tls;
@@ -66,6 +61,7 @@ public final class NodeServer {
   private final NodeThreads threads;
   private volatile @Nullable NodeService service;
   private @Nullable HttpServer httpServer;
+  private volatile Topology lastTopology;
 
   /** Creates a node's role. It is called on the main loop. */
   public interface RoleFactory {
@@ -89,7 +85,7 @@ public final class NodeServer {
     this.settings = settings;
     Topology initialTopology = Topology.read(configuration.topology());
     self = initialTopology.getNode(configuration.node());
-    clusterId = initialTopology.clusterId();
+    lastTopology = initialTopology;
     topology = new ReloadingValue<>(List.of(configuration.topology()), this::readTopology);
     tokenVerifier =
         new ReloadingValue<>(
@@ -132,11 +128,11 @@ public final class NodeServer {
    * sends clients to another node at once.
    */
   public void start(RoleFactory roleFactory) {
-    boolean hasClusterLabel = DirectoryLabel.CLUSTER.checkOwner(disk, clusterId);
+    boolean hasClusterLabel = DirectoryLabel.CLUSTER.checkOwner(disk, lastTopology.clusterId());
     SocketNetwork network =
         new SocketNetwork(
             new SocketNetwork.Options(
-                self, topology, tls, proxyAddress, this::isRevoked, settings.transport()),
+                self, topology, tls, proxyAddress, this::getCatalog, settings.transport()),
             threads,
             metrics);
     Environment environment = new ProcessEnvironment(threads, network, metrics);
@@ -144,7 +140,7 @@ public final class NodeServer {
         callOnMainLoop(() -> roleFactory.createRole(environment, disk, self, topology));
     // Only now, because a directory that the role refuses must keep its owner.
     if (!hasClusterLabel) {
-      DirectoryLabel.CLUSTER.writeOwner(disk, clusterId);
+      DirectoryLabel.CLUSTER.writeOwner(disk, lastTopology.clusterId());
     }
     service = role.service();
     registerGauges(role.service());
@@ -187,10 +183,8 @@ public final class NodeServer {
 
   private Topology readTopology() {
     Topology loaded = Topology.read(configuration.topology());
-    if (!loaded.clusterId().equals(clusterId)) {
-      throw new ConfigurationException(
-          "cluster_id changed from " + clusterId + " to " + loaded.clusterId());
-    }
+    lastTopology.checkSuccessor(loaded);
+    lastTopology = loaded;
     return loaded;
   }
 
@@ -207,12 +201,9 @@ public final class NodeServer {
     threads.getMainLoop().schedule(RELOAD_INTERVAL_MILLIS, () -> worker.execute(reloadFiles));
   }
 
-  private boolean isRevoked(NodeIdentity peer) {
+  private Catalog getCatalog() {
     NodeService current = service;
-    Caller caller =
-        new Caller(
-            NODE_PRINCIPAL_PREFIX + peer.name(), peer.credentialId(), Role.SCANNER, peer.site());
-    return current != null && current.getCatalog().isRevoked(caller);
+    return current == null ? Catalog.EMPTY : current.getCatalog();
   }
 
   private void registerGauges(NodeService started) {

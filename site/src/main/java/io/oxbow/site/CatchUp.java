@@ -30,7 +30,7 @@ final class CatchUp {
 
   private final Disk disk;
   private final Replica replica;
-  private final List<PeerState> peers;
+  private final List<PeerState> sitePeers;
   private final PeerLinks peerLinks;
   private final Durability durability;
   private State state;
@@ -41,13 +41,13 @@ final class CatchUp {
   CatchUp(
       Disk disk,
       Replica replica,
-      List<PeerState> peers,
+      List<PeerState> sitePeers,
       PeerLinks peerLinks,
       Durability durability,
       SiteSettings settings) {
     this.disk = disk;
     this.replica = replica;
-    this.peers = peers;
+    this.sitePeers = sitePeers;
     this.peerLinks = peerLinks;
     this.durability = durability;
     remainingDiscoveryMillis = 2 * settings.siteFailureTimeoutMillis();
@@ -89,7 +89,7 @@ final class CatchUp {
     if (isComplete() || !replica.hasState() || !replica.isRecovered()) {
       return;
     }
-    List<PeerState> sitePeers = peers.stream().filter(PeerState::isSameSite).toList();
+
     List<PeerState> sources = new ArrayList<>();
     for (PeerState peer : sitePeers) {
       if (peerLinks.isCaughtUpFrom(peer)) {

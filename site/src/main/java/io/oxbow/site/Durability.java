@@ -37,9 +37,9 @@ final class Durability {
 
   private long releasedCount;
 
-  Durability(Replica replica, List<PeerState> peers, Clock clock, long timeoutMillis) {
+  Durability(Replica replica, List<PeerState> sitePeers, Clock clock, long timeoutMillis) {
     this.replica = replica;
-    this.sitePeers = peers.stream().filter(PeerState::isSameSite).toList();
+    this.sitePeers = sitePeers;
     this.clock = clock;
     this.timeoutMillis = timeoutMillis;
   }

@@ -31,6 +31,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   /** The frames, already received from peers, that the feed may have yet to repeat. */
   private static final long MAX_REDUNDANT_BYTES = 512 << 10;
 
+  private final Membership membership;
   private final Replica replica;
   private final SnapshotHandoff handoff;
   private final ReconnectingLink connection;
@@ -56,15 +57,15 @@ final class FeedSubscriber implements MessageLink.Handler {
       Environment environment,
       Disk disk,
       SiteIdentity identity,
-      Replica replica,
-      SnapshotHandoff handoff,
+      Uplink.Parts parts,
       UplinkDiagnosis diagnosis,
       Runnable onEvent) {
     this.identity = identity;
     this.generations = new GenerationRegister(disk);
     this.diagnosis = diagnosis;
-    this.replica = replica;
-    this.handoff = handoff;
+    this.replica = parts.replica();
+    this.handoff = parts.handoff();
+    this.membership = parts.membership();
     this.onEvent = onEvent;
     pacer = new FramePacer(environment, onEvent);
     connection =
@@ -164,6 +165,11 @@ final class FeedSubscriber implements MessageLink.Handler {
 
   @Override
   public void onMessage(MessageLink link, Envelope message) {
+    if (message.hasSiteRetired()) {
+      membership.markRetired();
+      onEvent.run();
+      return;
+    }
     if (message.hasGenerationClaim()) {
       answerClaim(link, message.getGenerationClaim());
       return;
@@ -206,7 +212,7 @@ final class FeedSubscriber implements MessageLink.Handler {
                 GenerationReport.newBuilder()
                     .setRecorded(
                         generations.recordClaim(claim, replica.getCommitLog().getPosition()))
-                    .setReplicaSetNodeCount(identity.peers().size() + 1)));
+                    .setReplicaSetNodeCount(membership.getPeers().size() + 1)));
   }
 
   private String describeFailure(MessageLink link) {

@@ -14,15 +14,19 @@ import org.jspecify.annotations.Nullable;
  * sorts first connects. Owned by the main loop.
  */
 final class PeerLinks implements MessageLink.Handler {
+  private final Environment environment;
+  private final String nodeName;
   private final Replica replica;
   private final SnapshotHandoff handoff;
   private final SiteSettings settings;
   private final Runnable onEvent;
   private final Map<String, PeerState> peers = new LinkedHashMap<>();
   private final Map<String, AntiEntropySession> sessions = new LinkedHashMap<>();
+  private final Map<String, ReconnectingLink> connections = new LinkedHashMap<>();
 
   PeerLinks(
-      List<PeerState> peerStates,
+      Environment environment,
+      String nodeName,
       Replica replica,
       SnapshotHandoff handoff,
       SiteSettings settings,
@@ -31,21 +35,46 @@ final class PeerLinks implements MessageLink.Handler {
     this.handoff = handoff;
     this.settings = settings;
     this.onEvent = onEvent;
-    peerStates.forEach(peer -> peers.put(peer.getIdentity().name(), peer));
+    this.environment = environment;
+    this.nodeName = nodeName;
   }
 
-  void start(Environment environment, String nodeName) {
+  void start() {
     MessageLink.listen(
         environment,
         environment.getMainLoop(),
         MessageLink.Timeouts.DEFAULT,
         Channel.PEER,
         _ -> this);
-    for (String name : peers.keySet()) {
-      if (nodeName.compareTo(name) < 0) {
-        new ReconnectingLink(environment, Channel.PEER, () -> List.of(name), 0, this)
-            .setEnabled(true);
+  }
+
+  /** Closes the links of former peers, and connects to new ones. */
+  void setPeers(List<PeerState> peerStates) {
+    for (PeerState former : List.copyOf(peers.values())) {
+      if (!peerStates.contains(former)) {
+        removePeer(former.getIdentity().name());
       }
+    }
+    for (PeerState peer : peerStates) {
+      String name = peer.getIdentity().name();
+      if (peers.put(name, peer) == null && nodeName.compareTo(name) < 0) {
+        ReconnectingLink connection =
+            new ReconnectingLink(environment, Channel.PEER, () -> List.of(name), 0, this);
+        connections.put(name, connection);
+        connection.setEnabled(true);
+      }
+    }
+  }
+
+  private void removePeer(String name) {
+    peers.remove(name);
+    ReconnectingLink connection = connections.remove(name);
+    if (connection != null) {
+      connection.setEnabled(false);
+    }
+    AntiEntropySession session = sessions.remove(name);
+    if (session != null) {
+      session.getLink().close();
     }
   }
 

@@ -34,6 +34,8 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
   private final SiteStorage storage;
   private final FrameApplier applier;
   private final Replica replica;
+  private final Membership membership;
+  private final SealMarkers markers;
   private final List<PeerState> peers;
   private final Durability durability;
   private final ViewScheduler scheduler;
@@ -108,15 +110,18 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             environment.getRandom().nextLong(), parts, settings.siteRebaseWrites(), waiters);
     publishedHistoryId = prefix.getPosition().getHistoryId();
     watchdog = new DiskWatchdog(storage, replica);
-    peers =
-        identity.peers().stream()
-            .map(peer -> new PeerState(peer, peer.site().equals(identity.siteName())))
-            .toList();
-    durability = new Durability(replica, peers, clock, settings.siteAcknowledgeTimeoutMillis());
+    membership = new Membership(disk, identity);
+    peers = membership.getPeers();
+    markers = new SealMarkers(replica, identity, clock);
+    durability =
+        new Durability(
+            replica, membership.getSitePeers(), clock, settings.siteAcknowledgeTimeoutMillis());
     watchers.setDurability(durability);
     scheduler = new ViewScheduler(environment, replica, applier, durability, settings, this);
     handoff = new SnapshotHandoff(environment, disk, storage, parts, storeLoop, settings, this);
-    peerLinks = new PeerLinks(peers, replica, handoff, settings, this::requestRound);
+    peerLinks =
+        new PeerLinks(
+            environment, identity.nodeName(), replica, handoff, settings, this::requestRound);
     peerPacer =
         new PeerPacer(
             environment,
@@ -125,13 +130,14 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             tail,
             settings.siteHedgeDelayMillis(),
             this::requestRound);
-    catchUp = new CatchUp(disk, replica, peers, peerLinks, durability, settings);
+    catchUp =
+        new CatchUp(disk, replica, membership.getSitePeers(), peerLinks, durability, settings);
     uplink =
         new Uplink(
             environment,
             disk,
             identity,
-            new Uplink.Parts(peers, peerLinks, replica, handoff, watchdog),
+            new Uplink.Parts(membership, peerLinks, replica, handoff, watchdog),
             settings,
             this::requestRound);
     queries = new CommitQueries(environment, identity, uplink::isSiteConnected);
@@ -141,7 +147,8 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             identity.nodeName(), this::readState, view -> view.getPosition().getPartitionsList());
     new DigestAuditor(environment, settings.digest(), subject, identity.commitNodeNames())
         .scheduleComparison();
-    peerLinks.start(environment, identity.nodeName());
+    peerLinks.start();
+    followCatalog();
     mainLoop.execute(this::handleTick);
   }
 
@@ -176,6 +183,10 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
 
   /** Returns why the node serves no clients, or null if it is ready. */
   @Nullable String findNotReadyReason() {
+    String exclusion = membership.findExclusion();
+    if (exclusion != null) {
+      return exclusion;
+    }
     if (!catchUp.isComplete()) {
       return catchUp.describeWait();
     }
@@ -278,6 +289,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
 
   private void runRound() {
     roundQueued = false;
+    followCatalog();
     restartLinksAfterHistoryChange();
     // Syncs and messages come first, so that they overlap with the work on the view.
     durability.releaseWaiters();
@@ -300,6 +312,13 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     scheduler.advanceView();
   }
 
+  /** Uses the latest catalog, so that no state is offered to a node which that state excludes. */
+  private void followCatalog() {
+    if (membership.followCatalog(applier.getLatestPrefix())) {
+      peerLinks.setPeers(peers);
+    }
+  }
+
   private void handleTick() {
     long tickMillis = Math.ceilDiv(settings.siteFailureTimeoutMillis(), TICKS_PER_FAILURE_TIMEOUT);
     catchUp.handleTick(tickMillis);
@@ -309,6 +328,9 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     peerLinks.handleTick(tickMillis);
     uplink.handleTick(tickMillis);
     queries.handleTick(tickMillis);
+    if (isReady() && salvage.getPendingLogCount() == 0) {
+      markers.logMarkerIfNeeded();
+    }
     millisSinceMaintenance += tickMillis;
     if (millisSinceMaintenance >= MAINTENANCE_INTERVAL_MILLIS) {
       millisSinceMaintenance = 0;

@@ -98,7 +98,9 @@ final class Replica implements AutoCloseable {
   /** Returns whether frames that continue one position also continue the other. */
   static boolean isSameLineage(Position first, Position second) {
     return first.getHistoryId() == second.getHistoryId()
-        && first.getSubscriptionVersion() == second.getSubscriptionVersion();
+        && (first.getSubscriptionVersion() == second.getSubscriptionVersion()
+            // Release 0.1.0 gave each site of a replica set a version of its own.
+            || first.getPartitionsList().equals(second.getPartitionsList()));
   }
 
   long getOriginId() {

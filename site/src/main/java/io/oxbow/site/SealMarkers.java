@@ -18,6 +18,9 @@ final class SealMarkers {
   private final Caller caller;
   private final SessionKey sessionKey;
 
+  /** The last catalog whose changes were all sealed, which spares a read at each tick. */
+  private Catalog sealedCatalog = Catalog.EMPTY;
+
   SealMarkers(Replica replica, SiteIdentity identity, Clock clock) {
     this.replica = replica;
     this.identity = identity;
@@ -33,12 +36,13 @@ final class SealMarkers {
     CommittedPrefix prefix = replica.getPrefix();
     Catalog catalog = prefix.getCatalog();
     SiteRecord site = catalog.getSite(identity.siteName());
-    if (site == null
-        || catalog.getRequestedSealCsn(site.replicaSet()) == 0
-        || catalog.isRevoked(caller)) {
+    if (site == null || catalog.equals(sealedCatalog) || catalog.isRevoked(caller)) {
       return;
     }
     Seal seal = Seal.readFrom(prefix, site.replicaSet());
+    if (catalog.getRequestedSealCsn(site.replicaSet()) <= seal.sealedCsn()) {
+      sealedCatalog = catalog;
+    }
     if (!seal.needsMarker(catalog, site.replicaSet(), identity.nodeName())) {
       return;
     }

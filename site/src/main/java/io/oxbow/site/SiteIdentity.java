@@ -6,7 +6,8 @@ import java.util.function.Supplier;
 /**
  * A site node's name and the nodes that it talks to.
  *
- * @param peers the other nodes of its replica set, in its own site and in peer sites
+ * @param peers the other nodes of its replica set according to the topology file, which {@link
+ *     Membership} uses only where the catalog names none
  * @param commitNodeNames the current members of the commit group
  */
 public record SiteIdentity(

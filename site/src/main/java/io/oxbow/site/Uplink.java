@@ -21,6 +21,7 @@ final class Uplink {
 
   private final String nodeName;
   private final List<PeerState> peers;
+  private final Membership membership;
   private final Replica replica;
   private final SnapshotHandoff handoff;
   private final PeerLinks peerLinks;
@@ -33,7 +34,7 @@ final class Uplink {
 
   /** The parts of the node whose state decides whether its uplink works. */
   record Parts(
-      List<PeerState> peers,
+      Membership membership,
       PeerLinks peerLinks,
       Replica replica,
       SnapshotHandoff handoff,
@@ -47,13 +48,14 @@ final class Uplink {
       SiteSettings settings,
       Runnable onEvent) {
     this.nodeName = identity.nodeName();
-    this.peers = parts.peers().stream().filter(PeerState::isSameSite).toList();
+    this.peers = parts.membership().getSitePeers();
+    this.membership = parts.membership();
     this.replica = parts.replica();
     this.handoff = parts.handoff();
     this.peerLinks = parts.peerLinks();
     this.watchdog = parts.watchdog();
     diagnosis = new UplinkDiagnosis(identity.commitNodeNames());
-    feed = new FeedSubscriber(environment, disk, identity, replica, handoff, diagnosis, onEvent);
+    feed = new FeedSubscriber(environment, disk, identity, parts, diagnosis, onEvent);
     uploader = new Uploader(environment, identity, replica, settings, onEvent);
   }
 
@@ -114,7 +116,7 @@ final class Uplink {
 
   /** Opens or closes the links as the peers' state requires, and sends what is due. */
   void exchange() {
-    boolean enabled = shouldConnect();
+    boolean enabled = !membership.isRetired() && shouldConnect();
     feed.setEnabled(enabled);
     uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
     feed.sendRequests();

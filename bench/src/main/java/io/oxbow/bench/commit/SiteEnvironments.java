@@ -2,6 +2,7 @@ package io.oxbow.bench.commit;
 
 import io.oxbow.bench.load.LoadException;
 import io.oxbow.cluster.fleet.KeyDirectory;
+import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Environment;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.config.Topology;
@@ -42,7 +43,7 @@ final class SiteEnvironments {
             group::topology,
             tls == null ? null : () -> tls,
             null,
-            _ -> false,
+            () -> Catalog.EMPTY,
             ServerSettings.DEFAULTS.transport());
     return new ProcessEnvironment(shared, new SocketNetwork(options, shared, metrics), metrics);
   }

@@ -1,9 +1,9 @@
 package io.oxbow.cli.admin;
 
-import io.oxbow.client.View;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
+import io.oxbow.client.View;
 import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;

@@ -1,8 +1,7 @@
 package io.oxbow.cli.admin;
 
-import io.oxbow.api.ApiJson;
-import io.oxbow.engine.SiteRecord;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.ApiJson;
 import io.oxbow.api.StatusReply;
 import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
@@ -10,32 +9,34 @@ import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.OxbowException;
-import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
 import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.cluster.fleet.Polling;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.SiteRecord;
 import io.oxbow.server.config.Topology;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code oxbow admin retire-site}. */
-@Command(name = "retire-site", description = "Removes a site permanently, once none of its nodes holds a tentative write.")
+@Command(
+    name = "retire-site",
+    description = "Removes a site permanently, once none of its nodes holds a tentative write.")
 final class RetireSiteCommand implements Runnable {
   private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(30);
 
   @Parameters(paramLabel = "SITE", description = "It must still be in the topology file.")
   private String siteName;
 
-  @Option(names = "--discard-tentative-writes", description = "Does not ask the site's nodes. For a site that was destroyed.")
+  @Option(
+      names = "--discard-tentative-writes",
+      description = "Does not ask the site's nodes. For a site that was destroyed.")
   private boolean discardTentativeWrites;
 
   @Mixin private Connection connection;
@@ -52,22 +53,33 @@ final class RetireSiteCommand implements Runnable {
     }
     if (!discardTentativeWrites) {
       Topology topology = connection.getTopology();
-      List<String> nodeNames = site.nodes().isEmpty() ? topology.listNodeNames(siteName) : site.nodes();
+      List<String> nodeNames =
+          site.nodes().isEmpty() ? topology.listNodeNames(siteName) : site.nodes();
       if (nodeNames.isEmpty()) {
-        throw new CommandException("the topology has no node of " + siteName + ", so its tail cannot be checked");
+        throw new CommandException(
+            "the topology has no node of " + siteName + ", so its tail cannot be checked");
       }
       nodeNames.forEach(this::checkDrained);
       // Once its set is sealed past this change, the site holds no write and can acknowledge none.
-      Topology.Site readOnly = new Topology.Site(siteName, site.replicaSet(), site.subscriptions().getNames(), List.of());
-      WriteReply verdict = admin.commitCall("put_site", CatalogAdmin.describeSite(readOnly, nodeNames));
+      Topology.Site readOnly =
+          new Topology.Site(
+              siteName, site.replicaSet(), site.subscriptions().getNames(), List.of());
+      WriteReply verdict =
+          admin.commitCall("put_site", CatalogAdmin.describeSite(readOnly, nodeNames));
       long revision = CatalogAdmin.getRevision(verdict);
-      if (topology.revision() == catalog.getTopologyRevision() && revision == topology.revision() + 1) {
-        ApplyTopologyCommand.writeRevision(connection.getTopologyFile(), topology, revision, output);
+      if (topology.revision() == catalog.getTopologyRevision()
+          && revision == topology.revision() + 1) {
+        ApplyTopologyCommand.writeRevision(
+            connection.getTopologyFile(), topology, revision, output);
       }
       waitForSeal(client, Objects.requireNonNull(verdict.csn()));
     }
     admin.commitCall("remove_site", Map.of("site", siteName));
-    output.printResult("Retired " + siteName + ". Now remove it and its nodes from the topology file, and apply that.", Map.of("retired", siteName));
+    output.printResult(
+        "Retired "
+            + siteName
+            + ". Now remove it and its nodes from the topology file, and apply that.",
+        Map.of("retired", siteName));
   }
 
   private void checkDrained(String nodeName) {
@@ -81,25 +93,38 @@ final class RetireSiteCommand implements Runnable {
       throw new CommandException(nodeName + " is not ready, so its tail is unknown");
     }
     if (status.tentativeCount() > 0) {
-      throw new CommandException("%s holds %d tentative writes; stop the site's scanners and let them commit first".formatted(nodeName, status.tentativeCount()));
+      throw new CommandException(
+          "%s holds %d tentative writes; stop the site's scanners and let them commit first"
+              .formatted(nodeName, status.tentativeCount()));
     }
   }
 
   private void waitForSeal(OxbowClient client, long csn) {
-    boolean isSealed = Polling.waitUntil(SEAL_TIMEOUT, () -> {
-      StatusReply status = client.getStatus();
-      return status.csn() >= csn && findPendingSeal(status).isMissingNode();
-    });
+    boolean isSealed =
+        Polling.waitUntil(
+            SEAL_TIMEOUT,
+            () -> {
+              StatusReply status = client.getStatus();
+              return status.csn() >= csn && findPendingSeal(status).isMissingNode();
+            });
     if (!isSealed) {
-      throw new CommandException("%s is now read-only, but its replica set is not sealed: %s; repeat this command, or restore its rights with `oxbow admin apply-topology`".formatted(siteName, findPendingSeal(client.getStatus())));
+      throw new CommandException(
+          "%s is now read-only, but its replica set is not sealed: %s; repeat this command, or restore its rights with `oxbow admin apply-topology`"
+              .formatted(siteName, findPendingSeal(client.getStatus())));
     }
   }
 
   private JsonNode findPendingSeal(StatusReply status) {
-    return ApiJson.MAPPER.valueToTree(status.details()).path("sites").valueStream()
+    return ApiJson.MAPPER
+        .valueToTree(status.details())
+        .path("sites")
+        .valueStream()
         .filter(site -> site.path("name").asText().equals(siteName))
         .findFirst()
-        .orElseThrow(() -> new CommandException("the status of " + status.name() + " does not list site " + siteName))
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    "the status of " + status.name() + " does not list site " + siteName))
         .path("pending_seal");
   }
 }

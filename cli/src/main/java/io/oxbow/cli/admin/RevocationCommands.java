@@ -1,15 +1,13 @@
 package io.oxbow.cli.admin;
 
-import java.time.OffsetDateTime;
-import java.util.HashMap;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
-import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.fleet.CatalogAdmin;
-import java.util.List;
+import java.time.OffsetDateTime;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,8 +28,9 @@ final class RevocationCommands {
     @Mixin private Connection connection;
     @Mixin private Output output;
 
-    void commitChange(String procedure, Map<String, Object> options, String pastTense, String consequence) {
-Map<String, Object> arguments = new HashMap<>(options);
+    void commitChange(
+        String procedure, Map<String, Object> options, String pastTense, String consequence) {
+      Map<String, Object> arguments = new HashMap<>(options);
       if (credentialId != null && principal == null) {
         arguments.put("credential_id", credentialId);
       } else if (principal != null && credentialId == null) {
@@ -40,10 +39,13 @@ Map<String, Object> arguments = new HashMap<>(options);
         throw new CommandException("name either --credential-id or --principal");
       }
       WriteReply verdict =
-          new CatalogAdmin(connection.createClient())
-              .commitCall(procedure, arguments);
+          new CatalogAdmin(connection.createClient()).commitCall(procedure, arguments);
       output.printResult(
-          pastTense + " at CSN " + verdict.csn() + ". A site learns of it when its link is up." + consequence,
+          pastTense
+              + " at CSN "
+              + verdict.csn()
+              + ". A site learns of it when its link is up."
+              + consequence,
           ApiJson.MAPPER.valueToTree(verdict));
     }
   }
@@ -52,22 +54,32 @@ Map<String, Object> arguments = new HashMap<>(options);
   static final class Revoke implements Runnable {
     @Mixin private Subject subject;
 
-    @Option(names = "--since", paramLabel = "TIME", description = "Also rejects pending writes accepted from TIME, as in 2027-03-01T09:00:00Z.")
-private @Nullable OffsetDateTime since;
+    @Option(
+        names = "--since",
+        paramLabel = "TIME",
+        description = "Also rejects pending writes accepted from TIME, as in 2027-03-01T09:00:00Z.")
+    private @Nullable OffsetDateTime since;
 
-@Option(names = "--all-pending-writes", description = "Rejects every write that has no verdict yet.")
-private boolean rejectsAllPendingWrites;
+    @Option(
+        names = "--all-pending-writes",
+        description = "Rejects every write that has no verdict yet.")
+    private boolean rejectsAllPendingWrites;
 
-@Override public void run() {
-Map<String, Object> options = new HashMap<>();
-options.put("all_pending_writes", rejectsAllPendingWrites);
-String consequence = " Writes that it accepted until then run, and are listed as exceptions.";
-if (since != null) {
-  options.put("since", since.toInstant().toString());
-  consequence = " Pending writes accepted from " + since.toInstant() + " are rejected.";
-}
-subject.commitChange("revoke", options, "Revoked", rejectsAllPendingWrites ? " All pending writes are rejected." : consequence);
-}
+    @Override
+    public void run() {
+      Map<String, Object> options = new HashMap<>();
+      options.put("all_pending_writes", rejectsAllPendingWrites);
+      String consequence = " Writes that it accepted until then run, and are listed as exceptions.";
+      if (since != null) {
+        options.put("since", since.toInstant().toString());
+        consequence = " Pending writes accepted from " + since.toInstant() + " are rejected.";
+      }
+      subject.commitChange(
+          "revoke",
+          options,
+          "Revoked",
+          rejectsAllPendingWrites ? " All pending writes are rejected." : consequence);
+    }
   }
 
   @Command(name = "reinstate", description = "Ends a revocation.")

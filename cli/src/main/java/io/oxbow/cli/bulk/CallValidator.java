@@ -1,20 +1,18 @@
 package io.oxbow.cli.bulk;
 
-import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.cli.CommandException;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
+import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ProcedureRecord;
-import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.procedure.ParameterList;
 import io.oxbow.engine.value.ValueNode;
-import io.oxbow.engine.value.Values;
 
 /**
  * Checks calls before they are sent, with a commit node's own validator and a copy of its catalog.
@@ -28,7 +26,7 @@ final class CallValidator {
 
   CallValidator(OxbowClient client) {
     catalog = new CatalogAdmin(client).readCatalog(View.LATEST);
-}
+  }
 
   ParameterList getParameters(String procedure) {
     ProcedureRecord record = catalog.getProcedure(procedure, WriteRequest.LATEST_VERSION);

@@ -1,8 +1,5 @@
 package io.oxbow.cli.data;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.stream.IntStream;
-import io.oxbow.engine.ProcedureRecord;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.RecordReply;
 import io.oxbow.api.WriteReply;
@@ -15,6 +12,7 @@ import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
 import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ProcedureRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,8 +20,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -39,8 +37,8 @@ import picocli.CommandLine.Parameters;
       ProcedureCommand.Register.class,
       ProcedureCommand.ListAll.class,
       ProcedureCommand.Show.class,
-ProcedureCommand.Open.class,
-ProcedureCommand.Close.class
+      ProcedureCommand.Open.class,
+      ProcedureCommand.Close.class
     })
 public final class ProcedureCommand {
   private record Version(String name, int version, JsonNode value) {}
@@ -53,8 +51,10 @@ public final class ProcedureCommand {
     @Option(names = "--freight", description = "Registers the freight procedures.")
     private boolean freight;
 
-@Option(names = "--keep-previous-open", description = "Lets clients go on pinning each version that this one supersedes.")
-private boolean keepPreviousOpen;
+    @Option(
+        names = "--keep-previous-open",
+        description = "Lets clients go on pinning each version that this one supersedes.")
+    private boolean keepPreviousOpen;
 
     @Mixin private Connection connection;
     @Mixin private Output output;
@@ -92,14 +92,20 @@ private boolean keepPreviousOpen;
     @Override
     public void run() {
       Catalog catalog = new CatalogAdmin(connection.createClient()).readCatalog(View.COMMITTED);
-TextTable table = new TextTable("PROCEDURE", "VERSION", "OPEN");
-List<Map<String, ?>> results = new ArrayList<>();
-for (ProcedureRecord latest : catalog.getLatestProcedures()) {
-  List<Integer> openVersions = IntStream.rangeClosed(1, latest.version()).filter(version -> catalog.isVersionOpen(latest.name(), version)).boxed().toList();
-  table.addRow(latest.name(), latest.version(), openVersions);
-  results.add(Map.of("name", latest.name(), "version", latest.version(), "open_versions", openVersions));
-}
-output.printResult(table, Map.of("procedures", results));
+      TextTable table = new TextTable("PROCEDURE", "VERSION", "OPEN");
+      List<Map<String, ?>> results = new ArrayList<>();
+      for (ProcedureRecord latest : catalog.getLatestProcedures()) {
+        List<Integer> openVersions =
+            IntStream.rangeClosed(1, latest.version())
+                .filter(version -> catalog.isVersionOpen(latest.name(), version))
+                .boxed()
+                .toList();
+        table.addRow(latest.name(), latest.version(), openVersions);
+        results.add(
+            Map.of(
+                "name", latest.name(), "version", latest.version(), "open_versions", openVersions));
+      }
+      output.printResult(table, Map.of("procedures", results));
     }
   }
 
@@ -133,36 +139,45 @@ output.printResult(table, Map.of("procedures", results));
   }
 
   static final class VersionChange {
-@Parameters(index = "0", paramLabel = "NAME", description = "The procedure.")
-private String name;
+    @Parameters(index = "0", paramLabel = "NAME", description = "The procedure.")
+    private String name;
 
-@Parameters(index = "1", paramLabel = "VERSION", description = "A superseded version.")
-private int version;
+    @Parameters(index = "1", paramLabel = "VERSION", description = "A superseded version.")
+    private int version;
 
-@Mixin private Connection connection;
-@Mixin private Output output;
+    @Mixin private Connection connection;
+    @Mixin private Output output;
 
-void commitChange(String procedure, String state) {
-  new CatalogAdmin(connection.createClient()).commitCall(procedure, Map.of("name", name, "version", version));
-  output.printResult("Version %d of %s is %s.".formatted(version, name, state), Map.of("name", name, "version", version, "state", state));
-}
-}
+    void commitChange(String procedure, String state) {
+      new CatalogAdmin(connection.createClient())
+          .commitCall(procedure, Map.of("name", name, "version", version));
+      output.printResult(
+          "Version %d of %s is %s.".formatted(version, name, state),
+          Map.of("name", name, "version", version, "state", state));
+    }
+  }
 
-@Command(name = "open", description = "Lets clients pin a superseded version.")
-static final class Open implements Runnable {
-@Mixin private VersionChange change;
+  @Command(name = "open", description = "Lets clients pin a superseded version.")
+  static final class Open implements Runnable {
+    @Mixin private VersionChange change;
 
-@Override public void run() { change.commitChange("open_procedure_version", "open"); }
-}
+    @Override
+    public void run() {
+      change.commitChange("open_procedure_version", "open");
+    }
+  }
 
-@Command(name = "close", description = "Makes nodes refuse new writes for a superseded version.")
-static final class Close implements Runnable {
-@Mixin private VersionChange change;
+  @Command(name = "close", description = "Makes nodes refuse new writes for a superseded version.")
+  static final class Close implements Runnable {
+    @Mixin private VersionChange change;
 
-@Override public void run() { change.commitChange("close_procedure_version", "closed"); }
-}
+    @Override
+    public void run() {
+      change.commitChange("close_procedure_version", "closed");
+    }
+  }
 
-private static List<Version> listVersions(Connection connection, String prefix) {
+  private static List<Version> listVersions(Connection connection, String prefix) {
     return connection
         .createClient()
         .scanRecords(Catalog.SYSTEM_PARTITION, "procedure/" + prefix, View.COMMITTED)

@@ -1,7 +1,5 @@
 package io.oxbow.cluster.fleet;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import io.oxbow.server.config.ConfigurationException;
 import io.oxbow.server.config.ConfigurationFiles;
 import io.oxbow.server.config.Topology;
@@ -9,11 +7,13 @@ import io.oxbow.site.Membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The copy of the topology file that a machine's nodes read. A truncated file leaves it unchanged,
@@ -29,7 +29,7 @@ final class AcceptedTopology {
   private final Consumer<String> log;
   private Topology accepted;
   private byte @Nullable [] sourceBytes;
-private String lastProblem = "";
+  private String lastProblem = "";
   private List<Topology.Node> retiredNodes = List.of();
 
   /** Starts from the machine's copy, or from {@code sourceFile} if it has none. */
@@ -54,7 +54,9 @@ private String lastProblem = "";
     try {
       byte[] bytes = ConfigurationFiles.readBytes(sourceFile);
       List<Topology.Node> retired = listLocalNodes().stream().filter(this::isRetired).toList();
-      if (!Arrays.equals(bytes, sourceBytes) || !retired.equals(retiredNodes) || !Files.exists(getFile())) {
+      if (!Arrays.equals(bytes, sourceBytes)
+          || !retired.equals(retiredNodes)
+          || !Files.exists(getFile())) {
         sourceBytes = bytes;
         retiredNodes = retired;
         Topology merged = mergeSource(Topology.read(sourceFile));
@@ -104,7 +106,8 @@ private String lastProblem = "";
           "keeping the entries of %s: removing or moving a node needs a revision above %d, which `oxbow admin apply-topology` writes to the file"
               .formatted(keptNames, accepted.revision()));
     }
-    return new Topology(accepted.clusterId(), List.copyOf(nodes.values()), List.copyOf(sites.values()))
+    return new Topology(
+            accepted.clusterId(), List.copyOf(nodes.values()), List.copyOf(sites.values()))
         .withRevision(accepted.revision());
   }
 

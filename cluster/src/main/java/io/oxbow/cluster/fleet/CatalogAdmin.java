@@ -1,9 +1,5 @@
 package io.oxbow.cluster.fleet;
 
-import java.util.stream.Collectors;
-import io.oxbow.client.View;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Catalog;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.BatchReply;
@@ -12,7 +8,10 @@ import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
+import io.oxbow.client.View;
 import io.oxbow.cluster.ClusterException;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.server.config.Topology;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** Changes the catalog by an admin's writes, and waits until they have committed. */
 public final class CatalogAdmin {
@@ -50,50 +50,69 @@ public final class CatalogAdmin {
     return calls;
   }
 
-  public static ProcedureCall createRegistrationCall(JsonNode definition, boolean keepPreviousOpen) {
-return ProcedureCall.of("register_procedure", Map.of("definition", definition, "keep_previous_open", keepPreviousOpen));
-}
+  public static ProcedureCall createRegistrationCall(
+      JsonNode definition, boolean keepPreviousOpen) {
+    return ProcedureCall.of(
+        "register_procedure",
+        Map.of("definition", definition, "keep_previous_open", keepPreviousOpen));
+  }
 
-/** Returns the arguments of {@code apply_topology}. */
-public static Map<String, Object> describeTopology(Topology topology) {
-  return Map.of("revision", topology.revision(),
-    "hosts", topology.nodes().stream().collect(Collectors.toMap(Topology.Node::name, Topology.Node::host)),
-    "sites", topology.sites().stream().map(site -> describeSite(site, topology.listNodeNames(site.name()))).toList());
-}
+  /** Returns the arguments of {@code apply_topology}. */
+  public static Map<String, Object> describeTopology(Topology topology) {
+    return Map.of(
+        "revision",
+        topology.revision(),
+        "hosts",
+        topology.nodes().stream()
+            .collect(Collectors.toMap(Topology.Node::name, Topology.Node::host)),
+        "sites",
+        topology.sites().stream()
+            .map(site -> describeSite(site, topology.listNodeNames(site.name())))
+            .toList());
+  }
 
-/** Returns the arguments of {@code put_site}. */
-public static Map<String, Object> describeSite(Topology.Site site, List<String> nodeNames) {
-  return Map.of(
-            "site", site.name(),
-            "replica_set", site.replicaSet(),
-            "subscriptions", site.subscriptions(),
-            "writable_partitions", site.writablePartitions(),
-            "nodes", nodeNames);
-}
+  /** Returns the arguments of {@code put_site}. */
+  public static Map<String, Object> describeSite(Topology.Site site, List<String> nodeNames) {
+    return Map.of(
+        "site", site.name(),
+        "replica_set", site.replicaSet(),
+        "subscriptions", site.subscriptions(),
+        "writable_partitions", site.writablePartitions(),
+        "nodes", nodeNames);
+  }
 
-/** Returns the topology's revision after a committed {@code apply_topology} or {@code put_site}. */
-public static long getRevision(WriteReply verdict) {
-  return Objects.requireNonNull(verdict.result()).path("revision").asLong();
-}
+  /**
+   * Returns the topology's revision after a committed {@code apply_topology} or {@code put_site}.
+   */
+  public static long getRevision(WriteReply verdict) {
+    return Objects.requireNonNull(verdict.result()).path("revision").asLong();
+  }
 
-/** Commits all of {@code topology} in one write, or throws. */
-public WriteReply applyTopology(Topology topology) {
-  return commitCall("apply_topology", describeTopology(topology));
-}
+  /** Commits all of {@code topology} in one write, or throws. */
+  public WriteReply applyTopology(Topology topology) {
+    return commitCall("apply_topology", describeTopology(topology));
+  }
 
-/** Returns a copy of the catalog in {@code view}. */
-public Catalog readCatalog(View view) {
+  /** Returns a copy of the catalog in {@code view}. */
+  public Catalog readCatalog(View view) {
     Catalog.Builder builder = Catalog.EMPTY.toBuilder();
-    client.scanRecords(Catalog.SYSTEM_PARTITION, "", view).forEach(record -> builder.applyRecord(RecordKey.of(Catalog.SYSTEM_PARTITION, record.key()), record.version(), Values.fromJson(record.value().toString())));
+    client
+        .scanRecords(Catalog.SYSTEM_PARTITION, "", view)
+        .forEach(
+            record ->
+                builder.applyRecord(
+                    RecordKey.of(Catalog.SYSTEM_PARTITION, record.key()),
+                    record.version(),
+                    Values.fromJson(record.value().toString())));
     return builder.build();
-}
+  }
 
-/** Returns the verdict of one call, and throws if it does not commit. */
-public WriteReply commitCall(String procedure, Map<String, ?> arguments) {
-  return commitCalls(List.of(ProcedureCall.of(procedure, arguments))).getFirst();
-}
+  /** Returns the verdict of one call, and throws if it does not commit. */
+  public WriteReply commitCall(String procedure, Map<String, ?> arguments) {
+    return commitCalls(List.of(ProcedureCall.of(procedure, arguments))).getFirst();
+  }
 
-/** Returns the verdicts of {@code calls}, and throws at the first that does not commit. */
+  /** Returns the verdicts of {@code calls}, and throws at the first that does not commit. */
   public List<WriteReply> commitCalls(List<ProcedureCall> calls) {
     String session = "admin-" + UUID.randomUUID();
     List<WriteReply> verdicts = new ArrayList<>();

@@ -2,7 +2,6 @@ package io.oxbow.cluster.fleet;
 
 import io.oxbow.cluster.ClusterException;
 import io.oxbow.server.NodeMain;
-import io.oxbow.server.config.ConfigurationException;
 import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
@@ -20,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the nodes that a topology file assigns to one host running. It restarts a node that exits,
- * follows the file as far as {@link AcceptedTopology} allows, and adopts the nodes that a killed supervisor left running. It never
- * deletes data. One thread calls {@link #superviseNodes}; any may call {@link #stopNodes}.
+ * follows the file as far as {@link AcceptedTopology} allows, and adopts the nodes that a killed
+ * supervisor left running. It never deletes data. One thread calls {@link #superviseNodes}; any may
+ * call {@link #stopNodes}.
  */
 public final class MachineSupervisor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
@@ -68,7 +68,7 @@ public final class MachineSupervisor {
   private final Consumer<String> log;
   private final Map<String, Child> children = new TreeMap<>();
   private final AcceptedTopology topology;
-private @Nullable List<Topology.Node> localNodes;
+  private @Nullable List<Topology.Node> localNodes;
   private boolean stopped;
 
   public MachineSupervisor(Machine machine, Consumer<String> log) throws IOException {
@@ -78,7 +78,9 @@ private @Nullable List<Topology.Node> localNodes;
     this.machine = machine;
     this.processes = ProcessGroup.createInCurrentSession(machine.directory());
     this.log = log;
-topology = new AcceptedTopology(machine.topologyFile(), machine.directory().toAbsolutePath(), machine.host(), log);
+    topology =
+        new AcceptedTopology(
+            machine.topologyFile(), machine.directory().toAbsolutePath(), machine.host(), log);
   }
 
   /** Returns after {@link #stopNodes}. {@code onLocked} runs once no other supervisor can run. */
@@ -90,7 +92,8 @@ topology = new AcceptedTopology(machine.topologyFile(), machine.directory().toAb
         throw new ClusterException("another supervisor uses " + machine.directory());
       }
       topology.reloadSource();
-List<Topology.Node> nodes = topology.listLocalNodes(); if (nodes.isEmpty()) {
+      List<Topology.Node> nodes = topology.listLocalNodes();
+      if (nodes.isEmpty()) {
         throw new ClusterException(
             machine.topologyFile() + " has no node with host " + machine.host() + "; see --host");
       }
@@ -128,11 +131,13 @@ List<Topology.Node> nodes = topology.listLocalNodes(); if (nodes.isEmpty()) {
   }
 
   private void reloadTopology() {
-topology.reloadSource();
-List<Topology.Node> nodes = topology.listLocalNodes();
-if (nodes.equals(localNodes)) { return; }
-localNodes = nodes;
-children.values().removeIf(child -> !nodes.contains(child.node) && stopNode(child));
+    topology.reloadSource();
+    List<Topology.Node> nodes = topology.listLocalNodes();
+    if (nodes.equals(localNodes)) {
+      return;
+    }
+    localNodes = nodes;
+    children.values().removeIf(child -> !nodes.contains(child.node) && stopNode(child));
     Map<String, ProcessHandle> running = processes.findProcesses();
     for (Topology.Node node : nodes) {
       children.putIfAbsent(node.name(), new Child(node, running.get(node.name())));
@@ -216,5 +221,4 @@ children.values().removeIf(child -> !nodes.contains(child.node) && stopNode(chil
       }
     }
   }
-
-  }
+}

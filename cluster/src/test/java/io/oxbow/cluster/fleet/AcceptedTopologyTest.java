@@ -67,7 +67,8 @@ class AcceptedTopologyTest {
 
   /** Returns the nodes of the file that the machine's nodes read after two polls. */
   private List<Node> startSupervisor() {
-    AcceptedTopology topology = new AcceptedTopology(getSourceFile(), directory, "local", logLines::add);
+    AcceptedTopology topology =
+        new AcceptedTopology(getSourceFile(), directory, "local", logLines::add);
     topology.reloadSource();
     topology.reloadSource();
     return Topology.read(topology.getFile()).nodes();

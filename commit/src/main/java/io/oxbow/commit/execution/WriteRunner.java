@@ -105,7 +105,7 @@ final class WriteRunner implements RecordReader {
 
   /** A node may submit only the writes that its own replica set accepted. */
   private static boolean isAcceptedBy(Catalog catalog, Write write, String replicaSet) {
-    SiteRecord site = catalog.getAcceptingSite(write);
+    SiteRecord site = catalog.getAcceptingOrRetiredSite(write);
     return site != null
         ? site.replicaSet().equals(replicaSet)
         : replicaSet.equals(Catalog.HEADQUARTERS) && write.getSite().equals(replicaSet);

@@ -17,6 +17,7 @@ import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.Query;
 import io.oxbow.replication.wire.QueryReply;
+import io.oxbow.replication.wire.SiteRetired;
 import io.oxbow.replication.wire.SnapshotRequest;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
@@ -189,6 +190,11 @@ public final class FeedServer {
 
     @Override
     public void onOpen(MessageLink opened) {
+      if (isRetired(opened)) {
+        // The node closes the link, since closing it here could discard the message.
+        opened.send(Envelope.newBuilder().setSiteRetired(SiteRetired.getDefaultInstance()));
+        return;
+      }
       SiteRecord record = source.getState().catalog().getSite(opened.getPeerSite());
       if (record == null || suspended || !components.readiness().isReady()) {
         opened.close();
@@ -203,6 +209,10 @@ public final class FeedServer {
 
     @Override
     public void onMessage(MessageLink from, Envelope message) {
+      if (link == null || isRetired(from)) {
+        close();
+        return;
+      }
       switch (message.getBodyCase()) {
         case SUBSCRIBE -> subscribe(from, message.getSubscribe().getPosition());
         case FEED_ACK -> {
@@ -239,6 +249,10 @@ public final class FeedServer {
       if (link != null) {
         link.close();
       }
+    }
+
+    private boolean isRetired(MessageLink from) {
+      return source.getState().catalog().getRetiredSite(from.getPeerSite()) != null;
     }
 
     private void subscribe(MessageLink from, Position position) {

@@ -1,9 +1,9 @@
 package io.oxbow.server.config;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static io.oxbow.server.config.ConfigurationFiles.requireField;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -13,15 +13,21 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The topology file: the nodes' addresses, and the sites that an admin registers in the catalog. Running nodes reload it when it changes.
+ * The topology file: the nodes' addresses, and the sites that an admin registers in the catalog.
+ * Running nodes reload it when it changes.
  *
  * @param revision the catalog's revision from which the file was edited; 0 if it states none
  * @param nodes all nodes; those of site {@value #COMMIT_SITE} form the commit group
  * @param sites all sites but {@value #COMMIT_SITE}
  */
-public record Topology(int formatVersion, String clusterId, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long revision, List<Node> nodes, List<Site> sites) {
+public record Topology(
+    int formatVersion,
+    String clusterId,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long revision,
+    List<Node> nodes,
+    List<Site> sites) {
   /** Version 1 has no revision. */
-public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 2;
 
   /** The site of the commit nodes. */
   public static final String COMMIT_SITE = "hq";
@@ -61,8 +67,9 @@ public static final int FORMAT_VERSION = 2;
   }
 
   /**
-   * A site, as an admin registers it. A node uses {@code replicaSet} only to find its first peers, and follows the catalog once it has one.
-*/
+   * A site, as an admin registers it. A node uses {@code replicaSet} only to find its first peers,
+   * and follows the catalog once it has one.
+   */
   public record Site(
       String name, String replicaSet, List<String> subscriptions, List<String> writablePartitions) {
     public Site {
@@ -78,8 +85,12 @@ public static final int FORMAT_VERSION = 2;
   }
 
   public Topology {
-    if (formatVersion != 1) { ConfigurationFiles.checkFormatVersion(formatVersion, FORMAT_VERSION); }
-if (revision < 0) { throw new ConfigurationException("revision is " + revision + ", expected at least 0"); }
+    if (formatVersion != 1) {
+      ConfigurationFiles.checkFormatVersion(formatVersion, FORMAT_VERSION);
+    }
+    if (revision < 0) {
+      throw new ConfigurationException("revision is " + revision + ", expected at least 0");
+    }
     checkName(clusterId, "cluster_id");
     nodes = List.copyOf(requireField(nodes, "nodes"));
     sites = List.copyOf(requireField(sites, "sites"));
@@ -87,19 +98,24 @@ if (revision < 0) { throw new ConfigurationException("revision is " + revision +
   }
 
   public Topology(String clusterId, List<Node> nodes, List<Site> sites) {
-    this(FORMAT_VERSION, clusterId, 0, nodes, sites); }
-
-public Topology withRevision(long newRevision) { return new Topology(FORMAT_VERSION, clusterId, newRevision, nodes, sites); }
-
-/** Throws if {@code next} is of another cluster, or states an earlier revision than this one. */
-public void checkSuccessor(Topology next) {
-  if (!next.clusterId.equals(clusterId)) {
-    throw new ConfigurationException("cluster_id changed from " + clusterId + " to " + next.clusterId);
+    this(FORMAT_VERSION, clusterId, 0, nodes, sites);
   }
-  if (next.revision != 0 && next.revision < revision) {
-    throw new ConfigurationException("revision went back from " + revision + " to " + next.revision);
+
+  public Topology withRevision(long newRevision) {
+    return new Topology(FORMAT_VERSION, clusterId, newRevision, nodes, sites);
   }
-}
+
+  /** Throws if {@code next} is of another cluster, or states an earlier revision than this one. */
+  public void checkSuccessor(Topology next) {
+    if (!next.clusterId.equals(clusterId)) {
+      throw new ConfigurationException(
+          "cluster_id changed from " + clusterId + " to " + next.clusterId);
+    }
+    if (next.revision != 0 && next.revision < revision) {
+      throw new ConfigurationException(
+          "revision went back from " + revision + " to " + next.revision);
+    }
+  }
 
   public static Topology read(Path file) {
     return ConfigurationFiles.readJson(file, Topology.class);
@@ -128,10 +144,10 @@ public void checkSuccessor(Topology next) {
   }
 
   public List<String> listNodeNames(String site) {
- return nodes.stream().filter(node -> node.site().equals(site)).map(Node::name).toList();
-}
+    return nodes.stream().filter(node -> node.site().equals(site)).map(Node::name).toList();
+  }
 
-/** Returns the nodes of all sites of {@code replicaSet}, in file order. */
+  /** Returns the nodes of all sites of {@code replicaSet}, in file order. */
   public List<Node> listReplicaSetNodes(String replicaSet) {
     List<String> siteNames =
         sites.stream()

@@ -1,19 +1,20 @@
 package io.oxbow.server.transport;
 
 import io.netty.handler.ssl.SslHandler;
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Role;
 import io.oxbow.runtime.Channel;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.security.NodeIdentity;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which nodes may be at the other end of a link. Thread-safe. */
-record PeerPolicy(
-    Topology.Node self, Supplier<Topology> topology, Predicate<NodeIdentity> isRevoked) {
+record PeerPolicy(Topology.Node self, Supplier<Topology> topology, Supplier<Catalog> catalog) {
 
   /** Returns the verified identity behind {@code tls}, or null for a plaintext link. */
   static @Nullable NodeIdentity readIdentity(@Nullable SslHandler tls) {
@@ -32,8 +33,8 @@ record PeerPolicy(
     return new Hello(topology.get().clusterId(), channel, self.name(), targetName);
   }
 
-  /** Returns the node that sent {@code hello}, or throws {@link LinkRefusedException}. */
-  Topology.Node checkHello(Hello hello, @Nullable NodeIdentity identity) {
+  /** Returns the site that sent {@code hello}, or throws {@link LinkRefusedException}. */
+  String checkHello(Hello hello, @Nullable NodeIdentity identity) {
     String clusterId = topology.get().clusterId();
     if (!hello.clusterId().equals(clusterId)) {
       throw new LinkRefusedException(
@@ -42,36 +43,49 @@ record PeerPolicy(
     if (!hello.targetName().equals(self.name())) {
       throw new LinkRefusedException("this node is " + self.name() + ", not " + hello.targetName());
     }
-    Topology.Node peer = checkPeer(hello.sourceName(), identity);
+    String site = checkPeer(hello.sourceName(), identity);
     boolean isCommitGroupChannel =
         hello.channel() == Channel.CONSENSUS
             || hello.channel() == Channel.CATCH_UP
             || hello.channel() == Channel.EFFECTS;
-    if (isCommitGroupChannel && !peer.isCommitNode()) {
+    if (isCommitGroupChannel && !site.equals(Topology.COMMIT_SITE)) {
       throw new LinkRefusedException(
-          "site node " + peer.name() + " may not use channel " + hello.channel());
+          "site node " + hello.sourceName() + " may not use channel " + hello.channel());
     }
-    return peer;
+    return site;
   }
 
-  /** Returns the node {@code name} if it is in the topology and {@code identity} proves it. */
-  Topology.Node checkPeer(String name, @Nullable NodeIdentity identity) {
-    Topology.Node peer = topology.get().findNode(name);
-    if (peer == null) {
-      throw new LinkRefusedException("node " + name + " is not in the topology of " + self.name());
-    }
+  /** Returns the site of the node {@code name}, if it is known and {@code identity} proves it. */
+  String checkPeer(String name, @Nullable NodeIdentity identity) {
+    String site = getSite(name);
     if (identity == null) {
-      return peer;
+      return site;
     }
-    if (!identity.name().equals(name) || !identity.site().equals(peer.site())) {
+    if (!identity.name().equals(name) || !identity.site().equals(site)) {
       throw new LinkRefusedException(
           "the certificate names node %s at site %s, expected node %s at site %s"
-              .formatted(identity.name(), identity.site(), name, peer.site()));
+              .formatted(identity.name(), identity.site(), name, site));
     }
-    if (isRevoked.test(identity)) {
+    Caller caller =
+        new Caller(
+            Catalog.NODE_PRINCIPAL_PREFIX + name, identity.credentialId(), Role.SCANNER, site);
+    if (catalog.get().isRevoked(caller)) {
       throw new LinkRefusedException(
           "certificate " + identity.credentialId() + " of node " + name + " is revoked");
     }
-    return peer;
+    return site;
+  }
+
+  /** The file names the commit nodes, since the catalog cannot be changed without them. */
+  private String getSite(String name) {
+    Topology.Node listed = topology.get().findNode(name);
+    String registeredSite = catalog.get().findSiteOfNode(name);
+    if (listed != null && (listed.isCommitNode() || registeredSite == null)) {
+      return listed.site();
+    }
+    if (registeredSite == null) {
+      throw new LinkRefusedException("node " + name + " is not in the topology of " + self.name());
+    }
+    return registeredSite;
   }
 }

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.util.NetUtil;
+import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Link;
@@ -27,7 +28,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -55,21 +55,21 @@ public final class SocketNetwork implements Network {
    *
    * @param tls null for plaintext
    * @param proxy the HTTP CONNECT proxy for outgoing links, if any
-   * @param isRevoked called on any thread
+   * @param catalog called on any thread
    */
   public record Options(
       Topology.Node self,
       Supplier<Topology> topology,
       @Nullable Supplier<TlsContexts> tls,
       @Nullable InetSocketAddress proxy,
-      Predicate<NodeIdentity> isRevoked,
+      Supplier<Catalog> catalog,
       ServerSettings.Transport settings) {}
 
   private record Acceptor(EventLoop loop, LinkListener listener) {}
 
   public SocketNetwork(Options options, NodeThreads threads, Metrics metrics) {
     this.options = options;
-    policy = new PeerPolicy(options.self(), options.topology(), options.isRevoked());
+    policy = new PeerPolicy(options.self(), options.topology(), options.catalog());
     resources =
         new LinkResources(
             threads,
@@ -136,13 +136,13 @@ public final class SocketNetwork implements Network {
 
   /** Returns the link for an accepted socket, or throws {@link LinkRefusedException}. */
   SocketLink acceptLink(Hello hello, @Nullable NodeIdentity identity, MessageDecoder decoder) {
-    Topology.Node peer = policy.checkHello(hello, identity);
+    String site = policy.checkHello(hello, identity);
     Acceptor acceptor = acceptors.get(hello.channel());
     if (acceptor == null) {
       throw new LinkRefusedException("this node does not serve channel " + hello.channel());
     }
     return new SocketLink(
-        resources, peer.name(), peer.site(), acceptor.loop(), acceptor.listener(), decoder);
+        resources, hello.sourceName(), site, acceptor.loop(), acceptor.listener(), decoder);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.oxbow.server;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
@@ -66,6 +67,12 @@ final class FakeService implements NodeService {
     Catalog.Builder builder = catalog.toBuilder();
     RecordKey key = RecordKey.of(Catalog.SYSTEM_PARTITION, "revocation/" + kind + "/" + name);
     builder.applyRecord(key, 1, Values.fromJava(Map.of()));
+    catalog = builder.build();
+  }
+
+  void addRestore(RestoreRecord restore) {
+    Catalog.Builder builder = catalog.toBuilder();
+    builder.applyRecord(restore.createKey(), restore.getStartCsn(), restore.encode());
     catalog = builder.build();
   }
 

@@ -68,8 +68,8 @@ record TestClient(HttpClient http, Topology.Node node, boolean isTls, String bea
     return send(createRequest(path, headers));
   }
 
-  Reply post(String path, String body) throws IOException, InterruptedException {
-    return send(createRequest(path).POST(HttpRequest.BodyPublishers.ofString(body)));
+  Reply post(String path, String body, String... headers) throws IOException, InterruptedException {
+    return send(createRequest(path, headers).POST(HttpRequest.BodyPublishers.ofString(body)));
   }
 
   Reply send(HttpRequest.Builder request) throws IOException, InterruptedException {

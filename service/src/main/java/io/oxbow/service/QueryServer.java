@@ -36,6 +36,15 @@ public final class QueryServer {
     int kind = input.readByte();
     Caller caller = new Caller(input.readString(), "", Role.SCANNER, site);
     RequestContext context = new RequestContext(caller, SessionToken.decode(input.readString()));
+    if (ForkCheck.findFork(service.getCatalog().getRestores(), context.token()) != null) {
+      // An answer would advance the token past the fork point, which the site does not know yet.
+      createResponder(onReply, (_, _) -> {})
+          .refuse(
+              new Refusal(
+                  ErrorCode.COMMIT_UNREACHABLE,
+                  "the site has not followed the commit group's restore yet"));
+      return;
+    }
     switch (kind) {
       case QueryCodec.GET_RECORD -> {
         RecordKey key = RecordKey.wrap(input.readBytes());

@@ -54,6 +54,7 @@ final class Exchange {
   private final HttpConnection connection;
   private final HttpConnection.Request request;
   private final HttpHeaders responseHeaders = HEADERS.newHeaders();
+  private final ForkGuard forkGuard = new ForkGuard();
   private List<String> pathParameters = List.of();
   private QueryParameters query = QueryParameters.EMPTY;
   private Authenticator.@Nullable Identity identity;
@@ -106,7 +107,16 @@ final class Exchange {
   }
 
   RequestContext getContext() {
-    return new RequestContext(getCaller(), Objects.requireNonNull(token));
+    return new RequestContext(getCaller(), forkGuard.toServiceToken(Objects.requireNonNull(token)));
+  }
+
+  ForkGuard getForkGuard() {
+    return forkGuard;
+  }
+
+  /** Returns the text of the token that covers the request's and every answer so far. */
+  String encodeToken() {
+    return forkGuard.toClientToken(Objects.requireNonNull(token)).encode();
   }
 
   void setIdentity(Authenticator.Identity identity) {
@@ -118,6 +128,7 @@ final class Exchange {
     this.query = query;
     if (token != null && query.getFlag(Route.DROP_READ_GUARANTEES)) {
       token = token.dropReadGuarantees();
+      forkGuard.dropReadGuarantees();
     }
   }
 
@@ -158,6 +169,7 @@ final class Exchange {
               Protocol.SESSION_TOKEN_HEADER, "more than " + MAX_SESSION_TOKENS + " session tokens");
         }
         SessionToken decoded = decodeSessionToken(text.strip());
+        forkGuard.addToken(decoded);
         merged = tokenCount == 1 ? decoded : merged.merge(decoded);
       }
     }
@@ -182,10 +194,16 @@ final class Exchange {
 
   <T> void callService(
       Consumer<Responder<T>> call, Consumer<T> onValue, Consumer<Refusal> onRefusal) {
+    if (refuseAcrossFork()) {
+      return;
+    }
     Responder<T> responder =
         new Responder<>() {
           @Override
           public void respond(T value, SessionToken newToken) {
+            if (refuseAcrossFork()) {
+              return;
+            }
             token = newToken;
             onValue.accept(value);
           }
@@ -196,6 +214,17 @@ final class Exchange {
           }
         };
     dispatcher.getApi().threads().runTask(() -> call.accept(responder));
+  }
+
+  /** Answers with {@code history_forked} if a restore has lost what the request builds on. */
+  private boolean refuseAcrossFork() {
+    ForkGuard.Violation violation =
+        forkGuard.checkRequest(dispatcher.getApi().service().getCatalog().getRestores());
+    if (violation != null) {
+      sendProblem(
+          violation.refusal(), json -> json.writeNumberField("fork_csn", violation.forkCsn()));
+    }
+    return violation != null;
   }
 
   /** Runs a step that precedes the service call, and answers with whatever it throws. */
@@ -340,7 +369,7 @@ final class Exchange {
 
   private void addCommonHeaders(boolean isLast) {
     if (token != null) {
-      responseHeaders.add(SESSION_TOKEN, token.encode());
+      responseHeaders.add(SESSION_TOKEN, encodeToken());
     }
     responseHeaders.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     if (isLast) {

@@ -162,6 +162,11 @@ final class RequestDispatcher {
     if (onDrained != null) {
       throw new RefusedException(ErrorCode.NOT_READY, null, "this node is stopping");
     }
+    if (route == Route.LIST_CHANGES || route == Route.LIST_EXCEPTIONS) {
+      exchange.getForkGuard().requireCursor(exchange.getQuery().getAfter());
+    } else if (route == Route.GET_RECORD || route == Route.SCAN_RECORDS) {
+      exchange.getForkGuard().requireReadGuarantees(ForkGuard.Requirement.BEFORE_AND_AFTER_SERVING);
+    }
     switch (route) {
       case SUBMIT_WRITE -> writes.submitWrite(exchange);
       case SUBMIT_BATCH -> writes.submitBatch(exchange);

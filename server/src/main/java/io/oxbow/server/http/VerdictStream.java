@@ -76,9 +76,7 @@ final class VerdictStream {
       appendEvent(events, "verdict", json -> ResponseJson.writeWriteStatus(json, verdict, false));
     }
     events.writeCharSequence(
-        verdicts.isEmpty()
-            ? ":\n\n"
-            : "event: token\ndata: " + exchange.getContext().token().encode() + "\n\n",
+        verdicts.isEmpty() ? ":\n\n" : "event: token\ndata: " + exchange.encodeToken() + "\n\n",
         US_ASCII);
     var _ =
         exchange

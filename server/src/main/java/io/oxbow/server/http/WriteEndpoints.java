@@ -162,6 +162,9 @@ final class WriteEndpoints {
         refusals[index] = Refusal.createPredecessorRefused();
       } else {
         submissions.add(write.submission());
+        if (write.submission().writesFollowReads()) {
+          exchange.getForkGuard().requireReadGuarantees(ForkGuard.Requirement.BEFORE_SERVING);
+        }
       }
     }
     if (submissions.isEmpty()) {

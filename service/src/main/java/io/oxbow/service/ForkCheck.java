@@ -1,0 +1,33 @@
+package io.oxbow.service;
+
+import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Restores;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the restore, if any, that lost what a cursor or a session token names. */
+public final class ForkCheck {
+  private ForkCheck() {}
+
+  /** Returns the restore that lost the commit at {@code csn}, or null if the history holds it. */
+  public static @Nullable RestoreRecord findFork(Restores restores, long csn) {
+    RestoreRecord restore = restores.findFirstAfter(csn);
+    return restore != null && csn > restore.forkCsn() ? restore : null;
+  }
+
+  /**
+   * Returns the restore that may have lost a write that {@code token} covers, or null. A write that
+   * was tentative when the token was issued may have committed after the fork point.
+   */
+  public static @Nullable RestoreRecord findFork(Restores restores, SessionToken token) {
+    RestoreRecord restore = restores.findFirstAfter(token.csn());
+    return restore != null && (token.csn() > restore.forkCsn() || hasTentativeWrites(token))
+        ? restore
+        : null;
+  }
+
+  private static boolean hasTentativeWrites(SessionToken token) {
+    return !token.readVector().isEmpty()
+        || !token.commitVector().isEmpty()
+        || !token.marks().stream().allMatch(SessionToken.Mark::isCommitted);
+  }
+}

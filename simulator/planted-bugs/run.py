@@ -33,10 +33,14 @@ def compile_bug(bug: dict, output_directory: str) -> None:
         if source.count(original) != 1:
             sys.exit(f"{bug['name']}: {bug['file']} has {source.count(original)} of {original!r}")
         source = source.replace(original, replacement)
-    copy = Path(output_directory, Path(bug["file"]).name)
+    copy = Path(output_directory, re.sub(r".*/src/main/\w+/", "", bug["file"]))
+    copy.parent.mkdir(parents=True, exist_ok=True)
     copy.write_text(source)
-    options = ["-proc:none", "-nowarn", "-cp", LIBRARIES, "-d", output_directory]
-    subprocess.run([find_jdk_tool("javac"), *options, copy], check=True)
+    if copy.suffix == ".java":
+        options = ["-proc:none", "-nowarn", "-cp", LIBRARIES, "-d", output_directory]
+        subprocess.run([find_jdk_tool("javac"), *options, copy], check=True)
+    for change in bug.get("other_files", []):
+        compile_bug({"name": bug["name"], **change}, output_directory)
 
 
 def run_seeds(class_directory: str, first_seed: int, seed_count: int) -> tuple[str, str] | None:

@@ -20,21 +20,37 @@ export interface BookingRequest extends DockSlot {
   alternatives?: DockSlot[];
 }
 
+export interface ReservationRequest extends ForSite {
+  sku: string;
+  reservation_id: string;
+  quantity: Integer;
+  min_quantity?: Integer;
+}
+
 export interface PalletRequest {
   pallet_id: string;
   holder: string;
   alternatives?: string[];
 }
 
+/** At headquarters, `for_site` gives a new holding to that site. */
+export interface ForSite {
+  for_site?: string;
+}
+
 /** The value of `stock/{sku}`. */
 export interface Stock {
   available: Integer;
+  count_id?: number;
 }
 
 /** The value of `pallet/{id}`. */
 export interface Pallet {
   location: string;
   holder: string | null;
+  holding_id?: number;
+  holder_site?: string;
+  holder_principal?: string;
 }
 
 /** The value of `dock/{dock}/{YYYY-MM-DD}`. */
@@ -56,16 +72,11 @@ export class Freight {
   }
 
   /** With `min_quantity`, a partial quantity is granted if the whole is not available. */
-  reserveStock(args: {
-    sku: string;
-    reservation_id: string;
-    quantity: Integer;
-    min_quantity?: Integer;
-  }) {
+  reserveStock(args: ReservationRequest) {
     return this.#createCall<GrantedQuantity>("reserve_stock", args);
   }
 
-  reserveOrder(args: { reservation_id: string; lines: OrderLine[] }) {
+  reserveOrder(args: { reservation_id: string; lines: OrderLine[] } & ForSite) {
     return this.#createCall<GrantedLines>("reserve_order", args);
   }
 
@@ -73,8 +84,14 @@ export class Freight {
     return this.#createCall<GrantedQuantity | GrantedLines>("release_stock", args);
   }
 
-  pickStock(args: { reservation_id: string }) {
+  /** With `quantity`, the rest of the reservation stays. */
+  pickStock(args: { reservation_id: string; quantity?: Integer }) {
     return this.#createCall<GrantedQuantity | GrantedLines>("pick_stock", args);
+  }
+
+  /** `counted` is the number of unreserved units. */
+  countStock(args: { sku: string; counted: Integer }) {
+    return this.#createCall<{ counted: number; difference: Integer }>("count_stock", args);
   }
 
   transferStock(args: { sku: string; quantity: Integer; to_partition: string }) {
@@ -95,7 +112,7 @@ export class Freight {
     return this.#createCall<{ location: string }>("move_pallet", args);
   }
 
-  claimPallet(args: PalletRequest) {
+  claimPallet(args: PalletRequest & ForSite) {
     return this.#createCall<GrantedPallet>("claim_pallet", args);
   }
 
@@ -103,7 +120,12 @@ export class Freight {
     return this.#createCall<GrantedPallet>("release_pallet", args);
   }
 
-  bookDock(args: BookingRequest) {
+  /** Needs a supervisor. An empty list allows any dock. */
+  setDocks(args: { docks: string[] }) {
+    return this.#createCall<{ count: number }>("set_docks", args);
+  }
+
+  bookDock(args: BookingRequest & ForSite) {
     return this.#createCall<DockSlot<string>>("book_dock", args);
   }
 

@@ -19,6 +19,9 @@ public final class CheckResult {
     READS,
     EXCLUSIVE_READS,
     REPLICA_DIGESTS,
+    GOODS_TOTALS,
+    OBSERVED_HOLDINGS,
+    CHANGED_HOLDINGS,
     FAILED_AUDIT_REQUESTS
   }
 

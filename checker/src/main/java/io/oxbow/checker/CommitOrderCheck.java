@@ -4,6 +4,7 @@ import io.oxbow.checker.CheckResult.Counter;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
+import io.oxbow.checker.history.HistoryEvent.SessionSite;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.checker.history.Outcome;
@@ -12,6 +13,7 @@ import io.oxbow.checker.model.FreightModel;
 import io.oxbow.checker.model.ModelResult;
 import io.oxbow.checker.model.ModelState;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,15 +31,19 @@ final class CommitOrderCheck implements AutoCloseable {
 
   private final CheckResult result;
   private final EventSorter sorter;
+  private final GoodsCheck goodsCheck;
   private final LinkCheck linkCheck;
+  private final Map<String, SessionSite> sessionSites = new HashMap<>();
   private final ModelState state = new ModelState();
   private final FreightModel model = new FreightModel(state);
   private @Nullable Write currentWrite;
   private @Nullable Verdict lastVerdict;
 
-  CommitOrderCheck(CheckResult result, EventSorter sorter, LinkCheck linkCheck) {
+  CommitOrderCheck(
+      CheckResult result, EventSorter sorter, GoodsCheck goodsCheck, LinkCheck linkCheck) {
     this.result = result;
     this.sorter = sorter;
+    this.goodsCheck = goodsCheck;
     this.linkCheck = linkCheck;
   }
 
@@ -46,6 +52,10 @@ final class CommitOrderCheck implements AutoCloseable {
     long key = createKey(csn, isDependencyRejected ? DEPENDENCY_REJECTED_RANK : EXECUTION_RANK);
     sorter.addEvent(key, write);
     sorter.addEvent(key, verdict);
+  }
+
+  void addSessionSite(SessionSite site) {
+    sessionSites.put(site.session(), site);
   }
 
   void addObservation(long csn, EncodedEvent observation) {
@@ -99,7 +109,10 @@ final class CommitOrderCheck implements AutoCloseable {
     ModelResult rejection = linkCheck.findRejection(write, verdict, isDependencyRejected);
     linkCheck.visitVerdict(verdict);
     ModelResult expected =
-        rejection != null ? rejection : model.executeOperation(write.operation(), verdict.csn());
+        rejection != null
+            ? rejection
+            : model.executeOperation(write.operation(), sessionSites.get(write.session()), verdict);
+    goodsCheck.visitVerdict(write, verdict);
     if (!expected.matchesVerdict(verdict)) {
       result.addViolation(
           Check.SERIAL_EXECUTION,
@@ -115,7 +128,10 @@ final class CommitOrderCheck implements AutoCloseable {
         if (!FreightModel.isValidRecord(record.key(), record.value())) {
           reportRead(Check.CONSISTENT_VIEW, read, record, "no sequential run produces it");
         }
-      } else if (!record.value().equals(committedValue) || record.version() > read.csn()) {
+      } else if (!RecordDigest.removeOpaqueFields(record.value()).equals(committedValue)
+          || !state.matchesHolderSite(
+              read.partition(), record.key(), record.value().get("holder_site"))
+          || record.version() > read.csn()) {
         // A version beyond the model's is the effect of a CSN that no verdict accounts for.
         long modelVersion = state.getVersion(read.partition(), record.key());
         boolean isUnaccounted = record.version() > modelVersion && record.version() <= read.csn();

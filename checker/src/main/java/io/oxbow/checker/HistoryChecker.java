@@ -31,6 +31,7 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
   private final CheckResult result = new CheckResult();
   private final FaultCheck faultCheck = new FaultCheck(result);
   private final LinkCheck linkCheck = new LinkCheck(result);
+  private final GoodsCheck goodsCheck = new GoodsCheck(result);
   private final CommitOrderCheck commitOrderCheck;
   private final SessionOrderCheck sessionOrderCheck;
   private final ByteWriter encodingBuffer = new ByteWriter(256);
@@ -47,7 +48,8 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
 
   HistoryChecker(@Nullable Path spillDirectory, long sortBufferBytes) {
     commitOrderCheck =
-        new CommitOrderCheck(result, new EventSorter(spillDirectory, sortBufferBytes), linkCheck);
+        new CommitOrderCheck(
+            result, new EventSorter(spillDirectory, sortBufferBytes), goodsCheck, linkCheck);
     sessionOrderCheck =
         new SessionOrderCheck(
             result, new EventSorter(spillDirectory, sortBufferBytes), commitOrderCheck, linkCheck);
@@ -83,6 +85,7 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
   public CheckResult finishCheck() {
     sessionOrderCheck.checkSessions();
     commitOrderCheck.checkCommitOrder();
+    goodsCheck.checkConservation();
     faultCheck.checkFaults(commitOrderCheck.getLastVerdictCsn());
     return result;
   }
@@ -102,6 +105,10 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
       case HistoryEvent.Link link -> linkCheck.addLink(link);
       case HistoryEvent.Requirement requirement -> linkCheck.addRequirement(requirement);
       case HistoryEvent.Skip skip -> linkCheck.addSkip(skip);
+      case HistoryEvent.SessionSite site -> commitOrderCheck.addSessionSite(site);
+      case HistoryEvent.Submission submission -> goodsCheck.addSubmission(submission);
+      case HistoryEvent.PredictedSuccess prediction -> goodsCheck.addPrediction(prediction);
+      case HistoryEvent.FinalGoods goods -> goodsCheck.addFinalGoods(goods);
       case Read read -> {
         result.incrementCount(Counter.READS);
         sessionOrderCheck.addRead(read, encoded);

@@ -2,6 +2,7 @@ package io.oxbow.checker;
 
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
+import io.oxbow.checker.history.RecordDigest;
 import io.oxbow.checker.model.ModelState;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +13,9 @@ final class ReadSets {
 
   static Map<String, Map<String, Object>> getObserved(Read read) {
     Map<String, Map<String, Object>> records = new HashMap<>();
-    read.records().forEach(record -> records.put(record.key(), record.value()));
+    read.records()
+        .forEach(
+            record -> records.put(record.key(), RecordDigest.removeOpaqueFields(record.value())));
     return records;
   }
 

@@ -101,6 +101,7 @@ final class LargeEffectsTest {
     byte[] incompressible = new byte[RECORD_BYTES / 2];
     new Random(1).nextBytes(incompressible);
     Map<String, String> template = Map.of("text", HexFormat.of().formatHex(incompressible));
+    group.putSite("site-1", List.of("site-1", "global"));
     group.runAdminWrite(
         "put_records", Map.of("partition", "global", "records", Map.of("template", template)));
     group.runAdminWrite(

@@ -50,8 +50,11 @@ final class TestGroup {
       startMember(name);
     }
     waitUntilReady();
-    for (WriteResult result :
-        submit("hq-1", ADMIN, FreightPack.getRegistrationRequests()).value()) {
+    List<WriteResult> results;
+    do {
+      results = submit("hq-1", ADMIN, FreightPack.getRegistrationRequests()).value();
+    } while (results.getLast() instanceof Refusal refusal && refusal.code().isRetrySafe());
+    for (WriteResult result : results) {
       assertThat(((WriteStatus) result).outcome()).isEqualTo(Outcome.APPLIED);
     }
     // A member refuses a call to a procedure whose registration it has not executed yet.

@@ -9,6 +9,10 @@ final class ByteHashing {
 
   private ByteHashing() {}
 
+  static long computeHash(long first, long second) {
+    return HASHER.hashLongLongToLong(first, second);
+  }
+
   static long computeHash(byte[] buffer, int start, int end) {
     return HASHER.hashBytesToLong(buffer, start, end - start);
   }

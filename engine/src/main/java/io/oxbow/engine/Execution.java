@@ -28,9 +28,10 @@ public final class Execution {
   private final RecordKey[] keys;
   private final byte[][] values;
   private final List<ExceptionCause> causes;
+  private final byte @Nullable [] observed;
 
   Execution(Outcome outcome, byte @Nullable [] resultOrReason, RecordKey[] keys, byte[][] values) {
-    this(outcome, resultOrReason, keys, values, List.of());
+    this(outcome, resultOrReason, keys, values, List.of(), null);
   }
 
   private Execution(
@@ -38,12 +39,14 @@ public final class Execution {
       byte @Nullable [] resultOrReason,
       RecordKey[] keys,
       byte[][] values,
-      List<ExceptionCause> causes) {
+      List<ExceptionCause> causes,
+      byte @Nullable [] observed) {
     this.outcome = outcome;
     this.resultOrReason = resultOrReason;
     this.keys = keys;
     this.values = values;
     this.causes = causes;
+    this.observed = observed;
   }
 
   /** Creates an applied or merged execution. A null value in {@code effects} is a deletion. */
@@ -74,9 +77,22 @@ public final class Execution {
 
   /** Returns a copy whose write is also listed as an exception for {@code cause}. */
   public Execution withCause(ExceptionCause cause) {
+    return withCauses(List.of(cause));
+  }
+
+  Execution withCauses(List<ExceptionCause> addedCauses) {
     List<ExceptionCause> extended = new ArrayList<>(causes);
-    extended.add(cause);
-    return new Execution(outcome, resultOrReason, keys, values, List.copyOf(extended));
+    extended.addAll(addedCauses);
+    return new Execution(outcome, resultOrReason, keys, values, List.copyOf(extended), observed);
+  }
+
+  Execution withObserved(byte[] observedValues) {
+    return new Execution(outcome, resultOrReason, keys, values, causes, observedValues);
+  }
+
+  /** Returns what a write's first execution observed, which is stored with its prediction. */
+  byte @Nullable [] getObserved() {
+    return observed;
   }
 
   public List<ExceptionCause> getCauses() {

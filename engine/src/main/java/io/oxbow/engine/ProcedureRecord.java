@@ -1,6 +1,7 @@
 package io.oxbow.engine;
 
 import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
 
@@ -13,6 +14,16 @@ import io.oxbow.engine.value.Values;
 public record ProcedureRecord(String name, int version, byte[] definition, Procedure procedure) {
   static RecordKey createKey(String name, int version) {
     return RecordKey.of(Catalog.SYSTEM_PARTITION, Catalog.PROCEDURE_PREFIX + name + "/" + version);
+  }
+
+  Role getRequiredRole() {
+    return Role.valueOf(procedure.getRole());
+  }
+
+  void checkCallable() {
+    if (procedure.getRule() != null) {
+      throw new InvalidFieldException("procedure", "is a record rule, which cannot be called");
+    }
   }
 
   static ProcedureRecord decode(byte[] value) {

@@ -2,6 +2,7 @@ package io.oxbow.engine;
 
 import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.expression.ExecutionLimits;
+import io.oxbow.engine.procedure.PartitionNames;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.MapValues;
@@ -23,6 +24,7 @@ public final class PutRecords extends BuiltInProcedure {
       String partition,
       Map<String, byte[]> records,
       Map<String, byte[]> expectedDigests,
+      boolean allowUnknownPartition,
       boolean keepOtherFields) {
     static Arguments decode(Write write) {
       Map<String, byte[]> fields = MapValues.splitMap(write.getArgs());
@@ -30,6 +32,7 @@ public final class PutRecords extends BuiltInProcedure {
           Encoding.readString(Objects.requireNonNull(fields.get("partition")), 0),
           MapValues.splitMap(fields.getOrDefault("records", NULL)),
           MapValues.splitMap(fields.getOrDefault("expected_digests", NULL)),
+          fields.getOrDefault("allow_unknown_partition", NULL)[0] == Encoding.TRUE,
           fields.getOrDefault("keep_other_fields", NULL)[0] == Encoding.TRUE);
     }
   }
@@ -41,6 +44,7 @@ public final class PutRecords extends BuiltInProcedure {
         """
         {"partition": "partition", "records": "object",
          "expected_digests": {"type": "object", "optional": true},
+         "allow_unknown_partition": {"type": "bool", "optional": true},
          "keep_other_fields": {"type": "bool", "optional": true}}
         """);
   }
@@ -70,6 +74,10 @@ public final class PutRecords extends BuiltInProcedure {
   @Override
   void checkArguments(Catalog catalog, Write write) {
     Arguments arguments = Arguments.decode(write);
+    if (!arguments.allowUnknownPartition()
+        && !WriteContext.hasPartition(catalog, write, arguments.partition())) {
+      throw PartitionNames.createUnknownError("args.partition", arguments.partition());
+    }
     arguments.records().forEach(PutRecords::checkRecord);
     if (!arguments.records().keySet().containsAll(arguments.expectedDigests().keySet())) {
       throw new InvalidFieldException("args.expected_digests", "has a key that records lacks");

@@ -6,6 +6,7 @@ import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.expression.RecordAccess;
 import io.oxbow.engine.procedure.PartitionNames;
+import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Encoding;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ final class Transaction implements RecordAccess {
   private static final int NO_PARTITION = -1;
   private static final RecordKey PLACEHOLDER_KEY = RecordKey.of("", "");
 
-  private final Frame frame = new Frame(this);
+  private final Frame frame;
   private Entry[] entries = {};
   private int entryCount;
   private int writtenCount;
@@ -45,31 +46,43 @@ final class Transaction implements RecordAccess {
   /** Null at headquarters, which may use every partition. */
   private @Nullable SiteRecord site;
 
-  private long acceptTimeMillis;
-
   /** The references that last passed each check. Most writes use one partition throughout. */
   private int writablePartition;
 
   private int heldPartition;
 
+  Transaction(WriteContext context) {
+    frame = new Frame(this, context);
+  }
+
   Frame getFrame() {
     return frame;
   }
 
-  void reset(
-      @Nullable SiteRecord acceptingSite, RecordReader recordReader, long writeAcceptTimeMillis) {
+  void reset(@Nullable SiteRecord acceptingSite, RecordReader recordReader) {
     site = acceptingSite;
+    restart(recordReader);
+  }
+
+  /** Starts another execution with the same rights. */
+  void restart(RecordReader recordReader) {
     reader = recordReader;
-    acceptTimeMillis = writeAcceptTimeMillis;
     entryCount = 0;
     writtenCount = 0;
     writablePartition = NO_PARTITION;
     heldPartition = NO_PARTITION;
   }
 
-  @Override
-  public long getAcceptTimeMillis() {
-    return acceptTimeMillis;
+  /** Runs the body of {@code procedure}, whose arguments are bound. */
+  Execution runProcedure(Procedure procedure) {
+    return switch (procedure.run(frame)) {
+      case APPLIED -> createExecution(Outcome.APPLIED, procedure.getOutput(frame));
+      case MERGED -> createExecution(Outcome.MERGED, procedure.getOutput(frame));
+      case REJECTED -> createConflict(procedure.getOutput(frame));
+      case CONTINUE ->
+          throw new AbortException(
+              WriteExecutor.MALFORMED_WRITE, "program ended without an outcome");
+    };
   }
 
   @Override
@@ -114,7 +127,7 @@ final class Transaction implements RecordAccess {
   }
 
   /** Copies the effects out of the frame, in the order in which their records were first used. */
-  Execution createExecution(Outcome outcome, int result) {
+  private Execution createExecution(Outcome outcome, int result) {
     RecordKey[] keys = new RecordKey[writtenCount];
     byte[][] values = new byte[writtenCount][];
     int effectCount = 0;
@@ -124,7 +137,8 @@ final class Transaction implements RecordAccess {
       if (entry.isWritten) {
         keys[effectCount] = entry.recordKey;
         if (entry.value != Frame.NULL) {
-          values[effectCount] = copyValue(entry.value, "record", ExecutionLimits.MAX_RECORD_BYTES);
+          values[effectCount] =
+              copyValue(frame, entry.value, "record", ExecutionLimits.MAX_RECORD_BYTES);
           writtenBytes += values[effectCount].length;
           if (writtenBytes > ExecutionLimits.MAX_WRITTEN_BYTES) {
             throw AbortException.createLimitExceeded(
@@ -137,16 +151,17 @@ final class Transaction implements RecordAccess {
     boolean hasResult = frame.getTag(result) != Encoding.NULL;
     return new Execution(
         outcome,
-        hasResult ? copyValue(result, "result", ExecutionLimits.MAX_RESULT_BYTES) : null,
+        hasResult ? copyValue(frame, result, "result", ExecutionLimits.MAX_RESULT_BYTES) : null,
         keys,
         values);
   }
 
-  Execution createConflict(int reason) {
-    return Execution.createConflict(copyValue(reason, "reason", ExecutionLimits.MAX_RESULT_BYTES));
+  private Execution createConflict(int reason) {
+    return Execution.createConflict(
+        copyValue(frame, reason, "reason", ExecutionLimits.MAX_RESULT_BYTES));
   }
 
-  private byte[] copyValue(int value, String description, int maxBytes) {
+  static byte[] copyValue(Frame frame, int value, String description, int maxBytes) {
     int end = frame.getEnd(value);
     if (end - value > maxBytes) {
       throw AbortException.createLimitExceeded(description + " size in bytes", maxBytes);

@@ -217,8 +217,13 @@ public final class Write {
     return ByteHashing.computeHash(writer.getBuffer(), 0, writer.getLength());
   }
 
-  /** Returns a copy that records what the client is told after {@code execution}. */
+  /** Returns a copy that records what {@code execution} observed, and what the client is told. */
   public Write withPrediction(Execution execution) {
+    byte[] observed = execution.getObserved();
+    return (observed == null ? this : withObserved(observed)).replacePrediction(execution);
+  }
+
+  private Write replacePrediction(Execution execution) {
     byte[] payload =
         switch (execution.getOutcome()) {
           case APPLIED, MERGED -> execution.getResult();
@@ -382,6 +387,11 @@ public final class Write {
     ByteReader reader = createReader(argsEnd);
     reader.readVarint();
     return reader.readBytes();
+  }
+
+  long computeIdHash() {
+    return ByteHashing.computeHash(
+        ByteHashing.computeHash(buffer, principalStart, sessionEnd), sequence);
   }
 
   /** Hashes the procedure name, arguments, requires and flags: what a retry must repeat. */

@@ -1,7 +1,6 @@
 package io.oxbow.engine;
 
 import io.oxbow.engine.expression.AbortException;
-import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.InvalidFieldException;
@@ -23,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  * caller.
  */
 public final class WriteExecutor {
-  private static final String MALFORMED_WRITE = "malformed_write";
+  static final String MALFORMED_WRITE = "malformed_write";
   private static final byte[] NO_ARGUMENTS = {Encoding.MAP, 0};
   private static final byte[] HEADQUARTERS = Catalog.HEADQUARTERS.getBytes(StandardCharsets.UTF_8);
 
-  private final Transaction transaction = new Transaction();
+  private final WriteContext context = new WriteContext(/* isValidation= */ false);
+  private final Transaction transaction = new Transaction(context);
   private final boolean isCommitGroup;
 
   private WriteExecutor(boolean isCommitGroup) {
@@ -42,6 +42,11 @@ public final class WriteExecutor {
   /** Creates an executor for the commit group, whose reader must hold every partition. */
   public static WriteExecutor createForCommitGroup() {
     return new WriteExecutor(true);
+  }
+
+  /** Returns the cost of all executions so far. That of one is the same on every node. */
+  public long getTotalCostSteps() {
+    return transaction.getFrame().getTotalCostSteps();
   }
 
   /** Runs {@code write}. A bad write is a conflict; only exceptions of {@code reader} escape. */
@@ -87,7 +92,12 @@ public final class WriteExecutor {
 
   private Execution executeWithRights(
       Catalog catalog, Write write, @Nullable SiteRecord site, RecordReader reader) {
-    transaction.reset(site, reader, write.getAcceptTimeMillis());
+    context.reset(catalog, write);
+    transaction.reset(site, reader);
+    return context.completeExecution(tryDispatch(catalog, write, reader));
+  }
+
+  private Execution tryDispatch(Catalog catalog, Write write, RecordReader reader) {
     try {
       return dispatch(catalog, write, reader);
     } catch (InvalidFieldException e) {
@@ -112,32 +122,31 @@ public final class WriteExecutor {
   }
 
   private Execution dispatch(Catalog catalog, Write write, RecordReader reader) {
-    Frame frame = transaction.getFrame();
-    Procedure procedure;
+    checkObserved(write);
     if (write.isInline()) {
       checkRole(write, Role.ADMIN);
-      procedure = linkInline(write);
-      procedure.bindArguments(frame, NO_ARGUMENTS, 0, NO_ARGUMENTS.length);
-    } else if (write.getProcedureVersion() == 0) {
-      return executeBuiltIn(catalog, write, reader);
-    } else {
-      ProcedureRecord record = catalog.getProcedure(write);
-      if (record == null) {
-        return isCommitGroup
-            ? rejectUnknownProcedure(write)
-            : deferUntilDefined(
-                ProcedureRecord.createKey(write.getProcedure(), write.getProcedureVersion()),
-                reader);
-      }
-      procedure = record.procedure();
-      bindArguments(procedure, write);
+      Procedure procedure = linkInline(write);
+      procedure.bindArguments(transaction.getFrame(), NO_ARGUMENTS, 0, NO_ARGUMENTS.length);
+      return transaction.runProcedure(procedure);
     }
-    return switch (procedure.run(frame)) {
-      case APPLIED -> transaction.createExecution(Outcome.APPLIED, procedure.getOutput(frame));
-      case MERGED -> transaction.createExecution(Outcome.MERGED, procedure.getOutput(frame));
-      case REJECTED -> transaction.createConflict(procedure.getOutput(frame));
-      case CONTINUE -> createConflict(MALFORMED_WRITE, "program ended without an outcome");
-    };
+    if (write.getProcedureVersion() == 0) {
+      return RecordRules.applyRules(
+          catalog, write, executeBuiltIn(catalog, write, reader), transaction, reader);
+    }
+    ProcedureRecord record = catalog.getProcedure(write);
+    if (record == null) {
+      return isCommitGroup
+          ? rejectUnknownProcedure(write)
+          : deferUntilDefined(
+              ProcedureRecord.createKey(write.getProcedure(), write.getProcedureVersion()), reader);
+    }
+    record.checkCallable();
+    checkRole(write, record.getRequiredRole());
+    bindArguments(record.procedure(), write);
+    Execution execution = transaction.runProcedure(record.procedure());
+    return catalog.getProcedure(record.name(), record.version() + 1) == null
+        ? execution
+        : RecordRules.applyRules(catalog, write, execution, transaction, reader);
   }
 
   private Execution executeBuiltIn(Catalog catalog, Write write, RecordReader reader) {
@@ -154,7 +163,7 @@ public final class WriteExecutor {
     try {
       return procedure.execute(catalog, write, reader);
     } catch (MalformedDataException e) {
-      throw createMalformedError(e);
+      throw procedure.changesCatalog() ? createMalformedError(e) : e;
     }
   }
 
@@ -168,6 +177,21 @@ public final class WriteExecutor {
     }
     procedure.bindArguments(
         transaction.getFrame(), write.getBuffer(), write.argsStart, write.argsEnd);
+  }
+
+  private static void checkObserved(Write write) {
+    if (write.observedStart == write.getObservedEnd()) {
+      return;
+    }
+    try {
+      ValueValidator.validate(
+          write.getBuffer(), write.observedStart, write.getObservedEnd(), Values.MAX_DEPTH);
+    } catch (MalformedDataException e) {
+      throw createMalformedError(e);
+    }
+    if (write.getBuffer()[write.observedStart] != Encoding.LIST) {
+      throw new AbortException(MALFORMED_WRITE, "the write's observed values are not a list");
+    }
   }
 
   private static Procedure linkInline(Write write) {

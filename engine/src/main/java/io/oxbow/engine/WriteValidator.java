@@ -23,7 +23,8 @@ public final class WriteValidator {
   static final String INVALID_ARGUMENT = "invalid";
   static final String UNKNOWN_PROCEDURE = "unknown_procedure";
 
-  private final Transaction transaction = new Transaction();
+  private final WriteContext context = new WriteContext(/* isValidation= */ true);
+  private final Transaction transaction = new Transaction(context);
 
   /** Returns whether {@code request} has expressions that are not compiled yet. */
   public static boolean needsCompilation(WriteRequest request) {
@@ -85,6 +86,12 @@ public final class WriteValidator {
           "version",
           CutoffRule.describeClosedVersion(name, record.version()));
     }
+    try {
+      record.checkCallable();
+    } catch (InvalidFieldException e) {
+      throw createRefusal(e);
+    }
+    checkRole(caller, record.getRequiredRole());
     Write write =
         Write.create(clamped.withVersion(record.version()), caller, site, acceptTimeMillis);
     checkArguments(catalog, write, record.procedure(), null);
@@ -94,7 +101,8 @@ public final class WriteValidator {
   private void checkArguments(
       Catalog catalog, Write write, Procedure procedure, @Nullable BuiltInProcedure builtIn)
       throws WriteRefusedException {
-    transaction.reset(catalog.getAcceptingSite(write), _ -> null, write.getAcceptTimeMillis());
+    context.reset(catalog, write);
+    transaction.reset(catalog.getAcceptingSite(write), _ -> null);
     try {
       procedure.bindArguments(
           transaction.getFrame(), write.getBuffer(), write.argsStart, write.argsEnd);

@@ -83,6 +83,7 @@ class CatalogTest {
 
   @Test
   void putRecordsPutsAndDeletes() throws Exception {
+    store.createPartition("p");
     store.commitCall("put_records", "{`partition`:`p`,`records`:{`a`:{`n`:1},`b`:{}}}");
     Execution execution =
         store.commitCall(

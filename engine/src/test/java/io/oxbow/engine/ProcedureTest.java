@@ -37,6 +37,7 @@ class ProcedureTest {
 
   @Test
   void readsSeeOwnWritesAndReachTheReaderOnce() throws Exception {
+    store.createPartition("p");
     store.commitCall("put_records", "{`partition`:`p`,`records`:{`link`:{`to`:`target`}}}");
     Execution execution =
         store.commitInline(

@@ -16,6 +16,7 @@ class PutRecordsTest {
 
   @BeforeEach
   void putOriginal() throws WriteRefusedException {
+    store.createPartition("p");
     putRecord(ORIGINAL);
   }
 

@@ -61,6 +61,13 @@ final class TestStore {
     return commit(accept(createCall(procedure, args), ADMIN, Catalog.HEADQUARTERS));
   }
 
+  void createPartition(String name) throws WriteRefusedException {
+    commitCall(
+        "put_site",
+        "{`site`:`" + name + "`,`subscriptions`:[`" + name + "`],`writable_partitions`:[]}");
+    records.keySet().removeIf(RecordKey::isInternal);
+  }
+
   Execution commitInline(String body) throws WriteRefusedException {
     return commit(accept(createInline(body), ADMIN, Catalog.HEADQUARTERS));
   }

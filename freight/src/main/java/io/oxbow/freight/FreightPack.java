@@ -18,26 +18,43 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Loads the freight procedures, which are JSON definitions like any user's. Thread-safe. */
+/**
+ * Loads the freight procedures, which are JSON definitions like any user's once their shared
+ * fragments are included. Thread-safe.
+ */
 public final class FreightPack {
+  /**
+   * In the order of registration. An upgrade is not atomic, so whatever protects a holding or a
+   * marker precedes the procedures that create one.
+   */
   public static final List<String> PROCEDURE_NAMES =
       List.of(
-          "receive_stock",
-          "reserve_stock",
-          "reserve_order",
+          "stock_rule",
+          "reservation_rule",
+          "pallet_rule",
+          "booking_rule",
+          "dock_rule",
           "release_stock",
           "pick_stock",
-          "transfer_stock",
           "create_pallet",
           "move_pallet",
-          "claim_pallet",
           "release_pallet",
-          "book_dock",
           "cancel_booking",
-          "reschedule_booking");
+          "reschedule_booking",
+          "receive_stock",
+          "transfer_stock",
+          "reserve_stock",
+          "reserve_order",
+          "claim_pallet",
+          "book_dock",
+          "count_stock",
+          "set_docks");
 
   private static final Caller ADMIN =
       new Caller("admin", "freight-pack", Role.ADMIN, Caller.ANY_SITE);
@@ -47,7 +64,7 @@ public final class FreightPack {
   /** Returns the canonical arguments of one {@code register_procedure} write per procedure. */
   public static List<byte[]> getRegistrationArgs() {
     return PROCEDURE_NAMES.stream()
-        .map(name -> Values.fromJson("{\"definition\": " + readDefinition(name) + "}"))
+        .map(name -> Values.fromJava(Map.of("definition", expandObject(readResource(name)))))
         .toList();
   }
 
@@ -81,10 +98,41 @@ public final class FreightPack {
     return catalog.withEffects(execution, csn);
   }
 
-  private static String readDefinition(String name) {
+  private static Map<Object, @Nullable Object> expandObject(Map<?, ?> object) {
+    Map<Object, @Nullable Object> expanded = new LinkedHashMap<>();
+    object.forEach((name, value) -> expanded.put(name, expandValue(value)));
+    return expanded;
+  }
+
+  private static @Nullable Object expandValue(@Nullable Object value) {
+    if (value instanceof Map<?, ?> object) {
+      return expandObject(object);
+    }
+    return value instanceof List<?> list ? expandList(list) : value;
+  }
+
+  /** Replaces each element {@code {"include": NAME}} with the elements of that fragment. */
+  private static List<@Nullable Object> expandList(List<?> list) {
+    List<@Nullable Object> expanded = new ArrayList<>();
+    for (Object element : list) {
+      if (element instanceof Map<?, ?> object && object.get("include") instanceof String name) {
+        expanded.addAll(
+            expandList(
+                (List<?>)
+                    Objects.requireNonNull(readResource("fragments/" + name).get("elements"))));
+      } else {
+        expanded.add(expandValue(element));
+      }
+    }
+    return expanded;
+  }
+
+  private static Map<String, ?> readResource(String name) {
     try (InputStream stream = FreightPack.class.getResourceAsStream(name + ".json")) {
-      return new String(
-          Objects.requireNonNull(stream, name).readAllBytes(), StandardCharsets.UTF_8);
+      return Values.toJavaMap(
+          Values.fromJson(
+              new String(
+                  Objects.requireNonNull(stream, name).readAllBytes(), StandardCharsets.UTF_8)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -3,8 +3,10 @@ package io.oxbow.freight;
 import static io.oxbow.engine.Outcome.APPLIED;
 import static io.oxbow.engine.Outcome.MERGED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Role;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -31,7 +33,7 @@ class DockTest {
         "book_dock",
         overlapping,
         "dock_unavailable",
-        "{'partition':'site','key':'dock/D/2027-03-02','dock':'D','holder':'a','start':'2027-03-01T23:00:00Z','end':'2027-03-02T01:00:00Z'}");
+        "{'partition':'site','key':'dock/D/2027-03-02','dock':'D','holder':'a','site':'site','start':'2027-03-01T23:00:00Z','end':'2027-03-02T01:00:00Z'}");
     String adjacent = "{'dock':'D','start':'2027-03-01T22:00:00Z','end':'2027-03-01T23:00:00Z'}";
     store.assertResult(
         "book_dock",
@@ -50,6 +52,28 @@ class DockTest {
         "'booking_id':'b'",
         "unknown_booking",
         "{'partition':'site','key':'booking/b'}");
+  }
+
+  @Test
+  void listedDocksAreTheOnlyOnes() throws Exception {
+    String booking = formatBooking("a", 0, 60, ZoneOffset.UTC);
+    assertThatThrownBy(() -> store.execute("set_docks", "'docks':['D']"))
+        .hasMessageContaining("supervisor");
+    FreightStore supervisor = store.connectCaller("site", Role.SUPERVISOR);
+    supervisor.assertApplied("set_docks", "'docks':['D']");
+    store.assertRejected(
+        "book_dock",
+        booking.replace("'D'", "'d'"),
+        "unknown_dock",
+        "{'partition':'site','key':'config/docks','dock':'d'}");
+    store.assertApplied("book_dock", booking);
+    store.assertVerdict(
+        "reschedule_booking",
+        booking
+            + ",'alternatives':[{'dock':'d','start':'2027-03-01T22:00:00Z','end':'2027-03-01T23:00:00Z'}]",
+        "unknown_dock");
+    supervisor.assertApplied("set_docks", "'docks':[]");
+    store.assertApplied("reschedule_booking", booking.replace("'D'", "'d'"));
   }
 
   @Test

@@ -16,43 +16,105 @@ import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.value.Values;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Runs freight writes over a map. JSON in tests uses single quotes. */
+/** One caller's freight writes over a map of records. JSON in tests uses single quotes. */
 final class FreightStore {
   private static final PartitionSet PARTITIONS = new PartitionSet(List.of("site", "region"));
-  private static final Catalog CATALOG =
-      FreightPack.createCatalog(List.of(new SiteRecord("site", "site", PARTITIONS, PARTITIONS, 0)));
-  private static final Caller SCANNER = new Caller("scanner", "credential", Role.SCANNER, "site");
+  static final List<SiteRecord> SITES =
+      List.of(
+          new SiteRecord("site", "site", PARTITIONS, PARTITIONS, 0),
+          new SiteRecord("second", "second-set", PARTITIONS, PARTITIONS, 0));
+  private static final Catalog CATALOG = FreightPack.createCatalog(SITES);
+  private static final AtomicLong SEQUENCE = new AtomicLong();
 
-  final Map<RecordKey, byte[]> records = new TreeMap<>();
+  final Map<RecordKey, byte[]> records;
+  final WriteExecutor executor = WriteExecutor.createForCommitGroup();
   private final WriteValidator validator = new WriteValidator();
-  private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
-  private long sequence;
+  private final List<Write> acceptedWrites = new ArrayList<>();
+  private final Caller caller;
+  private Catalog catalog;
+
+  FreightStore() {
+    this(CATALOG, new TreeMap<>(), "site", Role.SCANNER);
+  }
+
+  FreightStore(Catalog catalog, Map<RecordKey, byte[]> records, String site, Role role) {
+    this.catalog = catalog;
+    this.records = records;
+    caller = new Caller("ana", "credential", role, site);
+  }
 
   static Object parseJson(String json) {
     return Values.toJava(Values.fromJson(json.replace('\'', '"')));
+  }
+
+  /** Returns another caller of the same records. */
+  FreightStore connectCaller(String site, Role role) {
+    return new FreightStore(catalog, records, site, role);
+  }
+
+  /** Returns a scanner at a cut site, whose writes reach this store in {@link #commitWrites}. */
+  FreightStore cutSite(String site) {
+    return new FreightStore(catalog, new TreeMap<>(records), site, Role.SCANNER);
+  }
+
+  /** Commits what {@code cut} has accepted, and returns the verdicts as {@link #formatVerdict}. */
+  List<String> commitWrites(FreightStore cut) {
+    return cut.acceptedWrites.stream()
+        .map(write -> formatVerdict(applyWrite(Write.wrap(write.getEncoded()))))
+        .toList();
+  }
+
+  /** Returns the outcome or the rejection's code, and then CODE@REPLICA_SET for each cause. */
+  static String formatVerdict(Execution execution) {
+    StringBuilder text = new StringBuilder();
+    text.append(
+        execution.getReason() == null
+            ? execution.getOutcome()
+            : Values.toJavaMap(execution.getReason()).get("code"));
+    execution.getCauses().stream()
+        .filter(cause -> cause.replicaSet() != null)
+        .forEach(
+            cause ->
+                text.append(
+                    " " + Values.toJavaMap(cause.reason()).get("code") + "@" + cause.replicaSet()));
+    return text.toString();
   }
 
   /** {@code fields} are the arguments without braces. The partition defaults to the site's. */
   Execution execute(String procedure, String fields) throws WriteRefusedException {
     Map<String, Object> args = Values.toJavaMap(Values.fromJava(parseJson("{" + fields + "}")));
     args.putIfAbsent("partition", "site");
-    Write write =
-        validator.validate(
-            CATALOG,
-            WriteRequest.createCall("session", ++sequence, procedure, args),
-            SCANNER,
-            "site",
-            0);
-    Execution execution = executor.execute(CATALOG, write, records::get);
+    return executeRequest(
+        WriteRequest.createCall("session", SEQUENCE.incrementAndGet(), procedure, args));
+  }
+
+  Execution executeRequest(WriteRequest request) throws WriteRefusedException {
+    Write write = validator.validate(catalog, request, caller, caller.site(), 0);
+    Execution execution = applyWrite(write);
+    acceptedWrites.add(write.withPrediction(execution));
+    return execution;
+  }
+
+  private Execution applyWrite(Write write) {
+    Execution execution = executor.execute(catalog, write, records::get);
+    catalog = catalog.withEffects(execution, SEQUENCE.incrementAndGet());
     for (int index = 0; index < execution.getEffectCount(); index++) {
       byte[] value = execution.getEffectValue(index);
       records.compute(execution.getEffectKey(index), (key, previous) -> value);
     }
     return execution;
+  }
+
+  void assertVerdict(String procedure, String fields, String expected)
+      throws WriteRefusedException {
+    Execution execution = execute(procedure, fields);
+    assertThat(formatVerdict(execution)).as("%s", execution).isEqualTo(expected);
   }
 
   void assertApplied(String procedure, String fields) throws WriteRefusedException {
@@ -77,13 +139,16 @@ final class FreightStore {
         .containsEntry("details", parseJson(details));
   }
 
-  Object getRecord(String partition, String key) {
+  Map<String, Object> getRecord(String partition, String key) {
     byte[] value = records.get(RecordKey.of(partition, key));
-    return value == null ? null : Values.toJava(value);
+    return value == null ? null : Values.toJavaMap(value);
   }
 
+  /** Compares all fields but the hashes of write ids. */
   void assertRecord(String partition, String key, String json) {
-    assertThat(getRecord(partition, key)).isEqualTo(parseJson(json));
+    Map<String, Object> record = getRecord(partition, key);
+    record.keySet().removeAll(List.of("holding_id", "count_id"));
+    assertThat(record).isEqualTo(parseJson(json));
   }
 
   void putRecord(String partition, String key, String json) {

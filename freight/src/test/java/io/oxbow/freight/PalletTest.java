@@ -2,6 +2,7 @@ package io.oxbow.freight;
 
 import static io.oxbow.engine.Outcome.APPLIED;
 import static io.oxbow.engine.Outcome.MERGED;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,9 +24,13 @@ class PalletTest {
     store.assertApplied("claim_pallet", "'pallet_id':'P1','holder':'x'");
     String claim = "'pallet_id':'P1','holder':'y','alternatives':['P0','P1','P2']";
     store.assertResult("claim_pallet", claim, MERGED, "{'pallet_id':'P2'}");
-    store.assertRejected("claim_pallet", claim, "pallet_held", FIRST_PALLET + ",'holder':'x'}");
+    store.assertRejected(
+        "claim_pallet", claim, "pallet_held", FIRST_PALLET + ",'holder':'x','site':'site'}");
     store.assertResult("release_pallet", claim, MERGED, "{'pallet_id':'P2'}");
-    store.assertRecord("site", "pallet/P1", "{'location':'A','holder':'x'}");
+    store.assertRecord(
+        "site",
+        "pallet/P1",
+        "{'location':'A','holder':'x','holder_site':'site','holder_principal':'ana'}");
     store.assertRecord("site", "pallet/P2", "{'location':'A','holder':null}");
     store.assertRejected(
         "claim_pallet",
@@ -39,7 +44,7 @@ class PalletTest {
     store.assertRejected(
         "release_pallet", "'pallet_id':'P1','holder':'x'", "pallet_not_held", FIRST_PALLET + "}");
     store.assertApplied("claim_pallet", "'pallet_id':'P1','holder':'x'");
-    String held = FIRST_PALLET + ",'holder':'x'}";
+    String held = FIRST_PALLET + ",'holder':'x','site':'site'}";
     store.assertRejected("release_pallet", "'pallet_id':'P1','holder':'y'", "pallet_held", held);
     store.assertRejected(
         "move_pallet", "'pallet_id':'P1','from':'A','to':'B'", "pallet_held", held);
@@ -67,8 +72,59 @@ class PalletTest {
     store.assertApplied("move_pallet", move);
     store.assertRecord("region", "pallet/P1", "{'location':'B','holder':null}");
     store.assertRejected("move_pallet", move, "wrong_location", FIRST_PALLET + ",'location':null}");
-    store.assertApplied("create_pallet", "'pallet_id':'P1','location':'A'");
+    store.assertApplied("create_pallet", "'partition':'region','pallet_id':'P2','location':'A'");
     store.assertRejected(
-        "move_pallet", move, "already_exists", "{'partition':'region','key':'pallet/P1'}");
+        "move_pallet",
+        move.replace("P1", "P2"),
+        "already_exists",
+        "{'partition':'region','key':'pallet/P2'}");
+  }
+
+  @Test
+  void claimArgumentsReleaseThePalletOfThatClaim() throws Exception {
+    String second = "'pallet_id':'P1','holder':'x','alternatives':['P2']";
+    store.assertApplied("claim_pallet", "'pallet_id':'P1','holder':'x'");
+    store.assertResult("claim_pallet", second, MERGED, "{'pallet_id':'P2'}");
+    store.assertResult("release_pallet", second, MERGED, "{'pallet_id':'P2'}");
+    assertThat(store.getRecord("site", "pallet/P1")).containsEntry("holder", "x");
+  }
+
+  @Test
+  void releaseDoesNotGuessBetweenEqualClaims() throws Exception {
+    String claim = "'pallet_id':'P1','holder':'x','alternatives':['P2']";
+    store.assertApplied("claim_pallet", claim);
+    store.assertVerdict("claim_pallet", claim, "MERGED");
+    store.assertRejected(
+        "release_pallet", claim, "ambiguous_release", FIRST_PALLET + ",'pallet_ids':['P1','P2']}");
+    store.assertApplied("release_pallet", "'pallet_id':'P2','holder':'x'");
+    store.assertApplied("release_pallet", claim);
+  }
+
+  @Test
+  void releaseFollowsItsClaimToAnAlternative() throws Exception {
+    String claim = "'pallet_id':'P1','holder':'x','alternatives':['P2']";
+    FreightStore cut = store.cutSite("site");
+    cut.assertApplied("claim_pallet", claim);
+    cut.assertApplied("release_pallet", claim);
+    store.assertApplied("claim_pallet", claim);
+    assertThat(store.commitWrites(cut)).containsExactly("MERGED", "MERGED");
+    assertThat(store.getRecord("site", "pallet/P1")).containsEntry("holder", "x");
+    store.assertRecord("site", "pallet/P2", "{'location':'A','holder':null}");
+  }
+
+  @Test
+  void idStaysTakenInAPartitionThatThePalletLeft() throws Exception {
+    FreightStore cut = store.cutSite("second");
+    cut.assertVerdict("create_pallet", "'pallet_id':'P1','location':'A'", "already_exists");
+    cut.assertApplied("claim_pallet", "'pallet_id':'P1','holder':'y'");
+    String move = "'pallet_id':'P1','from':'A','to':'A','holder':'x',";
+    store.assertApplied("claim_pallet", "'pallet_id':'P1','holder':'x'");
+    store.assertApplied("move_pallet", move + "'to_partition':'region'");
+    assertThat(store.commitWrites(cut)).containsExactly("already_exists", "unknown_pallet");
+    assertThat(store.getRecord("site", "pallet/P1")).isNull();
+
+    store.assertApplied("move_pallet", move + "'partition':'region','to_partition':'site'");
+    assertThat(store.getRecord("site", "moved_pallet/P1")).isNull();
+    store.assertRecord("region", "moved_pallet/P1", "{'to_partition':'site'}");
   }
 }

@@ -2,6 +2,7 @@ package io.oxbow.freight;
 
 import static io.oxbow.engine.Outcome.APPLIED;
 import static io.oxbow.engine.Outcome.MERGED;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,10 @@ class StockTest {
         MERGED,
         "{'quantity':3}");
     store.assertRecord("site", "stock/A", "{'available':0}");
-    store.assertRecord("site", "reservation/r2", "{'sku':'A','quantity':3}");
+    store.assertRecord(
+        "site",
+        "reservation/r2",
+        "{'sku':'A','quantity':3,'holder_site':'site','holder_principal':'ana'}");
     store.assertResult("release_stock", "'reservation_id':'r2'", APPLIED, "{'quantity':3}");
     store.assertResult("pick_stock", "'reservation_id':'r1'", APPLIED, "{'quantity':7}");
     store.assertRecord("site", "stock/A", "{'available':3}");
@@ -42,8 +46,28 @@ class StockTest {
   }
 
   @Test
+  void partialPickLeavesTheRestOfTheSameHolding() throws Exception {
+    store.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':7");
+    FreightStore cut = store.cutSite("site");
+    cut.assertApplied("pick_stock", "'reservation_id':'r','quantity':5");
+    store.assertResult(
+        "pick_stock", "'reservation_id':'r','quantity':2", APPLIED, "{'quantity':2}");
+    store.assertRejected(
+        "pick_stock",
+        "'reservation_id':'r','quantity':6",
+        "insufficient_reservation",
+        "{'partition':'site','key':'reservation/r','reserved':5,'requested':6}");
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED");
+    assertThat(store.getRecord("site", "reservation/r")).isNull();
+    store.assertRecord("site", "stock/A", "{'available':3}");
+
+    store.assertApplied("reserve_order", "'reservation_id':'o','lines':[{'sku':'A','quantity':2}]");
+    store.assertVerdict("pick_stock", "'reservation_id':'o','quantity':1", "partial_order_pick");
+  }
+
+  @Test
   void liveReservationIdIsRejectedUntilReleased() throws Exception {
-    String details = "{'partition':'site','key':'reservation/r'}";
+    String details = "{'partition':'site','key':'reservation/r','site':'site'}";
     store.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':1");
     store.assertRejected(
         "reserve_stock",

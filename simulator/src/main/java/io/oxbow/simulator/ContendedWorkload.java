@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 
 /** Draws freight operations on so few records that most of them conflict with others. */
 final class ContendedWorkload {
+  private static final int RESERVATION_COUNT = 12;
   private static final Instant FIRST_SLOT = Instant.parse("2027-03-01T22:00:00Z");
 
   private final RandomGenerator random;
@@ -43,14 +44,40 @@ final class ContendedWorkload {
             Map.of("sku", sku + 1, "quantity", drawQuantity(3))));
   }
 
+  /** Returns a reservation that replaces another under its id, or any operation. */
+  List<Operation> drawSupervisorOperations() {
+    String partition = SimulatedCluster.SHARED_PARTITION;
+    if (random.nextBoolean()) {
+      return List.of(
+          drawSharedOperation(partition, SimulatedCluster.OPTIONAL_PARTITION),
+          drawSharedOperation(SimulatedCluster.OPTIONAL_PARTITION, partition));
+    }
+    String id = drawName("r", RESERVATION_COUNT);
+    Operation reservation =
+        create(
+            "reserve_stock",
+            partition,
+            "reservation_id",
+            id,
+            "sku",
+            drawName("sku", 3),
+            "quantity",
+            drawQuantity(3));
+    if (random.nextInt(4) == 0) {
+      reservation.arguments().put("for_site", drawSite());
+    }
+    return List.of(create("release_stock", partition, "reservation_id", id), reservation);
+  }
+
   /** Returns an operation in {@code partition}, which may also reach into {@code other}. */
   Operation drawSharedOperation(String partition, String other) {
     String sku = drawName("sku", 3);
-    String reservation = drawName("r", 12);
-    String pallet = drawName("p", 4);
+    String reservation = drawName("r", RESERVATION_COUNT);
+    // Only one partition creates a pallet with its own name, so that one can move to another.
+    String pallet = random.nextInt(3) == 0 ? "p-" + partition : drawName("p", 4);
     String booking = drawName("b", 6);
     String holder = drawName("holder", 2);
-    return switch (random.nextInt(13)) {
+    return switch (random.nextInt(16)) {
       case 0 -> create("receive_stock", partition, "sku", sku, "quantity", drawQuantity(12));
       case 1, 2 ->
           create(
@@ -100,8 +127,17 @@ final class ContendedWorkload {
               "holder",
               holder,
               "alternatives",
-              List.of(drawName("p", 4)));
+              List.of(random.nextBoolean() ? drawName("p", 4) : "p-" + drawSite()));
       case 10 -> create("cancel_booking", partition, "booking_id", booking);
+      case 11 ->
+          create(
+              "pick_stock", partition, "reservation_id", reservation, "quantity", drawQuantity(3));
+      case 12 -> create("count_stock", partition, "sku", sku, "counted", drawQuantity(20) - 1);
+      case 13 ->
+          other.equals(partition)
+              ? create("receive_stock", partition, "sku", sku, "quantity", 1L)
+              : create(
+                  "transfer_stock", partition, "sku", sku, "quantity", 1L, "to_partition", other);
       default -> {
         Map<String, Object> arguments = new HashMap<>(drawSlot());
         arguments.put("partition", partition);
@@ -116,6 +152,10 @@ final class ContendedWorkload {
     Instant start = FIRST_SLOT.plusSeconds(1800L * random.nextInt(6));
     Instant end = start.plusSeconds(1800 * drawQuantity(3));
     return Map.of("dock", drawName("dock", 2), "start", start.toString(), "end", end.toString());
+  }
+
+  private String drawSite() {
+    return SimulatedCluster.SITES.get(random.nextInt(SimulatedCluster.SITES.size()));
   }
 
   private String drawName(String prefix, int count) {

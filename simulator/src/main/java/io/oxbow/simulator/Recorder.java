@@ -112,6 +112,9 @@ final class Recorder implements AutoCloseable {
     CheckResult result = checker.finishCheck();
     violations.addAll(result.getMessages());
     counts.put("verdicts", result.getCount(CheckResult.Counter.VERDICTS));
+    counts.put("goods_totals", result.getCount(CheckResult.Counter.GOODS_TOTALS));
+    counts.put("observed_holdings", result.getCount(CheckResult.Counter.OBSERVED_HOLDINGS));
+    counts.put("changed_holdings", result.getCount(CheckResult.Counter.CHANGED_HOLDINGS));
     counts.put("exclusive_reads", result.getCount(CheckResult.Counter.EXCLUSIVE_READS));
   }
 

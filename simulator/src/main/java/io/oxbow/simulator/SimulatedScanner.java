@@ -70,6 +70,9 @@ final class SimulatedScanner implements Participant {
     caller = new Caller("user-" + session, "credential-" + session, Role.SCANNER, Caller.ANY_SITE);
     workload = new ContendedWorkload(random, session);
 
+    if (!roaming) {
+      recorder.recordEvent(new HistoryEvent.SessionSite(session, site, false));
+    }
     nodeSwitchPercent = random.nextBoolean() ? 2 : 40;
     meanPauseMillis = random.nextInt(20, 150);
     scheduleNextStep();

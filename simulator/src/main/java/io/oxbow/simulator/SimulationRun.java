@@ -1,6 +1,7 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
+import io.oxbow.checker.history.GoodsCounter;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RetentionSettings;
@@ -161,6 +162,7 @@ public final class SimulationRun {
     for (int index = 0; index < ROAMING_SCANNER_COUNT; index++) {
       participants.add(new SimulatedScanner(run, "s" + participants.size(), run.drawSite(), true));
     }
+    participants.add(new HeadquartersSupervisor(run));
     participants.add(new SimulatedObserver(run, oracle));
     participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 150));
     participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 4000));
@@ -218,6 +220,9 @@ public final class SimulationRun {
               Map<String, Map<String, Object>> records = new HashMap<>();
               Recorder.toReadRecords(page.records())
                   .forEach(record -> records.put(record.key(), record.value()));
+              GoodsCounter goods = new GoodsCounter();
+              records.forEach(goods::addRecord);
+              recorder.recordEvent(goods.createEvent(partition));
               recorder.incrementCount("replica_digests");
               recorder.recordDigest(node.getName(), partition, page.csn(), records);
             }

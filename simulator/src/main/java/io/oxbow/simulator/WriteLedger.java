@@ -95,6 +95,7 @@ final class WriteLedger {
       writesById.computeIfAbsent(id, _ -> new ArrayList<>()).add(write);
     }
     write.sendCount++;
+    recorder.recordEvent(new HistoryEvent.Submission(id.session(), id.sequence(), getNowMicros()));
     acknowledgedSequences.merge(request.session(), request.acknowledgedSequence(), Math::max);
     WriteLink link = request.link();
     if (link != null) {
@@ -114,6 +115,11 @@ final class WriteLedger {
     switch (result) {
       case WriteStatus status when status.isTentative() -> {
         write.acknowledgements.merge(getSite(node), !status.singleDisk(), Boolean::logicalOr);
+        if (status.outcome() == Outcome.APPLIED || status.outcome() == Outcome.MERGED) {
+          recorder.recordEvent(
+              new HistoryEvent.PredictedSuccess(
+                  status.session(), status.sequence(), getNowMicros()));
+        }
         addPrediction(write, status);
       }
       case WriteStatus status -> {
@@ -246,6 +252,10 @@ final class WriteLedger {
     return contents.isEmpty()
         ? 0
         : cluster.getSimulation().getNowMillis() - contents.getFirst().firstSendMillis;
+  }
+
+  private long getNowMicros() {
+    return cluster.getSimulation().getNowNanos() / 1000;
   }
 
   private String getSite(String node) {

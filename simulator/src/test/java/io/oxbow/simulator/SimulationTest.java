@@ -25,6 +25,9 @@ class SimulationTest {
         List.of(
             "verdicts",
             "exclusive_reads",
+            "goods_totals",
+            "observed_holdings",
+            "changed_holdings",
             "oracle_predictions",
             "oracle_point_reads",
             "oracle_scans",

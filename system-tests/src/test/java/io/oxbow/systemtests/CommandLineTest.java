@@ -38,6 +38,9 @@ class CommandLineTest {
   static void startCluster() {
     directory = files.resolve("a cluster");
     startDetachedCluster("--sites 1 --base-port 0");
+    runForJson(
+        "write put_site site=imports subscriptions=[] writable_partitions=[\"busy\",\"copy\",\"refused\",\"resume\"] --dir %s",
+        directory);
   }
 
   @AfterAll

@@ -9,6 +9,7 @@ import io.oxbow.api.ChangesReply;
 import io.oxbow.api.WriteBody;
 import io.oxbow.client.Freight;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.cluster.NodeStatus;
 import java.io.IOException;
@@ -55,6 +56,20 @@ class InterfaceBenchmark {
     measureCommand("cluster start", 1, "cluster start --sites 1 --base-port 0");
     cluster = LocalCluster.attach(directory.resolve("cluster"));
     try {
+      List<String> copies = List.of("one", "copy-global", "copy-region-01");
+      cluster
+          .createAdminClient()
+          .sendWrite(
+              ProcedureCall.of(
+                  "put_site",
+                  Map.of(
+                      "site",
+                      "imports",
+                      "subscriptions",
+                      List.of(),
+                      "writable_partitions",
+                      copies)),
+              Duration.ofSeconds(60));
       measureShortCommands();
       for (int index = 0; index < 10 * REQUEST_COUNT; index++) {
         sendWrites(10, "");

@@ -4,6 +4,7 @@ import io.oxbow.bench.http.HttpReply;
 import io.oxbow.bench.http.JsonObject;
 import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.workload.WorkloadShape;
+import io.oxbow.checker.history.GoodsCounter;
 import io.oxbow.checker.history.HistoryEvent.Extent;
 import io.oxbow.checker.history.HistoryEvent.FailedRequest;
 import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
@@ -191,6 +192,7 @@ public final class FinalAudit {
   private boolean tryRecordDigest(Fleet.Node node, String partition) {
     boolean isRecordedInFull = node.equals(observer.getFleet().getCommitNodes().getFirst());
     RecordDigest digest = new RecordDigest();
+    GoodsCounter goods = new GoodsCounter();
     long firstCsn = -1;
     String after = "";
     do {
@@ -210,12 +212,16 @@ public final class FinalAudit {
       }
       records.forEach(record -> digest.addRecord(record.key(), record.value()));
       if (isRecordedInFull) {
+        records.forEach(record -> goods.addRecord(record.key(), record.value()));
         driver.recordEvent(
             new Read(
                 node.name(), false, partition, "", Extent.PAGE, csn, records, SessionContext.NONE));
       }
       after = page.getText("next");
     } while (!after.isEmpty());
+    if (isRecordedInFull) {
+      driver.recordEvent(goods.createEvent(partition));
+    }
     driver.recordEvent(
         new ReplicaDigest(
             node.name(), partition, firstCsn, digest.getRecordCount(), digest.getDigest()));

@@ -1,5 +1,7 @@
 package io.oxbow.bench.load;
 
+import io.oxbow.checker.history.HistoryEvent.SessionSite;
+
 /** One scanner: a session's state and the three kinds of request that use it. */
 final class ScannerSession {
   final String name;
@@ -16,6 +18,10 @@ final class ScannerSession {
     this.writeSender = new WriteSender(name, site, route, outbox);
     this.readSender = new ReadSender(name, site, route, outbox);
     this.verdictReceiver = new VerdictReceiver(name, route, outbox, writeSender);
+    if (site.kind() != ClientKind.ROAMING) {
+      site.worker()
+          .runTask(() -> site.worker().history().accept(new SessionSite(name, site.name(), false)));
+    }
   }
 
   private void handleNodeChange() {

@@ -4,19 +4,23 @@ import io.oxbow.checker.history.HistoryEvent.Acknowledgement;
 import io.oxbow.checker.history.HistoryEvent.DiskLoss;
 import io.oxbow.checker.history.HistoryEvent.Extent;
 import io.oxbow.checker.history.HistoryEvent.FailedRequest;
+import io.oxbow.checker.history.HistoryEvent.FinalGoods;
 import io.oxbow.checker.history.HistoryEvent.FinalStatus;
 import io.oxbow.checker.history.HistoryEvent.Link;
 import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
 import io.oxbow.checker.history.HistoryEvent.MissingWrite;
+import io.oxbow.checker.history.HistoryEvent.PredictedSuccess;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.Refusal;
 import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
 import io.oxbow.checker.history.HistoryEvent.Requirement;
 import io.oxbow.checker.history.HistoryEvent.SessionContext;
+import io.oxbow.checker.history.HistoryEvent.SessionSite;
 import io.oxbow.checker.history.HistoryEvent.SiteOutage;
 import io.oxbow.checker.history.HistoryEvent.Skip;
 import io.oxbow.checker.history.HistoryEvent.Stall;
+import io.oxbow.checker.history.HistoryEvent.Submission;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.runtime.ByteReader;
@@ -24,6 +28,7 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -48,6 +53,10 @@ public final class EventCodec {
   private static final int LINK = 15;
   private static final int REQUIREMENT = 16;
   private static final int SKIP = 17;
+  private static final int SESSION_SITE = 18;
+  private static final int SUBMISSION = 19;
+  private static final int PREDICTED_SUCCESS = 20;
+  private static final int FINAL_GOODS = 21;
   private static final List<Outcome> OUTCOMES =
       List.of(Outcome.APPLIED, Outcome.MERGED, Outcome.CONFLICT, Outcome.DEFERRED);
   private static final List<Extent> EXTENTS = List.of(Extent.KEY, Extent.PREFIX, Extent.PAGE);
@@ -84,6 +93,21 @@ public final class EventCodec {
         output.writeByte(OUTCOMES.indexOf(verdict.outcome()));
         ValueCodec.writeMap(output, verdict.detail());
         writeFlag(output, verdict.isRetryResponse());
+      }
+      case SessionSite(String session, String site, boolean isSupervisor) ->
+          writeHeader(output, SESSION_SITE, session, site, isSupervisor ? 1 : 0);
+      case Submission(String session, long sequence, long micros) -> {
+        writeHeader(output, SUBMISSION, session, sequence);
+        output.writeVarint(micros);
+      }
+      case PredictedSuccess(String session, long sequence, long micros) -> {
+        writeHeader(output, PREDICTED_SUCCESS, session, sequence);
+        output.writeVarint(micros);
+      }
+      case FinalGoods(String partition, Map<String, Object> counts) -> {
+        output.writeByte(FINAL_GOODS);
+        output.writeString(partition);
+        ValueCodec.writeMap(output, counts);
       }
       case Read read -> writeRead(output, read);
       case Refusal refusal -> {
@@ -158,6 +182,10 @@ public final class EventCodec {
               readConstant(input, OUTCOMES),
               ValueCodec.readMap(input),
               readFlag(input));
+      case SESSION_SITE -> new SessionSite(name, input.readString(), readFlag(input));
+      case SUBMISSION -> new Submission(name, input.readVarint(), input.readVarint());
+      case PREDICTED_SUCCESS -> new PredictedSuccess(name, input.readVarint(), input.readVarint());
+      case FINAL_GOODS -> new FinalGoods(name, ValueCodec.readMap(input));
       case READ -> readRead(name, input);
       case REFUSAL -> new Refusal(name, input.readString(), input.readVarint(), input.readString());
       case STALL ->

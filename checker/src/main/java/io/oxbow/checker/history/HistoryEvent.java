@@ -39,6 +39,21 @@ public sealed interface HistoryEvent {
   /** A client skipped this write. It needs no verdict, and a copy of it may still run, late. */
   record Skip(String session, long sequence) implements HistoryEvent {}
 
+  /**
+   * A session sends all its writes to {@code site}, which is {@code hq} for the commit nodes. One
+   * without this event may use any other site.
+   */
+  record SessionSite(String session, String site, boolean isSupervisor) implements HistoryEvent {}
+
+  /** A client sent a write. Optional, but if one sending of a write is recorded, all must be. */
+  record Submission(String session, long sequence, long micros) implements HistoryEvent {}
+
+  /** A node that accepted a write predicted that it is applied or merged. Optional. */
+  record PredictedSuccess(String session, long sequence, long micros) implements HistoryEvent {}
+
+  /** The {@link GoodsCounter} of a partition's committed records after the last write. */
+  record FinalGoods(String partition, Map<String, Object> counts) implements HistoryEvent {}
+
   /** A node acknowledged this write, and so the session's earlier ones that were not skipped. */
   record Acknowledgement(String session, long sequence) implements HistoryEvent {}
 

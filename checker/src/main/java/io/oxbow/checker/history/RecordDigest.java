@@ -1,17 +1,34 @@
 package io.oxbow.checker.history;
 
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A 64-bit digest of a set of records. It ignores the order of records and of JSON fields. */
 public final class RecordDigest {
+  /** A history does not determine these: hashes of write ids, and a roaming client's site. */
+  private static final Set<String> OPAQUE_FIELDS =
+      Set.of("count_id", "holding_id", "holder_principal", "holder_site");
+
   private long recordCount;
   private long digest;
 
   public void addRecord(String key, Map<String, Object> value) {
     recordCount++;
-    digest += hashEntry(key, value);
+    digest += hashEntry(key, removeOpaqueFields(value));
+  }
+
+  /** Returns the fields of a record that the digest covers and the model reproduces. */
+  public static Map<String, Object> removeOpaqueFields(Map<String, Object> value) {
+    if (Collections.disjoint(OPAQUE_FIELDS, value.keySet())) {
+      return value;
+    }
+    Map<String, Object> fields = new HashMap<>(value);
+    fields.keySet().removeAll(OPAQUE_FIELDS);
+    return fields;
   }
 
   public long getRecordCount() {

@@ -10,12 +10,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The dock procedures. */
 final class DockModel {
   static final String DOCK_PREFIX = "dock/";
 
+  private static final String DOCK_LIST_KEY = "config/docks";
   private static final int MAX_CACHED_TIMES = 1 << 16;
 
   private record Interval(Instant start, Instant end) {
@@ -40,16 +42,19 @@ final class DockModel {
   }
 
   private final ModelState state;
+  private final HolderModel holders;
 
   /** Parsing a time costs more than a whole write of another kind. */
   private final Map<String, Instant> timesByText = new HashMap<>();
 
-  DockModel(ModelState state) {
+  DockModel(ModelState state, HolderModel holders) {
     this.state = state;
+    this.holders = holders;
   }
 
   static boolean hasOverlap(Fields day) {
-    DockModel parser = new DockModel(new ModelState());
+    ModelState state = new ModelState();
+    DockModel parser = new DockModel(state, new HolderModel(state));
     List<Interval> earlier = new ArrayList<>();
     for (Fields booking : day.getObjects("bookings")) {
       Interval interval = parser.parseInterval(booking);
@@ -61,11 +66,20 @@ final class DockModel {
     return false;
   }
 
+  ModelResult setDocks(Fields arguments) {
+    List<?> docks = arguments.getList("docks");
+    state.putValue(
+        arguments.getText("partition"),
+        DOCK_LIST_KEY,
+        docks.isEmpty() ? null : Map.of("docks", docks));
+    return ModelResult.createApplied(Map.of("count", (long) docks.size()));
+  }
+
   ModelResult bookDock(Fields arguments) {
     String partition = arguments.getText("partition");
     String key = getBookingKey(arguments);
     return state.getValue(partition, key) != null
-        ? createRejection("already_exists", partition, key)
+        ? holders.rejectExisting(partition, key)
         : grantFirstFreeSlot(arguments, null);
   }
 
@@ -79,23 +93,46 @@ final class DockModel {
     if (current == null) {
       return rejectUnknown(arguments);
     }
+    String partition = arguments.getText("partition");
+    ModelResult rejection = holders.findRejection(partition, getBookingKey(arguments));
+    if (rejection != null) {
+      return rejection;
+    }
     freeSlot(arguments, current);
+    state.setHolderSite(partition, getBookingKey(arguments), null);
     return ModelResult.createApplied(current.toValue());
   }
 
   private ModelResult grantFirstFreeSlot(Fields arguments, @Nullable Slot current) {
+    String unknownDock = findUnknownDock(arguments);
+    if (unknownDock != null) {
+      return createRejection(
+          "unknown_dock", arguments.getText("partition"), DOCK_LIST_KEY, "dock", unknownDock);
+    }
     Slot requested = parseSlot(arguments);
     ModelResult conflict = findConflict(arguments, requested);
     if (conflict == null) {
-      return ModelResult.createApplied(grantSlot(arguments, current, requested));
+      return grantSlot(arguments, current, requested, true);
     }
     for (Fields alternative : arguments.getObjects("alternatives")) {
       Slot slot = parseSlot(alternative);
       if (findConflict(arguments, slot) == null) {
-        return ModelResult.createGranted(false, grantSlot(arguments, current, slot));
+        return grantSlot(arguments, current, slot, false);
       }
     }
     return conflict;
+  }
+
+  private @Nullable String findUnknownDock(Fields arguments) {
+    Map<String, Object> list = state.getValue(arguments.getText("partition"), DOCK_LIST_KEY);
+    if (list == null) {
+      return null;
+    }
+    return Stream.concat(Stream.of(arguments), arguments.getObjects("alternatives").stream())
+        .map(slot -> slot.getText("dock"))
+        .filter(dock -> !new Fields(list).getList("docks").contains(dock))
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable ModelResult findConflict(Fields arguments, Slot slot) {
@@ -116,18 +153,27 @@ final class DockModel {
               "start",
               booking.getText("start"),
               "end",
-              booking.getText("end"));
+              booking.getText("end"),
+              "site",
+              holders.getWinningSite(partition, "booking/" + holder));
         }
       }
     }
     return null;
   }
 
-  private Map<String, Object> grantSlot(Fields arguments, @Nullable Slot current, Slot slot) {
-    if (current != null) {
+  private ModelResult grantSlot(
+      Fields arguments, @Nullable Slot current, Slot slot, boolean isAsRequested) {
+    String partition = arguments.getText("partition");
+    if (current == null) {
+      holders.addHolding(arguments, getBookingKey(arguments));
+    } else {
+      ModelResult rejection = holders.findRejection(partition, getBookingKey(arguments));
+      if (rejection != null) {
+        return rejection;
+      }
       freeSlot(arguments, current);
     }
-    String partition = arguments.getText("partition");
     Map<String, Object> value = slot.toValue();
     Map<String, Object> entry = new HashMap<>(value);
     entry.remove("dock");
@@ -138,7 +184,7 @@ final class DockModel {
       putBookings(partition, dayKey, bookings);
     }
     state.putValue(partition, getBookingKey(arguments), value);
-    return value;
+    return ModelResult.createGranted(isAsRequested, value);
   }
 
   private void freeSlot(Fields arguments, Slot slot) {

@@ -1,20 +1,25 @@
 package io.oxbow.checker.model;
 
+import io.oxbow.checker.history.HistoryEvent.SessionSite;
+import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.Operation;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Runs valid calls of the freight procedures, one at a time, as docs/freight.md specifies them. */
 public final class FreightModel {
   private final ModelState state;
+  private final HolderModel holders;
   private final StockModel stock;
   private final PalletModel pallets;
   private final DockModel docks;
 
   public FreightModel(ModelState state) {
     this.state = state;
-    this.stock = new StockModel(state);
-    this.pallets = new PalletModel(state);
-    this.docks = new DockModel(state);
+    this.holders = new HolderModel(state);
+    this.stock = new StockModel(state, holders);
+    this.pallets = new PalletModel(state, holders);
+    this.docks = new DockModel(state, holders);
   }
 
   /** Returns whether any procedure can remove the record with this key. */
@@ -30,8 +35,27 @@ public final class FreightModel {
     return !key.startsWith(DockModel.DOCK_PREFIX) || !DockModel.hasOverlap(new Fields(value));
   }
 
-  /** Executes a write, and gives the records that it changes the version {@code csn}. */
+  /**
+   * Executes a write of the only site, which has seen all earlier ones. The records that it changes
+   * get the version {@code csn}.
+   */
   public ModelResult executeOperation(Operation operation, long csn) {
+    holders.beginWrite(null, null);
+    return runProcedure(operation, csn);
+  }
+
+  /**
+   * Executes a write that the store gave {@code verdict}, which {@link HolderModel} may consult.
+   *
+   * @param session null if any site but headquarters may have accepted the write
+   */
+  public ModelResult executeOperation(
+      Operation operation, @Nullable SessionSite session, Verdict verdict) {
+    holders.beginWrite(session, verdict);
+    return runProcedure(operation, verdict.csn());
+  }
+
+  private ModelResult runProcedure(Operation operation, long csn) {
     state.beginWrite(csn);
     Fields arguments = new Fields(operation.arguments());
     return switch (operation.procedure()) {
@@ -41,11 +65,13 @@ public final class FreightModel {
       case "reserve_order" -> stock.reserveOrder(arguments);
       case "release_stock" -> stock.closeReservation(arguments, true);
       case "pick_stock" -> stock.closeReservation(arguments, false);
+      case "count_stock" -> stock.countStock(arguments);
       case "transfer_stock" -> stock.transferStock(arguments);
       case "create_pallet" -> pallets.createPallet(arguments);
       case "move_pallet" -> pallets.movePallet(arguments);
-      case "claim_pallet" -> pallets.changeHolder(arguments, null, arguments.getText("holder"));
-      case "release_pallet" -> pallets.changeHolder(arguments, arguments.getText("holder"), null);
+      case "claim_pallet" -> pallets.claimPallet(arguments);
+      case "release_pallet" -> pallets.releasePallet(arguments);
+      case "set_docks" -> docks.setDocks(arguments);
       case "book_dock" -> docks.bookDock(arguments);
       case "cancel_booking" -> docks.cancelBooking(arguments);
       case "reschedule_booking" -> docks.rescheduleBooking(arguments);

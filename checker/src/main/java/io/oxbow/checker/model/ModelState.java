@@ -5,11 +5,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The model's records, in the form in which the store returns them. Values are never mutated. */
+/**
+ * The model's records, as the store returns them but without the opaque fields, and the sites of
+ * their holders. Values are never mutated.
+ */
 public final class ModelState {
+  /** Some site other than headquarters. */
+  static final String UNKNOWN_SITE = "";
+
   /** One record's value before a write changed it; null if it was absent. */
   public record Change(String partition, String key, @Nullable Map<String, Object> previousValue) {}
 
@@ -17,6 +24,7 @@ public final class ModelState {
 
   private static final class Partition {
     final Map<String, Version> records = new HashMap<>();
+    final Map<String, String> holderSites = new HashMap<>();
     @Nullable RecordDigest cachedDigest;
 
     /** The records under each prefix that has been scanned. Workloads scan only a few prefixes. */
@@ -91,6 +99,20 @@ public final class ModelState {
   /** Returns the changes of the latest write, in order. */
   public List<Change> getLastChanges() {
     return lastChanges;
+  }
+
+  /** Returns whether {@code site} can be the record's {@code holder_site}. */
+  public boolean matchesHolderSite(String partition, String key, @Nullable Object site) {
+    String expected = getHolderSite(partition, key);
+    return UNKNOWN_SITE.equals(expected) || Objects.equals(expected, site);
+  }
+
+  @Nullable String getHolderSite(String partition, String key) {
+    return getPartition(partition).holderSites.get(key);
+  }
+
+  void setHolderSite(String partition, String key, @Nullable String site) {
+    getPartition(partition).holderSites.compute(key, (_, _) -> site);
   }
 
   void beginWrite(long csn) {

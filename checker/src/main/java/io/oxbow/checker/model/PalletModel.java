@@ -4,29 +4,34 @@ import static io.oxbow.checker.model.Fields.createMap;
 import static io.oxbow.checker.model.Fields.createRejection;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The pallet procedures. */
 final class PalletModel {
   private static final String PALLET_PREFIX = "pallet/";
+  private static final String MARKER_PREFIX = "moved_pallet/";
 
   private final ModelState state;
+  private final HolderModel holders;
 
-  PalletModel(ModelState state) {
+  PalletModel(ModelState state, HolderModel holders) {
     this.state = state;
+    this.holders = holders;
   }
 
   ModelResult createPallet(Fields arguments) {
     String partition = arguments.getText("partition");
     String palletId = arguments.getText("pallet_id");
     String key = PALLET_PREFIX + palletId;
-    if (findPallet(partition, key) != null) {
+    if (findPallet(partition, key) != null || hasMarker(partition, palletId)) {
       return createRejection("already_exists", partition, key);
     }
-    putPallet(partition, key, arguments.getText("location"), null);
+    putPallet(partition, key, arguments.getText("location"), null, List.of());
     return ModelResult.createApplied(Map.of("pallet_id", palletId));
   }
 
@@ -40,7 +45,11 @@ final class PalletModel {
     }
     String holder = pallet.findText("holder");
     if (holder != null && !holder.equals(arguments.findText("holder"))) {
-      return createRejection("pallet_held", partition, key, "holder", holder);
+      return rejectUnavailable(partition, key);
+    }
+    ModelResult rejection = holder == null ? null : holders.findRejection(partition, key);
+    if (rejection != null) {
+      return rejection;
     }
     String targetPartition = arguments.getText("to_partition", partition);
     if (!targetPartition.equals(partition)) {
@@ -48,26 +57,108 @@ final class PalletModel {
         return createRejection("already_exists", targetPartition, key);
       }
       state.putValue(partition, key, null);
+      state.setHolderSite(targetPartition, key, state.getHolderSite(partition, key));
+      state.setHolderSite(partition, key, null);
+      String markerKey = MARKER_PREFIX + arguments.getText("pallet_id");
+      state.putValue(partition, markerKey, Map.of("to_partition", targetPartition));
+      state.putValue(targetPartition, markerKey, null);
     }
-    putPallet(targetPartition, key, arguments.getText("to"), holder);
+    putPallet(
+        targetPartition, key, arguments.getText("to"), holder, pallet.getList("claim_candidates"));
     return ModelResult.createApplied(Map.of("location", arguments.getText("to")));
   }
 
-  /** Claims or releases the first candidate that {@code oldHolder} holds. Null means free. */
-  ModelResult changeHolder(
-      Fields arguments, @Nullable String oldHolder, @Nullable String newHolder) {
+  ModelResult claimPallet(Fields arguments) {
     String partition = arguments.getText("partition");
-    List<Object> palletIds = new ArrayList<>(arguments.getList("alternatives"));
-    palletIds.addFirst(arguments.getText("pallet_id"));
-    for (int index = 0; index < palletIds.size(); index++) {
-      String key = PALLET_PREFIX + palletIds.get(index);
+    List<Object> candidates = listCandidates(arguments);
+    for (Object palletId : candidates) {
+      String key = PALLET_PREFIX + palletId;
       Fields pallet = findPallet(partition, key);
-      if (pallet != null && Objects.equals(pallet.findText("holder"), oldHolder)) {
-        putPallet(partition, key, pallet.getText("location"), newHolder);
-        return ModelResult.createGranted(index == 0, Map.of("pallet_id", palletIds.get(index)));
+      if (pallet != null && pallet.findText("holder") == null) {
+        putPallet(
+            partition, key, pallet.getText("location"), arguments.getText("holder"), candidates);
+        holders.addHolding(arguments, key);
+        return createGrant(candidates, palletId);
       }
     }
-    String key = PALLET_PREFIX + palletIds.getFirst();
+    return rejectUnavailable(partition, PALLET_PREFIX + candidates.getFirst());
+  }
+
+  ModelResult releasePallet(Fields arguments) {
+    String partition = arguments.getText("partition");
+    List<Object> candidates = listCandidates(arguments);
+    String requestedKey = PALLET_PREFIX + candidates.getFirst();
+    Map<Object, Fields> held = new HashMap<>();
+    for (Object palletId : candidates) {
+      Fields pallet = findPallet(partition, PALLET_PREFIX + palletId);
+      if (pallet != null && arguments.getText("holder").equals(pallet.findText("holder"))) {
+        held.put(palletId, pallet);
+      }
+    }
+    if (held.isEmpty()) {
+      return rejectUnavailable(partition, requestedKey);
+    }
+    List<?> matches = findMatches(partition, candidates, held);
+    if (matches.stream().distinct().count() > 1) {
+      return createRejection("ambiguous_release", partition, requestedKey, "pallet_ids", matches);
+    }
+    String key = PALLET_PREFIX + matches.getFirst();
+    ModelResult rejection = holders.findRejection(partition, key);
+    if (rejection != null) {
+      return rejection;
+    }
+    putPallet(
+        partition,
+        key,
+        Objects.requireNonNull(held.get(matches.getFirst())).getText("location"),
+        null,
+        List.of());
+    state.setHolderSite(partition, key, null);
+    return createGrant(candidates, matches.getFirst());
+  }
+
+  /** Returns the ids of those {@code held} pallets that a release can mean. */
+  private List<?> findMatches(String partition, List<Object> candidates, Map<Object, Fields> held) {
+    Fields verdict = holders.getSiteVerdict();
+    for (Object palletId : held.keySet()) {
+      // The site may have seen only this claim.
+      if (!holders.isSiteRejection("ambiguous_release")
+          && (palletId.equals(verdict.findText("pallet_id"))
+              || (PALLET_PREFIX + palletId).equals(verdict.findText("key")))) {
+        return List.of(palletId);
+      }
+    }
+    List<?> ambiguousIds = verdict.getList("pallet_ids");
+    if (!ambiguousIds.isEmpty()
+        && held.keySet().containsAll(ambiguousIds)
+        && held.keySet().stream()
+            .anyMatch(id -> holders.isUncertain(partition, PALLET_PREFIX + id))) {
+      return ambiguousIds;
+    }
+    List<Object> matches = candidates.stream().filter(held::containsKey).toList();
+    matches = preferMatching(matches, id -> holders.isUsable(partition, PALLET_PREFIX + id));
+    return preferMatching(
+        matches,
+        id -> Objects.requireNonNull(held.get(id)).getList("claim_candidates").equals(candidates));
+  }
+
+  private static List<Object> preferMatching(List<Object> palletIds, Predicate<Object> predicate) {
+    List<Object> matching = palletIds.stream().filter(predicate).toList();
+    return matching.isEmpty() ? palletIds : matching;
+  }
+
+  private static List<Object> listCandidates(Fields arguments) {
+    List<Object> palletIds = new ArrayList<>(arguments.getList("alternatives"));
+    palletIds.addFirst(arguments.getText("pallet_id"));
+    return palletIds;
+  }
+
+  private static ModelResult createGrant(List<Object> candidates, Object palletId) {
+    return ModelResult.createGranted(
+        palletId.equals(candidates.getFirst()), Map.of("pallet_id", palletId));
+  }
+
+  private ModelResult rejectUnavailable(String partition, String key) {
     Fields pallet = findPallet(partition, key);
     if (pallet == null) {
       return createRejection("unknown_pallet", partition, key);
@@ -75,7 +166,18 @@ final class PalletModel {
     String holder = pallet.findText("holder");
     return holder == null
         ? createRejection("pallet_not_held", partition, key)
-        : createRejection("pallet_held", partition, key, "holder", holder);
+        : createRejection(
+            "pallet_held",
+            partition,
+            key,
+            "holder",
+            holder,
+            "site",
+            holders.getWinningSite(partition, key));
+  }
+
+  private boolean hasMarker(String partition, String palletId) {
+    return state.getValue(partition, MARKER_PREFIX + palletId) != null;
   }
 
   private @Nullable Fields findPallet(String partition, String key) {
@@ -83,7 +185,12 @@ final class PalletModel {
     return value == null ? null : new Fields(value);
   }
 
-  private void putPallet(String partition, String key, String location, @Nullable String holder) {
-    state.putValue(partition, key, createMap("location", location, "holder", holder));
+  private void putPallet(
+      String partition, String key, String location, @Nullable String holder, List<?> candidates) {
+    Map<String, Object> value = createMap("location", location, "holder", holder);
+    if (candidates.size() > 1) {
+      value.put("claim_candidates", candidates);
+    }
+    state.putValue(partition, key, value);
   }
 }

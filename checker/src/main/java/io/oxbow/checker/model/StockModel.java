@@ -12,9 +12,11 @@ final class StockModel {
   static final String STOCK_PREFIX = "stock/";
 
   private final ModelState state;
+  private final HolderModel holders;
 
-  StockModel(ModelState state) {
+  StockModel(ModelState state, HolderModel holders) {
     this.state = state;
+    this.holders = holders;
   }
 
   ModelResult receiveStock(Fields arguments) {
@@ -27,7 +29,7 @@ final class StockModel {
     String partition = arguments.getText("partition");
     String key = getReservationKey(arguments);
     if (state.getValue(partition, key) != null) {
-      return createRejection("already_exists", partition, key);
+      return holders.rejectExisting(partition, key);
     }
     String sku = arguments.getText("sku");
     long requested = arguments.getInteger("quantity");
@@ -38,6 +40,7 @@ final class StockModel {
     long granted = Math.min(requested, available);
     addStock(partition, sku, -granted);
     state.putValue(partition, key, Map.of("sku", sku, "quantity", granted));
+    holders.addHolding(arguments, key);
     return ModelResult.createGranted(granted == requested, Map.of("quantity", granted));
   }
 
@@ -45,7 +48,7 @@ final class StockModel {
     String partition = arguments.getText("partition");
     String key = getReservationKey(arguments);
     if (state.getValue(partition, key) != null) {
-      return createRejection("already_exists", partition, key);
+      return holders.rejectExisting(partition, key);
     }
     Map<List<String>, Long> takenByStock = new HashMap<>();
     List<Map<String, Object>> lines = new ArrayList<>();
@@ -62,6 +65,7 @@ final class StockModel {
     }
     takenByStock.forEach((stock, taken) -> addStock(stock.get(0), stock.get(1), -taken));
     state.putValue(partition, key, Map.of("lines", lines));
+    holders.addHolding(arguments, key);
     return ModelResult.createApplied(Map.of("lines", lines));
   }
 
@@ -72,9 +76,38 @@ final class StockModel {
     if (value == null) {
       return createRejection("unknown_reservation", partition, key);
     }
-    state.putValue(partition, key, null);
+    ModelResult rejection = holders.findRejection(partition, key);
+    if (rejection != null) {
+      return rejection;
+    }
     Fields reservation = new Fields(value);
     boolean isOrder = value.containsKey("lines");
+    long requested = arguments.getInteger("quantity", 0);
+    if (requested > 0) {
+      if (isOrder) {
+        return createRejection("partial_order_pick", partition, key);
+      }
+      long reserved = reservation.getInteger("quantity");
+      if (requested > reserved) {
+        return createRejection(
+            "insufficient_reservation",
+            partition,
+            key,
+            "reserved",
+            reserved,
+            "requested",
+            requested);
+      }
+      if (requested < reserved) {
+        state.putValue(
+            partition,
+            key,
+            Map.of("sku", reservation.getText("sku"), "quantity", reserved - requested));
+        return ModelResult.createApplied(Map.of("quantity", requested));
+      }
+    }
+    state.putValue(partition, key, null);
+    state.setHolderSite(partition, key, null);
     if (isStockReturned) {
       for (Fields line : isOrder ? reservation.getObjects("lines") : List.of(reservation)) {
         addStock(
@@ -83,6 +116,25 @@ final class StockModel {
     }
     return ModelResult.createApplied(
         isOrder ? value : Map.of("quantity", reservation.getInteger("quantity")));
+  }
+
+  ModelResult countStock(Fields arguments) {
+    String partition = arguments.getText("partition");
+    String sku = arguments.getText("sku");
+    for (String code : List.of("count_superseded", "count_unobserved")) {
+      if (holders.isSiteRejection(code)) {
+        return createRejection(code, partition, STOCK_PREFIX + sku);
+      }
+    }
+    long counted = arguments.getInteger("counted");
+    long available = getAvailable(partition, sku);
+    long difference =
+        Math.clamp(
+            holders.getSiteVerdict().getInteger("difference", counted - available),
+            -available,
+            counted);
+    addStock(partition, sku, difference);
+    return ModelResult.createApplied(Map.of("counted", counted, "difference", difference));
   }
 
   ModelResult transferStock(Fields arguments) {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.checker.history.Outcome;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -47,10 +48,11 @@ final class FreightModelTest {
     assertThat(executeCall("claim_pallet", "'pallet_id':'0','holder':'ann','alternatives':['1']"))
         .isEqualTo(new ModelResult(Outcome.MERGED, Map.of("pallet_id", "1")));
     assertThat(executeCall("move_pallet", "'pallet_id':'1','from':'a','to':'b'"))
-        .isEqualTo(createRejection("pallet_held", "'key':'pallet/1','holder':'ann'"));
+        .isEqualTo(createRejection("pallet_held", "'key':'pallet/1','holder':'ann','site':null"));
     executeCall(
         "move_pallet", "'pallet_id':'1','from':'a','to':'b','holder':'ann','to_partition':'q'");
-    assertThat(state.getValue("q", "pallet/1")).isEqualTo(Map.of("location", "b", "holder", "ann"));
+    assertThat(state.getValue("q", "pallet/1"))
+        .isEqualTo(Map.of("location", "b", "holder", "ann", "claim_candidates", List.of("0", "1")));
     assertThat(executeCall("move_pallet", "'pallet_id':'1','from':'b','to':'c'"))
         .isEqualTo(createRejection("wrong_location", "'key':'pallet/1','location':null"));
   }
@@ -67,7 +69,7 @@ final class FreightModelTest {
         .isEqualTo(
             createRejection(
                 "dock_unavailable",
-                "'key':'dock/D/2030-01-02','dock':'D','holder':'x','start':'2030-01-01T23:00:00Z','end':'2030-01-02T01:00:00Z'"));
+                "'key':'dock/D/2030-01-02','dock':'D','holder':'x','site':null,'start':'2030-01-01T23:00:00Z','end':'2030-01-02T01:00:00Z'"));
     String slot = "'dock':'D','start':'2030-01-01T22:00:00Z','end':'2030-01-02T00:00:00Z'";
     assertThat(executeCall("reschedule_booking", "'booking_id':'x'," + slot))
         .isEqualTo(new ModelResult(Outcome.APPLIED, parseFields(slot)));

@@ -1,5 +1,6 @@
 package io.oxbow.engine.compiler;
 
+import static dev.cel.common.types.SimpleType.BOOL;
 import static dev.cel.common.types.SimpleType.DYN;
 import static dev.cel.common.types.SimpleType.INT;
 import static dev.cel.common.types.SimpleType.STRING;
@@ -39,6 +40,14 @@ final class CelEnvironment {
           declareFunction("read", DYN, STRING, STRING),
           declareFunction("get_field", DYN, DYN, STRING, DYN),
           declareFunction("set_field", DYN, DYN, STRING, DYN),
+          declareFunction("remove_fields", DYN, DYN, ListType.create(STRING)),
+          declareFunction(
+              "overlapping", ListType.create(DYN), ListType.create(DYN), STRING, STRING),
+          declareFunction("principal", STRING),
+          declareFunction("site", STRING),
+          declareFunction("role", STRING),
+          declareFunction("write_id", INT),
+          declareFunction("is_observed", BOOL),
           declareFunction("min", INT, INT, INT),
           declareFunction("max", INT, INT, INT),
           declareFunction("accept_time", STRING),

@@ -81,7 +81,7 @@ final class ExpressionTranslator {
     List<Object> operands = translateAll(call.target().stream().toList(), scope);
     operands.addAll(translateAll(call.args(), scope));
     String name = call.function();
-    if (isPrecondition && (name.equals("read") || name.equals("accept_time"))) {
+    if (isPrecondition && List.of("read", "accept_time", "is_observed").contains(name)) {
       throw source.createError("must depend only on the arguments, but calls " + name);
     }
     return switch (name) {
@@ -105,6 +105,13 @@ final class ExpressionTranslator {
           "read",
           "get_field",
           "set_field",
+          "remove_fields",
+          "overlapping",
+          "principal",
+          "site",
+          "role",
+          "write_id",
+          "is_observed",
           "accept_time",
           "epoch_nanos",
           "utc_days" ->

@@ -8,12 +8,14 @@ import dev.cel.common.types.SimpleType;
 import io.oxbow.engine.procedure.Parameter;
 import io.oxbow.engine.procedure.ParameterList;
 import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.procedure.RuleScope;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -37,6 +39,9 @@ public final class ProcedureCompiler {
   private final Scope parameterScope;
   private final int outputSlot;
 
+  /** The variables of {@code observe}, which keep their values in every {@code retry_with}. */
+  private final Map<String, Integer> observedSlots = new TreeMap<>();
+
   private ProcedureCompiler(ValueNode definition) {
     this.definition = definition;
     ValueNode declarations = definition.getField("parameters");
@@ -53,7 +58,19 @@ public final class ProcedureCompiler {
 
   public static byte[] compileDefinition(ValueNode definition) {
     definition.checkFieldNames(
-        "name", "description", "parameters", "preconditions", "let", "check", "update", "merge");
+        "name",
+        "description",
+        "role",
+        "rule",
+        "parameters",
+        "preconditions",
+        "let",
+        "observe",
+        "check",
+        "update",
+        "merge");
+    Procedure.parseRole(definition);
+    RuleScope.parse(definition);
     return new ProcedureCompiler(definition).compileProgram();
   }
 
@@ -68,7 +85,9 @@ public final class ProcedureCompiler {
             .map(this::compilePrecondition)
             .toList();
     List<Object> body = new ArrayList<>();
-    Scope scope = compileAttempt(parameterScope, "applied", body);
+    Scope scope =
+        compileObserve(compileLet(definition.getField("let"), parameterScope, body), body);
+    compileAttempt(scope, "applied", body);
     for (ValueNode fallback : definition.getField("merge").getElements()) {
       fallback.checkFieldNames("for", "in", "let", "check", "update", "retry_with", "reject");
       if (fallback.hasField("for") || fallback.hasField("in")) {
@@ -78,20 +97,24 @@ public final class ProcedureCompiler {
       }
     }
     body.add(DEFAULT_REJECTION);
+    Map<String, Object> fields =
+        new TreeMap<>(
+            Map.of(
+                "format",
+                Procedure.FORMAT_VERSION,
+                "parameters",
+                valueOrEmpty(definition.getField("parameters")),
+                "variable_count",
+                expressions.getVariableCount(),
+                "preconditions",
+                preconditions,
+                "body",
+                body));
+    for (String name : List.of("role", "rule")) {
+      fields.compute(name, (_, _) -> definition.getField(name).value());
+    }
     try {
-      byte[] program =
-          Values.fromJava(
-              Map.of(
-                  "format",
-                  Procedure.FORMAT_VERSION,
-                  "parameters",
-                  valueOrEmpty(definition.getField("parameters")),
-                  "variable_count",
-                  expressions.getVariableCount(),
-                  "preconditions",
-                  preconditions,
-                  "body",
-                  body));
+      byte[] program = Values.fromJava(fields);
       Procedure.link(program);
       return program;
     } catch (MalformedDataException e) {
@@ -107,13 +130,34 @@ public final class ProcedureCompiler {
         "check", expressions.compilePrecondition(precondition.getField("check"), parameterScope));
   }
 
-  /** Appends the definition's let, check and update to {@code block}, and returns let's scope. */
-  private Scope compileAttempt(Scope arguments, String outcome, List<Object> block) {
-    Scope scope = compileLet(definition.getField("let"), arguments, block);
+  /** A stored observation is untrusted, so its variable has no static type. */
+  private Scope compileObserve(Scope letScope, List<Object> block) {
+    for (ValueNode bindings : listBindings(definition.getField("observe"))) {
+      Scope scope = addObservedVariables(letScope);
+      for (Map.Entry<String, ValueNode> binding : bindings.getFields().entrySet()) {
+        checkIdentifier(binding.getKey(), binding.getValue());
+        Object value = expressions.compileTemplate(binding.getValue(), scope).code();
+        int slot = expressions.allocateSlot();
+        block.add(List.of("observe", slot, value));
+        observedSlots.put(binding.getKey(), slot);
+      }
+    }
+    return addObservedVariables(letScope);
+  }
+
+  private Scope addObservedVariables(Scope letScope) {
+    Scope scope = letScope;
+    for (Map.Entry<String, Integer> variable : observedSlots.entrySet()) {
+      scope = scope.withVariable(variable.getKey(), variable.getValue(), SimpleType.DYN);
+    }
+    return scope;
+  }
+
+  /** Appends the definition's check and update to {@code block}. */
+  private void compileAttempt(Scope scope, String outcome, List<Object> block) {
     List<Object> update = compileSteps(definition.getField("update"), scope);
     update.add(List.of(outcome));
     block.addAll(guardBlock(definition.getField("check"), scope, update));
-    return scope;
   }
 
   private List<Object> compileFallback(ValueNode fallback, Scope outerScope) {
@@ -132,8 +176,9 @@ public final class ProcedureCompiler {
     } else {
       ValueNode replacements = fallback.getField("retry_with");
       replacements.checkFieldNames(parameterScope.variables().keySet().toArray(String[]::new));
-      compileAttempt(
-          compileBindings(replacements, scope, parameterScope, action), "merged", action);
+      Scope arguments = compileBindings(replacements, scope, parameterScope, action);
+      Scope letScope = compileLet(definition.getField("let"), arguments, action);
+      compileAttempt(addObservedVariables(letScope), "merged", action);
     }
     block.addAll(guardBlock(fallback.getField("check"), scope, action));
     return block;
@@ -150,10 +195,14 @@ public final class ProcedureCompiler {
   /** Compiles one object of bindings, or a list of them in which each sees the earlier ones. */
   private Scope compileLet(ValueNode let, Scope outerScope, List<Object> block) {
     Scope scope = outerScope;
-    for (ValueNode bindings : let.value() instanceof Map ? List.of(let) : let.getElements()) {
+    for (ValueNode bindings : listBindings(let)) {
       scope = compileBindings(bindings, scope, scope, block);
     }
     return scope;
+  }
+
+  private static List<ValueNode> listBindings(ValueNode let) {
+    return let.value() instanceof Map ? List.of(let) : let.getElements();
   }
 
   /** Evaluates {@code bindings} in {@code source}, and returns {@code target} with them added. */
@@ -226,22 +275,36 @@ public final class ProcedureCompiler {
       }
       case "result" -> List.of("set", outputSlot, compileValue(step, kind, scope));
       case "reject" -> compileRejection(operand, scope);
+      case "exception" -> {
+        operand.checkFieldNames("code", "message", "details", "site");
+        List<Object> operands = compileReason(operand, scope);
+        operands.add(
+            expressions.compileTyped(
+                operand.getField("site").withDefault("site()"), scope, CelKind.STRING));
+        yield ExpressionTranslator.createOperation(kind, operands);
+      }
       default ->
-          throw step.createError("must be one step: let, put, delete, if, for, result or reject");
+          throw step.createError(
+              "must be one step: let, put, delete, if, for, result, reject or exception");
     };
   }
 
   private Object compileRejection(ValueNode rejection, Scope scope) {
     rejection.checkFieldNames("code", "message", "details");
-    String code = rejection.getField("code").getString();
-    checkIdentifier(code, rejection.getField("code"));
-    return List.of(
-        "reject",
-        code,
-        expressions.compileMessage(rejection.getField("message").withDefault(code), scope),
-        expressions
-            .compileTemplate(rejection.getField("details").withDefault(Map.of()), scope)
-            .code());
+    return ExpressionTranslator.createOperation("reject", compileReason(rejection, scope));
+  }
+
+  /** Returns the operands for the code, the message and the details. */
+  private List<Object> compileReason(ValueNode reason, Scope scope) {
+    String code = reason.getField("code").getString();
+    checkIdentifier(code, reason.getField("code"));
+    return new ArrayList<>(
+        List.of(
+            code,
+            expressions.compileMessage(reason.getField("message").withDefault(code), scope),
+            expressions
+                .compileTemplate(reason.getField("details").withDefault(Map.of()), scope)
+                .code()));
   }
 
   private Object compileString(ValueNode parent, String field, Scope scope) {
@@ -275,7 +338,7 @@ public final class ProcedureCompiler {
       case ANY -> SimpleType.DYN;
       case BOOL -> SimpleType.BOOL;
       case INT -> SimpleType.INT;
-      case STRING, NAME, PARTITION, TIMESTAMP -> SimpleType.STRING;
+      case STRING, NAME, PARTITION, SITE, TIMESTAMP -> SimpleType.STRING;
       case LIST -> ListType.create(SimpleType.DYN);
       case OBJECT -> MapType.create(SimpleType.STRING, SimpleType.DYN);
     };

@@ -23,6 +23,14 @@ final class ContainerExpressions {
     return NOT_FOUND;
   }
 
+  static int getField(Frame frame, int map, int key) {
+    int value = findField(frame, map, key);
+    if (value == NOT_FOUND) {
+      throw new EvaluationException("map has no key '" + frame.abbreviateString(key) + "'");
+    }
+    return value;
+  }
+
   private static int compareKeys(Frame frame, int left, int right) {
     frame.chargeSteps(1);
     frame.chargeBytes(frame.getEnd(left) - left);
@@ -95,11 +103,7 @@ final class ContainerExpressions {
         return getElement(frame, target, frame.getInt(key));
       }
       frame.checkString(key);
-      int value = findField(frame, target, key);
-      if (value == NOT_FOUND) {
-        throw new EvaluationException("map has no key '" + frame.abbreviateString(key) + "'");
-      }
-      return value;
+      return getField(frame, target, key);
     }
 
     private static int getElement(Frame frame, int list, long index) {

@@ -24,5 +24,16 @@ public final class ExecutionLimits {
   /** Applies to a result and to a reason. */
   public static final int MAX_RESULT_BYTES = 64 << 10;
 
+  /** An exception at one replica set states only the first causes of its write. */
+  public static final int MAX_CAUSES = 100;
+
+  public static final int MAX_CAUSE_BYTES = 2 << 10;
+
+  /** Applies to the record rules of one write together, with allocated bytes counted as steps. */
+  public static final int MAX_RULE_STEPS = 8 * MAX_STEPS;
+
+  /** The records that the rules of one write read and write. */
+  public static final int MAX_RULE_BYTES = 32 << 20;
+
   private ExecutionLimits() {}
 }

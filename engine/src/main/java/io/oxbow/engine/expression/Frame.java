@@ -24,19 +24,23 @@ public final class Frame {
   private static final int BYTES_PER_STEP = 16;
 
   private final RecordAccess records;
+  private final WriteAccess write;
   private byte[] bytes = new byte[INITIAL_BYTES];
   private int length;
   private int[] slots = new int[0];
   private int[] stack = new int[INITIAL_STACK_SIZE];
   private int stackSize;
-  private int remainingSteps;
+  private int remainingSteps = ExecutionLimits.MAX_STEPS;
+  private long earlierCostSteps;
 
-  public Frame(RecordAccess records) {
+  public Frame(RecordAccess records, WriteAccess write) {
+    this.write = write;
     this.records = records;
   }
 
   /** Starts an execution. Nothing of the previous one can affect it. */
   public void reset(ConstantPool constants) {
+    earlierCostSteps = getTotalCostSteps();
     if (bytes.length > INITIAL_BYTES * 64) {
       bytes = new byte[INITIAL_BYTES];
       stack = new int[INITIAL_STACK_SIZE];
@@ -54,6 +58,15 @@ public final class Frame {
 
   public RecordAccess getRecords() {
     return records;
+  }
+
+  public WriteAccess getWrite() {
+    return write;
+  }
+
+  /** Returns the cost of all executions so far: their steps, and their allocated bytes as steps. */
+  public long getTotalCostSteps() {
+    return earlierCostSteps + ExecutionLimits.MAX_STEPS - remainingSteps + length / BYTES_PER_STEP;
   }
 
   /** Returns the buffer, which the next append may replace with a longer copy. */
@@ -106,6 +119,11 @@ public final class Frame {
       throw createTypeError("an int", value);
     }
     return Encoding.readInt(bytes, value);
+  }
+
+  public String getString(int value) {
+    checkString(value);
+    return Encoding.readString(bytes, value);
   }
 
   public void checkString(int value) {
@@ -166,8 +184,12 @@ public final class Frame {
   }
 
   public int appendString(byte[] utf8) {
-    int value = appendHeader(Encoding.STRING, utf8.length);
-    appendEncoded(utf8, 0, utf8.length);
+    return appendString(utf8, 0, utf8.length);
+  }
+
+  public int appendString(byte[] utf8, int start, int end) {
+    int value = appendHeader(Encoding.STRING, end - start);
+    appendEncoded(utf8, start, end);
     return value;
   }
 

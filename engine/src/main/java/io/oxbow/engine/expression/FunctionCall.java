@@ -6,14 +6,19 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 
-/** A call of a function of at most two arguments, which are evaluated first. */
+/** A call of a function of at most three arguments, which are evaluated first. */
 final class FunctionCall extends Expression {
   private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]{1,100}");
-  private static final int STEPS_PER_CONVERSION = 8;
+  static final int STEPS_PER_CONVERSION = 8;
 
   /** In a program, a function's name is its constant in lower case. */
   enum Function {
     ACCEPT_TIME(0),
+    PRINCIPAL(0),
+    SITE(0),
+    ROLE(0),
+    WRITE_ID(0),
+    IS_OBSERVED(0),
     NOT(1),
     SIZE(1),
     STRING(1),
@@ -25,7 +30,9 @@ final class FunctionCall extends Expression {
     STARTS_WITH(2),
     ENDS_WITH(2),
     CONTAINS(2),
-    UTC_DAYS(2);
+    UTC_DAYS(2),
+    REMOVE_FIELDS(2),
+    OVERLAPPING(3);
 
     final int arity;
 
@@ -48,16 +55,24 @@ final class FunctionCall extends Expression {
     int second = operands.length > 1 ? operands[1].evaluate(frame) : Frame.NULL;
     return switch (function) {
       case ACCEPT_TIME -> formatAcceptTime(frame);
+      case PRINCIPAL -> frame.getWrite().appendPrincipal(frame);
+      case SITE -> frame.getWrite().appendSite(frame);
+      case ROLE -> frame.getWrite().appendRole(frame);
+      case WRITE_ID -> frame.appendInt(frame.getWrite().computeId());
+      case IS_OBSERVED -> toReference(frame.getWrite().isObserved());
+      case REMOVE_FIELDS -> removeFields(frame, first, second);
+      case OVERLAPPING ->
+          TimeFunctions.listOverlapping(frame, first, second, operands[2].evaluate(frame));
       case NOT -> toReference(!frame.getBoolean(first));
       case SIZE -> frame.appendInt(computeSize(frame, first));
       case STRING -> convertToString(frame, first);
       case INT -> convertToInt(frame, first);
-      case EPOCH_NANOS -> frame.appendInt(parseTimestamp(frame, first));
+      case EPOCH_NANOS -> frame.appendInt(TimeFunctions.parseTimestamp(frame, first));
       case READ -> frame.getRecords().read(first, second);
       case HAS -> toReference(hasField(frame, first, second));
       case IN -> toReference(containsElement(frame, second, first));
       case STARTS_WITH, ENDS_WITH, CONTAINS -> toReference(containsSubstring(frame, first, second));
-      case UTC_DAYS -> listDays(frame, parseTimestamp(frame, first), parseTimestamp(frame, second));
+      case UTC_DAYS -> TimeFunctions.listDays(frame, first, second);
     };
   }
 
@@ -65,7 +80,7 @@ final class FunctionCall extends Expression {
     frame.chargeSteps(STEPS_PER_CONVERSION);
     long nanos =
         ArithmeticExpressions.Operator.MULTIPLY.apply(
-            frame.getRecords().getAcceptTimeMillis(), 1_000_000);
+            frame.getWrite().getAcceptTimeMillis(), 1_000_000);
     return frame.appendString(Timestamps.format(nanos));
   }
 
@@ -118,16 +133,19 @@ final class FunctionCall extends Expression {
     }
   }
 
-  private static long parseTimestamp(Frame frame, int value) {
-    frame.checkString(value);
-    int end = frame.getEnd(value);
-    frame.chargeBytes(end - value);
-    long nanos = Timestamps.parseNanos(frame.getBytes(), frame.getContentStart(value), end);
-    if (nanos == Timestamps.INVALID) {
-      throw new EvaluationException(
-          "'" + frame.abbreviateString(value) + "' is not " + Timestamps.DESCRIPTION);
+  private static int removeFields(Frame frame, int map, int names) {
+    frame.checkMap(map);
+    int base = frame.getStackSize();
+    for (int key = frame.getContentStart(map), end = frame.getEnd(map); key < end; ) {
+      int value = frame.getEnd(key);
+      frame.chargeSteps(1);
+      if (!containsElement(frame, names, key)) {
+        frame.push(key);
+        frame.push(value);
+      }
+      key = frame.getEnd(value);
     }
-    return nanos;
+    return frame.popContainer(Encoding.MAP, base);
   }
 
   private static boolean hasField(Frame frame, int map, int key) {
@@ -173,16 +191,5 @@ final class FunctionCall extends Expression {
       }
     }
     return false;
-  }
-
-  /** Lists the UTC dates that the half-open interval overlaps. */
-  private static int listDays(Frame frame, long startNanos, long endNanos) {
-    int base = frame.getStackSize();
-    long lastDay = startNanos < endNanos ? (endNanos - 1) / Timestamps.NANOS_PER_DAY : -1;
-    for (long day = startNanos / Timestamps.NANOS_PER_DAY; day <= lastDay; day++) {
-      frame.chargeSteps(STEPS_PER_CONVERSION);
-      frame.push(frame.appendString(Timestamps.formatDay(day)));
-    }
-    return frame.popContainer(Encoding.LIST, base);
   }
 }

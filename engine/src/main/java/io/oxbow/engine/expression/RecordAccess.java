@@ -12,6 +12,4 @@ public interface RecordAccess {
   boolean canRead(int partition);
 
   boolean canWrite(int partition);
-
-  long getAcceptTimeMillis();
 }

@@ -23,6 +23,7 @@ public final class Parameter {
     STRING,
     NAME,
     PARTITION,
+    SITE,
     TIMESTAMP,
     LIST,
     OBJECT
@@ -42,6 +43,8 @@ public final class Parameter {
   private final long min;
 
   private final long max;
+  private final boolean mustBeCanonical;
+  private final boolean mustExist;
   private final Access access;
   private final @Nullable Parameter items;
   private final @Nullable ParameterList fields;
@@ -54,13 +57,16 @@ public final class Parameter {
             : declaration;
     type = parseConstant(Type.values(), options.getField("type"));
     switch (type) {
-      case ANY, BOOL, TIMESTAMP -> options.checkFieldNames("type", "optional");
-      case INT, STRING, NAME -> options.checkFieldNames("type", "optional", "min", "max");
-      case PARTITION -> options.checkFieldNames("type", "optional", "access");
+      case ANY, BOOL, SITE, TIMESTAMP -> options.checkFieldNames("type", "optional");
+      case INT, STRING -> options.checkFieldNames("type", "optional", "min", "max");
+      case NAME -> options.checkFieldNames("type", "optional", "min", "max", "canonical");
+      case PARTITION -> options.checkFieldNames("type", "optional", "access", "exists");
       case LIST -> options.checkFieldNames("type", "optional", "min", "max", "items");
       case OBJECT -> options.checkFieldNames("type", "optional", "fields");
     }
     isOptional = options.getField("optional").withDefault(false).getBoolean();
+    mustBeCanonical = options.getField("canonical").withDefault(false).getBoolean();
+    mustExist = options.getField("exists").withDefault(false).getBoolean();
     long lowest = type == Type.INT ? Long.MIN_VALUE : type == Type.NAME ? 1 : 0;
     long defaultMax =
         type == Type.INT ? Long.MAX_VALUE : type == Type.NAME ? MAX_NAME_BYTES : Integer.MAX_VALUE;
@@ -89,7 +95,12 @@ public final class Parameter {
       case ANY -> value;
       case BOOL -> checkValue(value, tag == Encoding.TRUE || tag == Encoding.FALSE);
       case INT -> checkValue(value, Encoding.isInt(tag) && isInRange(frame.getInt(value)));
-      case STRING, NAME -> checkValue(value, Encoding.isString(tag) && isValidText(frame, value));
+      case STRING, NAME ->
+          checkCanonical(
+              frame, checkValue(value, Encoding.isString(tag) && isValidText(frame, value)));
+      case SITE ->
+          checkValue(
+              value, Encoding.isString(tag) && frame.getWrite().hasSite(frame.getString(value)));
       case PARTITION -> bindPartition(frame, checkValue(value, Encoding.isString(tag)));
       case TIMESTAMP -> bindTimestamp(frame, checkValue(value, Encoding.isString(tag)));
       case LIST -> bindList(frame, checkValue(value, tag == Encoding.LIST));
@@ -105,6 +116,16 @@ public final class Parameter {
     int end = frame.getEnd(value);
     return isInRange(end - start)
         && (type == Type.STRING || !hasControlCharacter(frame.getBytes(), start, end));
+  }
+
+  private int checkCanonical(Frame frame, int value) {
+    if (mustBeCanonical && frame.getWrite().isValidation()) {
+      String problem = CanonicalNames.findProblem(frame.getString(value));
+      if (problem != null) {
+        throw new InvalidFieldException("", problem);
+      }
+    }
+    return value;
   }
 
   /** Finds U+0000 to U+001F and U+007F to U+009F in valid UTF-8. */
@@ -131,6 +152,9 @@ public final class Parameter {
               + frame.abbreviateString(value)
               + "', which the accepting site may not "
               + toLowerCase(access));
+    }
+    if (mustExist && !frame.getWrite().hasPartition(frame.getString(value))) {
+      throw PartitionNames.createUnknownError("", frame.getString(value));
     }
     return value;
   }
@@ -183,6 +207,7 @@ public final class Parameter {
       case STRING -> "a string of " + range + " bytes";
       case NAME -> "a string of " + range + " bytes without control characters";
       case PARTITION -> PartitionNames.DESCRIPTION;
+      case SITE -> "the name of a registered site";
       case TIMESTAMP -> Timestamps.DESCRIPTION;
       case LIST -> "a list of " + range + " elements";
       case OBJECT -> "an object";

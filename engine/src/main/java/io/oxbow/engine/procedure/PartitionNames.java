@@ -1,5 +1,7 @@
 package io.oxbow.engine.procedure;
 
+import io.oxbow.engine.value.InvalidFieldException;
+
 /** The syntax of the partitions that clients use, which sites and replica sets share. */
 public final class PartitionNames {
   public static final int MAX_BYTES = 64;
@@ -24,5 +26,13 @@ public final class PartitionNames {
   private static boolean isAlphanumeric(byte character) {
     int lowerCase = character | 0x20;
     return (lowerCase >= 'a' && lowerCase <= 'z') || (character >= '0' && character <= '9');
+  }
+
+  public static InvalidFieldException createUnknownError(String path, String partition) {
+    return new InvalidFieldException(
+        path,
+        "is '"
+            + partition
+            + "', which does not exist: no site subscribes to that partition or may write it");
   }
 }

@@ -10,16 +10,19 @@ import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.ValueValidator;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A runnable procedure, linked from its <em>program</em>: the canonical map {@code {format,
- * parameters, variable_count, preconditions, body}}. The parameters take the first slots, and the
- * result or reason takes the next one. Immutable and thread-safe.
+ * parameters, variable_count, preconditions, body, role?, rule?}}. The parameters take the first
+ * slots, and the result or reason takes the next one. Immutable and thread-safe.
  */
 public final class Procedure {
   /** Covers the operators, their semantics and their metering, all of which decide verdicts. */
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   public static final int MAX_PROGRAM_BYTES = 256 << 10;
   public static final int MAX_VARIABLES = 4096;
@@ -27,8 +30,12 @@ public final class Procedure {
   /** Leaves room for the catalog record around the program. */
   private static final int MAX_PROGRAM_DEPTH = Values.MAX_DEPTH - 4;
 
+  private static final List<String> ROLES = List.of("scanner", "supervisor", "admin");
+
   private record Precondition(String field, String message, Expression condition) {}
 
+  private final String role;
+  private final @Nullable RuleScope rule;
   private final ParameterList parameters;
   private final int outputSlot;
   private final Precondition[] preconditions;
@@ -36,7 +43,9 @@ public final class Procedure {
   private final ConstantPool constants;
 
   private Procedure(ValueNode program) {
-    program.getField("format").getLong(FORMAT_VERSION, FORMAT_VERSION);
+    program.getField("format").getLong(1, FORMAT_VERSION);
+    role = parseRole(program);
+    rule = RuleScope.parse(program);
     parameters = new ParameterList(program.getField("parameters"));
     outputSlot = parameters.getNames().size();
     ExpressionLinker linker =
@@ -80,6 +89,25 @@ public final class Procedure {
                 parameters,
                 "variable_count",
                 parameters.size() + 1)));
+  }
+
+  /** Returns the role that a definition or a program requires of its callers. */
+  public static String parseRole(ValueNode definition) {
+    ValueNode role = definition.getField("role").withDefault(ROLES.getFirst());
+    if (!ROLES.contains(role.getString())) {
+      throw role.createError("must be one of " + ROLES);
+    }
+    return role.getString().toUpperCase(Locale.ROOT);
+  }
+
+  /** Returns the name of the required role's constant. */
+  public String getRole() {
+    return role;
+  }
+
+  /** Returns null unless this is a record rule, which no client can call. */
+  public @Nullable RuleScope getRule() {
+    return rule;
   }
 
   /**

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * ["set", slot, value]            ["if", condition, block, block]   ["for", slot, range, block]
  * ["put", partition, key, value]  ["delete", partition, key]        ["applied"]  ["merged"]
- * ["reject", code, message, details]
+ * ["reject", code, message, details]  ["exception", code, message, details, site]
+ * ["observe", slot, value]
  * </pre>
  */
 sealed interface Statement {
@@ -47,8 +48,9 @@ sealed interface Statement {
     int arity =
         switch (operator) {
           case "applied", "merged" -> 0;
-          case "set", "delete" -> 2;
+          case "set", "observe", "delete" -> 2;
           case "if", "for", "put", "reject" -> 3;
+          case "exception" -> 4;
           default -> throw node.createError("has an unknown operator");
         };
     List<ValueNode> operands = ExpressionLinker.getOperands(node, arity);
@@ -56,6 +58,8 @@ sealed interface Statement {
       case "applied" -> new Finish(Completion.APPLIED);
       case "merged" -> new Finish(Completion.MERGED);
       case "set" -> new Assignment(linker.linkSlot(operands.get(0)), linker.link(operands.get(1)));
+      case "observe" ->
+          new Observation(linker.linkSlot(operands.get(0)), linker.link(operands.get(1)));
       case "put", "delete" ->
           new Store(
               linker.link(operands.get(0)),
@@ -73,13 +77,8 @@ sealed interface Statement {
         int bodySize = linker.getNodeCount() - nodeCountBeforeBody;
         yield new Loop(new Iteration(linker.linkSlot(operands.get(0)), range, bodySize + 1), body);
       }
-      default ->
-          new Rejection(
-              List.of(
-                  linker.linkConstant("code"), linker.linkConstant(operands.get(0).getString()),
-                  linker.linkConstant("details"), linker.link(operands.get(2)),
-                  linker.linkConstant("message"), linker.link(operands.get(1))),
-              outputSlot);
+      case "exception" -> new Listing(Reason.link(operands, linker), linker.link(operands.get(3)));
+      default -> new Rejection(Reason.link(operands, linker), outputSlot);
     };
   }
 
@@ -138,18 +137,49 @@ sealed interface Statement {
     }
   }
 
-  /** {@code entries} are the keys and values of {@code code}, {@code details}, {@code message}. */
-  record Rejection(List<Expression> entries, int outputSlot) implements Statement {
+  record Observation(int slot, Expression value) implements Statement {
     @Override
     public Completion run(Frame frame) {
+      frame.setSlot(slot, frame.getWrite().observe(frame, value));
+      return Completion.CONTINUE;
+    }
+  }
+
+  /** Lists the write as an exception at {@code site}, unless it is rejected later. */
+  record Listing(Reason reason, Expression site) implements Statement {
+    @Override
+    public Completion run(Frame frame) {
+      frame.getWrite().addException(frame, site.evaluate(frame), reason.evaluate(frame));
+      return Completion.CONTINUE;
+    }
+  }
+
+  record Rejection(Reason reason, int outputSlot) implements Statement {
+    @Override
+    public Completion run(Frame frame) {
+      frame.setSlot(outputSlot, reason.evaluate(frame));
+      return Completion.REJECTED;
+    }
+  }
+
+  /** {@code entries} are the keys and values of {@code code}, {@code details}, {@code message}. */
+  record Reason(List<Expression> entries) {
+    static Reason link(List<ValueNode> operands, ExpressionLinker linker) {
+      return new Reason(
+          List.of(
+              linker.linkConstant("code"), linker.linkConstant(operands.get(0).getString()),
+              linker.linkConstant("details"), linker.link(operands.get(2)),
+              linker.linkConstant("message"), linker.link(operands.get(1))));
+    }
+
+    int evaluate(Frame frame) {
       int base = frame.getStackSize();
       for (Expression entry : entries) {
         frame.push(entry.evaluate(frame));
       }
       frame.checkMap(frame.getStackEntry(base + 3));
       frame.checkString(frame.getStackEntry(base + 5));
-      frame.setSlot(outputSlot, frame.popContainer(Encoding.MAP, base));
-      return Completion.REJECTED;
+      return frame.popContainer(Encoding.MAP, base);
     }
   }
 }

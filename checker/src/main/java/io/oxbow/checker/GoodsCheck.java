@@ -1,0 +1,217 @@
+package io.oxbow.checker;
+
+import io.oxbow.checker.CheckResult.Counter;
+import io.oxbow.checker.history.HistoryEvent.FinalGoods;
+import io.oxbow.checker.history.HistoryEvent.PredictedSuccess;
+import io.oxbow.checker.history.HistoryEvent.Submission;
+import io.oxbow.checker.history.HistoryEvent.Verdict;
+import io.oxbow.checker.history.HistoryEvent.Write;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Checks the goods themselves, from what clients were told and from the final records. It does not
+ * use the model, so it finds a fault that the model shares with the procedures.
+ *
+ * <ul>
+ *   <li>Each SKU's units are conserved: only receipts, counts and picks change their total.
+ *   <li>A pick or a release consumes a reservation that its site can have seen.
+ *   <li>A pallet that one partition created exists once, and has at most one holder.
+ *   <li>Only an id that several writes used can be rejected with {@code holding_changed}.
+ * </ul>
+ */
+final class GoodsCheck {
+  /** A collision can only hide a violation. */
+  private static final int ID_FILTER_BITS = 1 << 24;
+
+  private record WriteId(String session, long sequence) {}
+
+  private record Reservation(WriteId creator, String sku) {}
+
+  private final CheckResult result;
+  private final Map<WriteId, List<Long>> submissionMicros = new HashMap<>();
+  private final Map<WriteId, Long> predictionMicros = new HashMap<>();
+  private final Map<String, Map<String, Object>> finalGoods = new HashMap<>();
+  private final Set<String> usedPartitions = new HashSet<>();
+  private final Map<String, Long> expectedGoods = new HashMap<>();
+  private final Map<String, Reservation> reservations = new HashMap<>();
+  private final Set<String> createdPallets = new HashSet<>();
+  private final Map<String, Long> holderCounts = new HashMap<>();
+  private final BitSet usedIds = new BitSet();
+  private final BitSet reusedIds = new BitSet();
+
+  GoodsCheck(CheckResult result) {
+    this.result = result;
+  }
+
+  void addSubmission(Submission event) {
+    submissionMicros
+        .computeIfAbsent(new WriteId(event.session(), event.sequence()), _ -> new ArrayList<>())
+        .add(event.micros());
+  }
+
+  void addPrediction(PredictedSuccess event) {
+    predictionMicros.put(new WriteId(event.session(), event.sequence()), event.micros());
+  }
+
+  void addFinalGoods(FinalGoods event) {
+    finalGoods.put(event.partition(), event.counts());
+  }
+
+  /** Takes the verdicts in CSN order. */
+  void visitVerdict(Write write, Verdict verdict) {
+    checkIdReuse(write, verdict);
+    Map<String, Object> arguments = write.operation().arguments();
+    Object partition = arguments.get("partition");
+    if (!verdict.isCommitted() || partition == null) {
+      return;
+    }
+    usedPartitions.add(partition.toString());
+    usedPartitions.add(
+        Objects.requireNonNullElse(arguments.get("to_partition"), partition).toString());
+    Map<String, Object> granted = verdict.detail();
+    switch (write.operation().procedure()) {
+      case "receive_stock" ->
+          addGoods("stock/" + arguments.get("sku"), getLong(arguments, "quantity"));
+      case "count_stock" ->
+          addGoods("stock/" + arguments.get("sku"), getLong(granted, "difference"));
+      case "reserve_stock", "reserve_order" ->
+          reservations.put(
+              getHoldingName(arguments),
+              new Reservation(
+                  new WriteId(write.session(), write.sequence()),
+                  String.valueOf(arguments.get("sku"))));
+      case "release_stock", "pick_stock" -> consumeReservation(write, verdict);
+      case "create_pallet" -> {
+        if (createdPallets.add(partition + "/" + arguments.get("pallet_id"))) {
+          addGoods("pallet/" + arguments.get("pallet_id"), 1);
+        }
+      }
+      case "claim_pallet" -> addHolders(verdict, 1);
+      case "release_pallet" -> addHolders(verdict, -1);
+      default -> {}
+    }
+  }
+
+  /** Compares the totals, if the history has the final goods of every partition. */
+  void checkConservation() {
+    if (!finalGoods.keySet().containsAll(usedPartitions)) {
+      return;
+    }
+    Map<String, Long> storedGoods = new HashMap<>();
+    expectedGoods.keySet().forEach(name -> storedGoods.put(name, 0L));
+    for (Map<String, Object> counts : finalGoods.values()) {
+      counts.forEach((name, count) -> storedGoods.merge(name, (Long) count, Long::sum));
+    }
+    storedGoods.forEach(
+        (name, storedCount) -> {
+          result.incrementCount(Counter.GOODS_TOTALS);
+          long expectedCount = expectedGoods.getOrDefault(name, 0L);
+          if (storedCount != expectedCount) {
+            addViolation(
+                "all partitions hold %d of %s, expected %d"
+                    .formatted(storedCount, name, expectedCount));
+          }
+        });
+  }
+
+  private void consumeReservation(Write write, Verdict verdict) {
+    Map<String, Object> arguments = write.operation().arguments();
+    String name = getHoldingName(arguments);
+    Reservation reservation =
+        arguments.get("quantity") == null ? reservations.remove(name) : reservations.get(name);
+    if (reservation == null) {
+      addViolation(write + " consumed a reservation that nobody held: " + verdict);
+      return;
+    }
+    checkCausality(write, reservation.creator());
+    if (write.operation().procedure().equals("pick_stock")) {
+      for (Object element :
+          (List<?>) verdict.detail().getOrDefault("lines", List.of(verdict.detail()))) {
+        Map<?, ?> line = (Map<?, ?>) element;
+        addGoods(
+            "stock/" + Objects.requireNonNullElse(line.get("sku"), reservation.sku()),
+            -getLong(line, "quantity"));
+      }
+    }
+  }
+
+  /** A write that was sent twice may commit as the copy whose prediction nobody received. */
+  private void checkCausality(Write write, WriteId creator) {
+    WriteId id = new WriteId(write.session(), write.sequence());
+    Long seenMicros = predictionMicros.get(id);
+    List<Long> creationMicros = submissionMicros.get(creator);
+    if (seenMicros == null
+        || creationMicros == null
+        || submissionMicros.getOrDefault(id, List.of()).size() != 1) {
+      return;
+    }
+    result.incrementCount(Counter.OBSERVED_HOLDINGS);
+    if (Collections.min(creationMicros) > seenMicros) {
+      addViolation(
+          "%s consumed the reservation of %s, which was sent after its site had seen another one"
+              .formatted(write.operation(), creator));
+    }
+  }
+
+  private void addHolders(Verdict verdict, long change) {
+    String pallet = "pallet/" + verdict.detail().get("pallet_id");
+    long holderCount = holderCounts.merge(pallet, change, Long::sum);
+    long palletCount = expectedGoods.getOrDefault(pallet, 0L);
+    if (holderCount < 0 || holderCount > palletCount) {
+      addViolation(
+          "%s, which %d partitions created, has %d holders after %s"
+              .formatted(pallet, palletCount, holderCount, verdict));
+    }
+  }
+
+  private void checkIdReuse(Write write, Verdict verdict) {
+    Map<String, Object> arguments = write.operation().arguments();
+    switch (write.operation().procedure()) {
+      case "reserve_stock", "reserve_order", "book_dock" -> {
+        int index = getFilterIndex(arguments);
+        (usedIds.get(index) ? reusedIds : usedIds).set(index);
+      }
+      case "release_stock", "pick_stock", "cancel_booking", "reschedule_booking" -> {
+        if ("holding_changed".equals(verdict.detail().get("code"))) {
+          result.incrementCount(Counter.CHANGED_HOLDINGS);
+          if (!reusedIds.get(getFilterIndex(arguments))) {
+            addViolation("only one write used the id of " + write + ", which has " + verdict);
+          }
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static int getFilterIndex(Map<String, Object> arguments) {
+    return Math.floorMod(getHoldingName(arguments).hashCode(), ID_FILTER_BITS);
+  }
+
+  private static String getHoldingName(Map<String, Object> arguments) {
+    return arguments.get("partition")
+        + "/"
+        + arguments.getOrDefault("reservation_id", "")
+        + "/"
+        + arguments.getOrDefault("booking_id", "");
+  }
+
+  private static long getLong(Map<?, ?> fields, String name) {
+    return fields.get(name) instanceof Long number ? number : 0;
+  }
+
+  private void addGoods(String name, long change) {
+    expectedGoods.merge(name, change, Long::sum);
+  }
+
+  private void addViolation(String message) {
+    result.addViolation(Check.SERIAL_EXECUTION, "goods: " + message);
+  }
+}

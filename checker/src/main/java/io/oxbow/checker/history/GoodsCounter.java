@@ -1,0 +1,35 @@
+package io.oxbow.checker.history;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Counts the goods in a partition's records: available and reserved units under {@code stock/SKU},
+ * and pallets under {@code pallet/ID}.
+ */
+public final class GoodsCounter {
+  private final Map<String, Long> counts = new HashMap<>();
+
+  public void addRecord(String key, Map<String, Object> value) {
+    if (key.startsWith("pallet/")) {
+      counts.put(key, 1L);
+    } else if (key.startsWith("stock/")) {
+      addUnits(key, value, "available");
+    } else if (key.startsWith("reservation/")) {
+      for (Object element : (List<?>) value.getOrDefault("lines", List.of(value))) {
+        Map<?, ?> line = (Map<?, ?>) element;
+        addUnits("stock/" + line.get("sku"), line, "quantity");
+      }
+    }
+  }
+
+  public HistoryEvent.FinalGoods createEvent(String partition) {
+    return new HistoryEvent.FinalGoods(partition, new HashMap<>(counts));
+  }
+
+  private void addUnits(String stockKey, Map<?, ?> fields, String fieldName) {
+    counts.merge(stockKey, (Long) Objects.requireNonNull(fields.get(fieldName)), Long::sum);
+  }
+}

@@ -1,0 +1,178 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.expression.AbortException;
+import io.oxbow.engine.expression.ExecutionLimits;
+import io.oxbow.engine.expression.Expression;
+import io.oxbow.engine.expression.Frame;
+import io.oxbow.engine.expression.WriteAccess;
+import io.oxbow.engine.value.Encoding;
+import io.oxbow.runtime.ByteWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a procedure can learn about its write, and the observations and exceptions that it produces.
+ * Reused for the next write, and owned by the thread of its executor or validator.
+ *
+ * <p>Observations are stored as a list, in the order of their evaluation. The list ends early if
+ * the accepting node could not evaluate one; every execution evaluates the remaining ones for
+ * itself.
+ */
+final class WriteContext implements WriteAccess {
+  /** Few enough to upload and to be exact in JavaScript. Ids are only ever compared in pairs. */
+  private static final int ID_BITS = 48;
+
+  private final boolean isValidation;
+  private final ByteWriter newObservations = new ByteWriter(64);
+  private final List<ExceptionCause> causes = new ArrayList<>();
+  private final Map<@Nullable String, Integer> causeCounts = new HashMap<>();
+  private Catalog catalog = Catalog.EMPTY;
+  private @Nullable Write write;
+  private int nextObservation;
+  private boolean isObserved;
+
+  WriteContext(boolean isValidation) {
+    this.isValidation = isValidation;
+  }
+
+  void reset(Catalog currentCatalog, Write currentWrite) {
+    catalog = currentCatalog;
+    write = currentWrite;
+    nextObservation = currentWrite.observedStart;
+    isObserved = true;
+    newObservations.truncate(0);
+    causes.clear();
+    causeCounts.clear();
+  }
+
+  /** Adds the new observations to {@code execution}, and the causes unless it is a conflict. */
+  Execution completeExecution(Execution execution) {
+    Execution completed = execution;
+    if (!causes.isEmpty() && execution.getOutcome() != Outcome.CONFLICT) {
+      completed = completed.withCauses(causes);
+    }
+    int length = newObservations.getLength();
+    if (length == 0) {
+      return completed;
+    }
+    byte[] list = new byte[Encoding.MAX_HEADER_BYTES + length];
+    int contentStart = Encoding.writeHeader(list, 0, Encoding.LIST, length);
+    System.arraycopy(newObservations.getBuffer(), 0, list, contentStart, length);
+    return completed.withObserved(Arrays.copyOf(list, contentStart + length));
+  }
+
+  @Override
+  public int appendPrincipal(Frame frame) {
+    return frame.appendString(
+        getWrite().getBuffer(), getWrite().principalStart, getWrite().principalEnd);
+  }
+
+  @Override
+  public int appendSite(Frame frame) {
+    return frame.appendString(getWrite().getBuffer(), getWrite().siteStart, getWrite().siteEnd);
+  }
+
+  @Override
+  public int appendRole(Frame frame) {
+    return frame.appendString(
+        getWrite().getRole().name().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.US_ASCII));
+  }
+
+  @Override
+  public long computeId() {
+    return Math.max(1, getWrite().computeIdHash() >>> (Long.SIZE - ID_BITS));
+  }
+
+  @Override
+  public long getAcceptTimeMillis() {
+    return getWrite().getAcceptTimeMillis();
+  }
+
+  @Override
+  public int observe(Frame frame, Expression value) {
+    Write current = getWrite();
+    byte[] buffer = current.getBuffer();
+    if (nextObservation == current.observedStart && nextObservation < current.getObservedEnd()) {
+      nextObservation = Encoding.getContentStart(buffer, nextObservation);
+    }
+    if (nextObservation < current.getObservedEnd()) {
+      int start = nextObservation;
+      nextObservation = Encoding.getEnd(buffer, start);
+      return frame.appendEncoded(buffer, start, nextObservation);
+    }
+    int observed = value.evaluate(frame);
+    // Only a write's first execution lacks a prediction. At a commit node, that is the verdict's.
+    if (current.getPredictedOutcome() != null) {
+      isObserved = false;
+      return observed;
+    }
+    int end = frame.getEnd(observed);
+    if (newObservations.getLength() + end - observed > ExecutionLimits.MAX_RESULT_BYTES) {
+      throw AbortException.createLimitExceeded(
+          "observed byte count", ExecutionLimits.MAX_RESULT_BYTES);
+    }
+    newObservations.writeRaw(
+        Transaction.copyValue(frame, observed, "observation", ExecutionLimits.MAX_RESULT_BYTES));
+    return observed;
+  }
+
+  @Override
+  public boolean isObserved() {
+    return isObserved;
+  }
+
+  @Override
+  public void addException(Frame frame, int site, int reason) {
+    String replicaSet = findReplicaSet(frame.getString(site));
+    if (causeCounts.merge(replicaSet, 1, Integer::sum) <= ExecutionLimits.MAX_CAUSES) {
+      causes.add(
+          new ExceptionCause(
+              replicaSet,
+              Transaction.copyValue(frame, reason, "cause", ExecutionLimits.MAX_CAUSE_BYTES)));
+    }
+  }
+
+  @Override
+  public boolean isValidation() {
+    return isValidation;
+  }
+
+  @Override
+  public boolean hasSite(String name) {
+    return findReplicaSet(name) != null;
+  }
+
+  @Override
+  public boolean hasPartition(String name) {
+    return hasPartition(catalog, getWrite(), name);
+  }
+
+  /**
+   * A site's write is judged by its rights, which may be former ones. Release 0.1.0 had no such
+   * check, and its logged writes must keep their verdicts.
+   */
+  static boolean hasPartition(Catalog catalog, Write write, String name) {
+    return !write.getSite().equals(Catalog.HEADQUARTERS)
+        || write.getFormatVersion() == 1
+        || catalog.hasPartition(name);
+  }
+
+  private @Nullable String findReplicaSet(String site) {
+    if (site.equals(Catalog.HEADQUARTERS)) {
+      return site;
+    }
+    SiteRecord record = catalog.getSite(site);
+    return record == null ? null : record.replicaSet();
+  }
+
+  private Write getWrite() {
+    return Objects.requireNonNull(write);
+  }
+}

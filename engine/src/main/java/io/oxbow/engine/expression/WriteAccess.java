@@ -1,0 +1,32 @@
+package io.oxbow.engine.expression;
+
+/**
+ * The write that an execution runs, and its catalog. Every int is a reference into {@code frame}.
+ */
+public interface WriteAccess {
+  int appendPrincipal(Frame frame);
+
+  int appendSite(Frame frame);
+
+  int appendRole(Frame frame);
+
+  /** Returns a positive hash of the principal, the session and the sequence. */
+  long computeId();
+
+  long getAcceptTimeMillis();
+
+  /** Returns the next value that the accepting node observed, or else evaluates {@code value}. */
+  int observe(Frame frame, Expression value);
+
+  /** Returns whether every observation so far is of the state on which the write was accepted. */
+  boolean isObserved();
+
+  void addException(Frame frame, int site, int reason);
+
+  /** Returns whether this is the accepting node's check of the arguments, which is no verdict. */
+  boolean isValidation();
+
+  boolean hasSite(String name);
+
+  boolean hasPartition(String name);
+}

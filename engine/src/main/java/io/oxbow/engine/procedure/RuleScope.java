@@ -1,0 +1,31 @@
+package io.oxbow.engine.procedure;
+
+import io.oxbow.engine.value.ValueNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes for which a record rule runs: those that an import, or a superseded version of one of
+ * {@code procedures}, makes to a key with {@code prefix}.
+ *
+ * @param parameters the arguments that the rule declares
+ */
+public record RuleScope(String prefix, List<String> procedures, List<String> parameters) {
+  /** Reads a definition or a program, and returns null unless it is a rule. */
+  public static @Nullable RuleScope parse(ValueNode definition) {
+    ValueNode rule = definition.getField("rule");
+    if (!rule.isPresent()) {
+      return null;
+    }
+    rule.checkFieldNames("prefix", "procedures");
+    if (definition.hasField("observe")) {
+      throw definition.getField("observe").createError("must be absent in a rule");
+    }
+    ValueNode parameters = definition.getField("parameters");
+    parameters.checkFieldNames("partition", "key", "id", "previous", "procedure");
+    return new RuleScope(
+        rule.getField("prefix").getString(),
+        rule.getField("procedures").getElements().stream().map(ValueNode::getString).toList(),
+        List.copyOf(parameters.getFields().keySet()));
+  }
+}

@@ -1,0 +1,62 @@
+package io.oxbow.freight;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.Role;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CountTest {
+  private final FreightStore store = new FreightStore();
+  private final FreightStore headquarters = store.connectCaller("hq", Role.ADMIN);
+  private FreightStore cut;
+
+  @BeforeEach
+  void receiveStock() throws Exception {
+    store.assertApplied("receive_stock", "'sku':'A','quantity':10");
+    cut = store.cutSite("site");
+  }
+
+  @Test
+  void everyStockChangeThatCrossesAnImportedCountIsListed() throws Exception {
+    cut.assertApplied("receive_stock", "'sku':'A','quantity':5");
+    cut.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':1");
+    cut.assertApplied("release_stock", "'reservation_id':'r'");
+    cut.assertApplied("reserve_order", "'reservation_id':'r','lines':[{'sku':'A','quantity':1}]");
+    cut.assertApplied("release_stock", "'reservation_id':'r'");
+    cut.assertApplied("transfer_stock", "'sku':'A','quantity':1,'to_partition':'region'");
+    cut.assertApplied(
+        "transfer_stock", "'partition':'region','sku':'A','quantity':1,'to_partition':'site'");
+    headquarters.assertApplied("put_records", "'records':{'stock/A':{'available':15}}");
+    assertThat(store.commitWrites(cut)).hasSize(7).containsOnly("APPLIED concurrent_count@site");
+    store.assertRecord("site", "stock/A", "{'available':20}");
+    store.assertVerdict("receive_stock", "'sku':'A','quantity':5", "APPLIED");
+  }
+
+  @Test
+  void countIsInOrderWithItsSitesWritesAndKeepsThoseOfOthers() throws Exception {
+    cut.assertApplied("receive_stock", "'sku':'A','quantity':5");
+    cut.assertApplied("count_stock", "'sku':'A','counted':14");
+    cut.assertApplied("receive_stock", "'sku':'A','quantity':2");
+    cut.assertApplied("count_stock", "'sku':'A','counted':16");
+    headquarters.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':3");
+    assertThat(store.commitWrites(cut)).containsOnly("APPLIED");
+    store.assertRecord("site", "stock/A", "{'available':13}");
+  }
+
+  @Test
+  void secondOfTwoConcurrentCountsIsRejected() throws Exception {
+    cut.assertApplied("count_stock", "'sku':'A','counted':8");
+    headquarters.assertApplied("count_stock", "'sku':'A','counted':8");
+    assertThat(store.commitWrites(cut)).containsExactly("count_superseded");
+    store.assertRecord("site", "stock/A", "{'available':8}");
+  }
+
+  @Test
+  void countNeverMakesStockNegative() throws Exception {
+    cut.assertApplied("count_stock", "'sku':'A','counted':2");
+    headquarters.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':6");
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED count_shortfall@site");
+    store.assertRecord("site", "stock/A", "{'available':0}");
+  }
+}

@@ -1,0 +1,109 @@
+package io.oxbow.freight;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Records and pending writes of the pack of release 0.1.0, after this one is registered. */
+class UpgradeTest {
+  private static final String INTERVAL =
+      "'start':'2027-03-01T09:00:00Z','end':'2027-03-01T10:00:00Z'";
+  private static final String CLAIM = "'pallet_id':'P','holder':'x'";
+  private static final String MOVE = "'pallet_id':'P','from':'A','to':'A','to_partition':'region'";
+  private static final FreightStore OLD_FLEET =
+      new FreightStore(Catalog.EMPTY, new TreeMap<>(), "hq", Role.ADMIN);
+
+  private final FreightStore headquarters =
+      OLD_FLEET.cutSite("site").connectCaller("hq", Role.ADMIN);
+  private final FreightStore cut = OLD_FLEET.cutSite("second");
+
+  @BeforeAll
+  static void createOldFleet() throws Exception {
+    for (String definition :
+        Files.readAllLines(Path.of(UpgradeTest.class.getResource("pack-0.1.0.jsonl").toURI()))) {
+      OLD_FLEET.executeRequest(
+          WriteRequest.createCall(
+              "setup",
+              1,
+              "register_procedure",
+              Values.fromJson("{\"definition\":" + definition + "}")));
+    }
+    for (SiteRecord site : FreightStore.SITES) {
+      OLD_FLEET.executeRequest(WriteRequest.createCall("setup", 1, "put_site", site.encode()));
+    }
+    OLD_FLEET.assertApplied("receive_stock", "'sku':'A ','quantity':10");
+    OLD_FLEET.assertApplied("reserve_stock", "'sku':'A ','reservation_id':'r','quantity':5");
+    OLD_FLEET.assertApplied("create_pallet", "'pallet_id':'P','location':'A'");
+    OLD_FLEET.assertApplied("book_dock", "'booking_id':'b ','dock':'D '," + INTERVAL);
+  }
+
+  @Test
+  void oldRecordsStayUsableUnderAnyName() throws Exception {
+    cut.assertApplied("claim_pallet", CLAIM);
+    FreightStore site = registerPack();
+    assertThat(site.commitWrites(cut)).containsExactly("APPLIED");
+    site.assertApplied("release_pallet", CLAIM);
+    site.assertApplied("release_stock", "'reservation_id':'r'");
+    site.assertApplied("reserve_stock", "'sku':'A ','reservation_id':'r','quantity':10");
+    site.assertApplied("reschedule_booking", "'booking_id':'b ','dock':'D'," + INTERVAL);
+    site.assertApplied("cancel_booking", "'booking_id':'b '");
+    assertThat(site.getRecord("site", "dock/D /2027-03-01")).isNull();
+  }
+
+  @Test
+  void pendingWritesCannotTakeNewHoldings() throws Exception {
+    cut.assertApplied("pick_stock", "'reservation_id':'r'");
+    cut.assertApplied("claim_pallet", CLAIM);
+    cut.assertApplied("release_pallet", CLAIM);
+    cut.assertVerdict("cancel_booking", "'booking_id':'c'", "unknown_booking");
+    FreightStore site = registerPack();
+    headquarters.assertApplied("release_stock", "'reservation_id':'r'");
+    headquarters.assertApplied("reserve_stock", "'sku':'A ','reservation_id':'r','quantity':5");
+    site.assertApplied("claim_pallet", CLAIM);
+    site.assertApplied("book_dock", "'booking_id':'c','dock':'D'," + INTERVAL);
+    assertThat(site.commitWrites(cut))
+        .containsExactly("holding_changed", "pallet_held", "not_holder", "not_holder");
+  }
+
+  @Test
+  void pendingWritesOfTheHoldersSiteLeaveConsistentRecords() throws Exception {
+    cut.assertVerdict("release_pallet", CLAIM, "pallet_not_held");
+    cut.assertVerdict(
+        "reschedule_booking", "'booking_id':'c','dock':'E'," + INTERVAL, "unknown_booking");
+    FreightStore second = registerPack().connectCaller("second", Role.SCANNER);
+    second.assertApplied("claim_pallet", CLAIM);
+    second.assertApplied("book_dock", "'booking_id':'c','dock':'D'," + INTERVAL);
+    assertThat(second.commitWrites(cut)).containsOnly("APPLIED");
+    assertThat(second.getRecord("site", "pallet/P")).containsOnlyKeys("holder", "location");
+    assertThat(second.getRecord("site", "booking/c"))
+        .containsEntry("dock", "E")
+        .containsEntry("holder_site", "second")
+        .containsKey("holding_id");
+  }
+
+  @Test
+  void pendingMovesAndCreationsKeepTheMarkers() throws Exception {
+    cut.assertApplied("move_pallet", MOVE);
+    cut.assertApplied("create_pallet", "'pallet_id':'P','location':'A'");
+    FreightStore site = registerPack();
+    assertThat(site.commitWrites(cut)).containsExactly("APPLIED", "already_exists");
+    site.assertVerdict("create_pallet", "'pallet_id':'P','location':'A'", "already_exists");
+  }
+
+  /** Returns a scanner at a site that knows the new pack. */
+  private FreightStore registerPack() throws Exception {
+    for (WriteRequest request : FreightPack.getRegistrationRequests()) {
+      headquarters.executeRequest(request);
+    }
+    return headquarters.connectCaller("site", Role.SCANNER);
+  }
+}

@@ -21,7 +21,10 @@ abstract class AbstractView implements TentativeView {
   private final WriteRunner runner;
   private RecordReader publishedBase;
   private @Nullable Rebase rebase;
-  private boolean isPassRunning;
+
+  /** Null unless a pass is running. */
+  private @Nullable TailEdits passEdits;
+
   private @Nullable Execution predictedExecution;
   private Stamp greatestStamp = new Stamp(0, 0, 0);
   private long executionCount;
@@ -40,7 +43,7 @@ abstract class AbstractView implements TentativeView {
   /** Appends the write that has just run on {@link #openPublishedReader}. */
   abstract void appendWrite(Stamp stamp, Write write, Execution execution);
 
-  abstract void startPass(Rebase rebase);
+  abstract void startPass(Rebase rebase, TailEdits edits);
 
   /** Does one step of the running pass, or returns false if the pass is ready to publish. */
   abstract boolean stepPass();
@@ -86,7 +89,7 @@ abstract class AbstractView implements TentativeView {
     predictedExecution = null;
     greatestStamp = stamp;
     appendWrite(stamp, write, execution);
-    if (isPassRunning) {
+    if (passEdits != null) {
       advancePass(STEPS_PER_APPEND);
     }
   }
@@ -114,23 +117,24 @@ abstract class AbstractView implements TentativeView {
     }
     predictedExecution = null;
     int remainingBudget = stepBudget;
-    if (!isPassRunning) {
+    if (passEdits == null) {
       remainingBudget -= advanceCleanup(stepBudget);
       if (remainingBudget == 0) {
         return false;
       }
       // Space must shrink even if rebases follow one another with no call to stepCleanup.
       reclaimSpace();
-      startPass(rebase);
-      isPassRunning = true;
+      passEdits = new TailEdits(rebase);
+      startPass(rebase, passEdits);
     }
+    passEdits.refill();
     if (!advancePass(remainingBudget)) {
       return false;
     }
     publishPass();
     publishedBase = rebase.base();
     rebase = null;
-    isPassRunning = false;
+    passEdits = null;
     rebaseCount++;
     return true;
   }
@@ -138,7 +142,7 @@ abstract class AbstractView implements TentativeView {
   @Override
   public final boolean stepCleanup(int stepBudget) {
     predictedExecution = null;
-    return isPassRunning || (advanceCleanup(stepBudget) < stepBudget && !reclaimSpace());
+    return passEdits != null || (advanceCleanup(stepBudget) < stepBudget && !reclaimSpace());
   }
 
   /** Returns whether the pass is ready to publish. */

@@ -5,6 +5,7 @@ import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param removals further writes that leave the tail, in any order, possibly among {@code
  *     insertions}; unknown stamps are ignored
  * @param insertions new writes in ascending order, none covered by {@code committedVector}
+ * @param continuation supplies further insertions and removals, so that a long tail is merged in
+ *     one pass without being on the heap
  */
 public record Rebase(
     RecordReader base,
@@ -29,7 +32,24 @@ public record Rebase(
     boolean isFullReplay,
     VersionVector committedVector,
     List<Stamp> removals,
-    List<Insertion> insertions) {
+    List<Insertion> insertions,
+    @Nullable Continuation continuation) {
+
+  public Rebase(
+      RecordReader base,
+      @Nullable List<Change> changes,
+      boolean isFullReplay,
+      VersionVector committedVector,
+      List<Stamp> removals,
+      List<Insertion> insertions) {
+    this(base, changes, isFullReplay, committedVector, removals, insertions, null);
+  }
+
+  /** Called only within {@link TentativeView#stepRebase}. */
+  public interface Continuation {
+    /** Adds the next insertions and their removals, and returns whether more may follow. */
+    boolean addEdits(Collection<Insertion> insertions, Collection<Stamp> removals);
+  }
 
   /** A record's new committed value, which is null if it was deleted. */
   public record Change(RecordKey key, byte @Nullable [] value) {}

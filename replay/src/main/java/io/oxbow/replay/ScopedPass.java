@@ -40,6 +40,7 @@ final class ScopedPass {
   private final AccessTable accesses;
   private final KeyTable keys;
   private final Rebase rebase;
+  private final TailEdits edits;
   private final CommitRemoval commitRemoval;
   private final TailTables tables;
   private final boolean isFullReplay;
@@ -53,8 +54,6 @@ final class ScopedPass {
 
   private @Nullable BaseComparison baseComparison;
   private int changeIndex;
-  private int insertionIndex;
-  private int removalIndex;
   private long writeCountChange;
 
   /** The accesses of one visited write, whose inputs come from the writers before it. */
@@ -78,7 +77,8 @@ final class ScopedPass {
     }
   }
 
-  ScopedPass(AbstractView view, TailTables tables, Rebase rebase) {
+  ScopedPass(AbstractView view, TailTables tables, Rebase rebase, TailEdits edits) {
+    this.edits = edits;
     this.view = view;
     this.tables = tables;
     writes = tables.writes();
@@ -174,20 +174,19 @@ final class ScopedPass {
   }
 
   private boolean stageNextWrite() {
-    if (insertionIndex < rebase.insertions().size()) {
-      Rebase.Insertion insertion = rebase.insertions().get(insertionIndex++);
+    Rebase.Insertion insertion = edits.pollInsertion();
+    if (insertion != null) {
       writes.enqueueVisit(writes.addNode(insertion.stamp(), insertion.write(), INSERTED));
       writeCountChange++;
-    } else if (removalIndex < rebase.removals().size()) {
-      int writeNode = writes.findNode(rebase.removals().get(removalIndex++));
-      if (writeNode != NULL) {
-        writes.setFlag(writeNode, REMOVAL_STAGED);
-        writes.enqueueVisit(writeNode);
-      }
-    } else {
-      return false;
+      return true;
     }
-    return true;
+    Stamp removal = edits.pollRemoval();
+    int writeNode = removal == null ? NULL : writes.findNode(removal);
+    if (writeNode != NULL) {
+      writes.setFlag(writeNode, REMOVAL_STAGED);
+      writes.enqueueVisit(writeNode);
+    }
+    return removal != null || !edits.isComplete();
   }
 
   private void visitWrite(int writeNode) {

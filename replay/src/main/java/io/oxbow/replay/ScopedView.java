@@ -177,8 +177,8 @@ public final class ScopedView extends AbstractView {
   }
 
   @Override
-  void startPass(Rebase rebase) {
-    pass = new ScopedPass(this, tables, rebase);
+  void startPass(Rebase rebase, TailEdits edits) {
+    pass = new ScopedPass(this, tables, rebase, edits);
   }
 
   @Override

@@ -67,33 +67,44 @@ public final class TextbookView extends AbstractView {
     final State next;
     private final Rebase rebase;
     private final Set<Stamp> removals = new HashSet<>();
-    private int removalIndex;
-    private int insertionIndex;
+    private final NavigableMap<Stamp, Write> insertions = new TreeMap<>();
+    private final TailEdits edits;
     private Stamp lastStamp = new Stamp(0, 0, 0);
 
-    Pass(Rebase rebase) {
+    Pass(Rebase rebase, TailEdits edits) {
+      this.edits = edits;
       this.rebase = rebase;
       next = new State(rebase.base());
     }
 
     boolean runStep() {
-      if (removalIndex < rebase.removals().size()) {
-        removals.add(rebase.removals().get(removalIndex++));
+      if (takeEdit()) {
         return true;
       }
       Map.Entry<Stamp, ExecutedWrite> old = published.tail.higherEntry(lastStamp);
-      if (insertionIndex < rebase.insertions().size()) {
-        Rebase.Insertion insertion = rebase.insertions().get(insertionIndex);
-        if (old == null || insertion.stamp().compareTo(old.getKey()) < 0) {
-          insertionIndex++;
-          redoWrite(insertion.stamp(), insertion.write(), null);
-          return true;
-        }
+      if (!insertions.isEmpty()
+          && (old == null || insertions.firstKey().compareTo(old.getKey()) < 0)) {
+        Map.Entry<Stamp, Write> insertion = insertions.pollFirstEntry();
+        redoWrite(insertion.getKey(), insertion.getValue(), null);
+        return true;
       }
       if (old != null) {
         redoWrite(old.getKey(), old.getValue().write(), old.getValue().prediction());
       }
       return old != null;
+    }
+
+    /** Returns false once all edits are taken. */
+    private boolean takeEdit() {
+      Rebase.Insertion insertion = edits.pollInsertion();
+      if (insertion != null) {
+        insertions.put(insertion.stamp(), insertion.write());
+      }
+      Stamp removal = edits.pollRemoval();
+      if (removal != null) {
+        removals.add(removal);
+      }
+      return insertion != null || removal != null || !edits.isComplete();
     }
 
     private void redoWrite(Stamp stamp, Write write, @Nullable Prediction oldPrediction) {
@@ -148,8 +159,8 @@ public final class TextbookView extends AbstractView {
   }
 
   @Override
-  void startPass(Rebase rebase) {
-    pass = new Pass(rebase);
+  void startPass(Rebase rebase, TailEdits edits) {
+    pass = new Pass(rebase, edits);
   }
 
   @Override

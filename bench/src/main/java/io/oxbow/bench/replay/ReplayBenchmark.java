@@ -49,6 +49,12 @@ public final class ReplayBenchmark {
   }
 
   private static void runOnce(ReplayOptions options, Disk disk, BenchmarkReport report) {
+    if (options.shape() == ReplayOptions.Shape.MERGE) {
+      try (MergeRun run = new MergeRun(options, disk, report)) {
+        run.mergeTails();
+      }
+      return;
+    }
     try (ReplayRun run = new ReplayRun(options, disk, report)) {
       run.buildTail();
       run.drainTail();

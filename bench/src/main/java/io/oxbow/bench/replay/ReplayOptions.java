@@ -33,7 +33,9 @@ public record ReplayOptions(
     /** Each reserves its own SKU, and other sites change other SKUs. */
     DISJOINT("disjoint"),
     /** All reserve one SKU, which other sites change too. */
-    HOT_KEY("hot-key");
+    HOT_KEY("hot-key"),
+    /** They reserve 1,000 SKUs, and so does a peer's tail that is merged with them. */
+    MERGE("merge");
 
     private final String optionValue;
 

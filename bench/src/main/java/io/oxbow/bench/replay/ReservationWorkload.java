@@ -29,6 +29,7 @@ final class ReservationWorkload {
   private static final String PARTITION = "region-01";
   private static final String SITE = "site-001";
   private static final String HOT_SKU = "hot";
+  private static final int MERGE_SKU_COUNT = 1000;
   private static final int SESSION_COUNT = 30;
   private static final int COLD_STOCK = 100;
   private static final byte[] COLD_STOCK_VALUE = encodeStock(COLD_STOCK);
@@ -50,7 +51,7 @@ final class ReservationWorkload {
   record Base(byte[] hotStock) implements RecordReader {
     @Override
     public byte @Nullable [] read(RecordKey key) {
-      if (key.equals(HOT_KEY)) {
+      if (key.startsWith(HOT_KEY)) {
         return hotStock;
       }
       return key.startsWith(STOCK_PREFIX) ? COLD_STOCK_VALUE : null;
@@ -108,7 +109,11 @@ final class ReservationWorkload {
   }
 
   private String getSku(String id) {
-    return isHotKey() ? HOT_SKU : id;
+    return switch (options.shape()) {
+      case DISJOINT -> id;
+      case HOT_KEY -> HOT_SKU;
+      case MERGE -> HOT_SKU + Math.floorMod(id.hashCode(), MERGE_SKU_COUNT);
+    };
   }
 
   private Write createReservation(String session, int index, String id, long quantity) {

@@ -23,7 +23,7 @@ final class ReplayCommand extends ReportCommand {
   @Option(names = "--tail", paramLabel = "N", description = "Tentative writes at the start.")
   int tailLength = 400_000;
 
-  @Option(names = "--shape", description = "Dependencies in the tail: disjoint or hot-key.")
+  @Option(names = "--shape", description = "Dependencies in the tail: disjoint, hot-key or merge.")
   Shape shape = Shape.HOT_KEY;
 
   @Option(names = "--textbook", description = "Undoes and redoes the whole tail in every rebase.")

@@ -19,6 +19,7 @@ import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.CheckpointStore;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.consensus.LogListener;
+import io.oxbow.consensus.MemberHealth;
 import io.oxbow.consensus.RaftGroup;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
@@ -274,7 +275,8 @@ public final class CommitNode implements NodeService {
   public NodeStatus getStatus() {
     AppliedState applied = state.getApplied();
     Map<String, Object> details = new LinkedHashMap<>();
-    details.put("group", FleetStatus.describeGroup(log.getStatus(), applied.index()));
+    details.put(
+        "group", FleetStatus.describeGroup(log.getStatus(), log.getHealth(), applied.index()));
     details.put("log_start_csn", feedLog.getStartCsn());
     details.put("log_bytes", feedLog.getSizeBytes());
     details.put(
@@ -285,7 +287,9 @@ public final class CommitNode implements NodeService {
             admission.getReports(),
             feed.getSiteFeeds(),
             seals));
-    return new NodeStatus(readiness.isReady(), admission.isLeader(), applied.csn(), 0, details);
+    // A blocked member cannot learn that its term has ended.
+    boolean isLeader = admission.isLeader() && log.getHealth() != MemberHealth.BLOCKED;
+    return new NodeStatus(readiness.isReady(), isLeader, applied.csn(), 0, details);
   }
 
   @Override
@@ -356,6 +360,11 @@ public final class CommitNode implements NodeService {
     @Override
     public void onLeaderReady(long term) {
       environment.getMainLoop().execute(() -> admission.onLeaderReady(term));
+    }
+
+    @Override
+    public long getAppliedIndex() {
+      return state.getApplied().index();
     }
 
     @Override

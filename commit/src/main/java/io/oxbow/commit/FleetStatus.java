@@ -3,6 +3,7 @@ package io.oxbow.commit;
 import io.oxbow.commit.admission.SiteReports;
 import io.oxbow.commit.feed.FeedServer.SiteFeed;
 import io.oxbow.consensus.LogStatus;
+import io.oxbow.consensus.MemberHealth;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.wire.SiteReport;
@@ -21,9 +22,11 @@ final class FleetStatus {
 
   private FleetStatus() {}
 
-  static Map<String, Object> describeGroup(LogStatus status, long appliedIndex) {
+  static Map<String, Object> describeGroup(
+      LogStatus status, MemberHealth health, long appliedIndex) {
     Map<String, Object> group = new LinkedHashMap<>();
     group.put("phase", status.phase().name().toLowerCase(Locale.ROOT));
+    group.put("health", health.name().toLowerCase(Locale.ROOT));
     group.put("history_id", HexFormat.of().toHexDigits(status.historyId()));
     group.put("term", status.term());
     if (status.leader() != null) {

@@ -1,16 +1,24 @@
 package io.oxbow.consensus;
 
+import io.oxbow.consensus.wire.AppendResponse;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a member does while it leads one term: append proposals, send the log and replace members.
  * Owned by the Raft loop.
  */
 final class Leadership {
+  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
   private final MemberContext context;
   private final RaftCore core;
+  private final EntryLog log;
   private final LogSender sender;
   private final MemberReplacement replacement;
   private final int term;
@@ -21,6 +29,8 @@ final class Leadership {
   /** Proposals that wait for room. Refusing one and appending a later one would leave a gap. */
   private final Deque<byte[]> proposals = new ArrayDeque<>();
 
+  private final Map<String, Long> responseTicksByMember = new HashMap<>();
+  private long tickCount;
   private boolean announced;
 
   Leadership(
@@ -31,6 +41,7 @@ final class Leadership {
       PeerReports reports) {
     this.context = context;
     this.core = core;
+    this.log = log;
     this.term = core.getTerm();
     this.firstIndex = log.getLastIndex();
     this.sender = new LogSender(context, log, messenger, term);
@@ -51,10 +62,25 @@ final class Leadership {
     replacement.startReplacement(oldMember, newMember, result);
   }
 
-  /** Runs once per heartbeat interval. */
+  void handleAppendResponse(String member, AppendResponse response) {
+    WireFormat.checkRange(
+        "match_index",
+        response.getMatchIndex(),
+        response.getAccepted() && response.getTerm() == term ? log.getLastIndex() : Long.MAX_VALUE);
+    responseTicksByMember.put(member, tickCount);
+    sender.handleResponse(member, response);
+    core.handleAppendResponse(member, response);
+  }
+
+  /** Runs once per heartbeat interval. It steps down if no quorum has responded for a timeout. */
   void runTick() {
     sender.scheduleHeartbeats();
     replacement.runTick();
+    responseTicksByMember.put(context.name(), ++tickCount);
+    if (!Quorums.isQuorum(log.getLatestMembership(), this::hasRespondedRecently)) {
+      LOG.warn("{} steps down in term {}: no quorum of voters responds", context.name(), term);
+      core.abandonLeader();
+    }
   }
 
   /** Makes all progress that the current state allows. */
@@ -77,5 +103,10 @@ final class Leadership {
 
   void end() {
     replacement.handleLeadershipEnd();
+  }
+
+  private boolean hasRespondedRecently(String member) {
+    return tickCount - responseTicksByMember.getOrDefault(member, 0L)
+        <= MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
   }
 }

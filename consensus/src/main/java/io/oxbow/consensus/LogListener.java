@@ -21,4 +21,7 @@ public interface LogListener {
 
   /** This member leads {@code term}, and every entry of an earlier term has been delivered. */
   void onLeaderReady(long term);
+
+  /** Returns the last entry that has been executed. Any thread calls it; it must not block. */
+  long getAppliedIndex();
 }

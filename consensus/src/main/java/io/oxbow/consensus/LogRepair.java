@@ -18,13 +18,19 @@ final class LogRepair {
   private LogRepair() {}
 
   /**
-   * Returns the metadata, or null if there is none. A damaged file is deleted, and its log set
-   * aside, only if there is no state: an empty disk can join the group, but a state alone cannot.
+   * Returns the metadata, or null on an empty disk. A damaged or missing file is deleted, and its
+   * log set aside, only if there is no state: an empty disk can join the group, but a state alone
+   * cannot.
    */
   static @Nullable MetadataFile loadMetadata(MemberContext context, long appliedIndex) {
     Disk disk = context.disk();
     try {
-      return MetadataFile.load(disk);
+      MetadataFile metadata = MetadataFile.load(disk);
+      if ((metadata == null || !metadata.getContent().hasGroup())
+          && (appliedIndex > 0 || !disk.listFiles(DiskLayout.LOG_DIRECTORY).isEmpty())) {
+        throw new DamagedDataException("the file " + DiskLayout.METADATA_FILE + " is missing");
+      }
+      return metadata;
     } catch (DamagedDataException e) {
       if (appliedIndex > 0) {
         throw e;

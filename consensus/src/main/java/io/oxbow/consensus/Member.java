@@ -7,7 +7,6 @@ import io.oxbow.consensus.wire.Envelope;
 import io.oxbow.consensus.wire.Group;
 import io.oxbow.consensus.wire.LogBase;
 import io.oxbow.consensus.wire.Membership;
-import io.oxbow.consensus.wire.ReadIndexRequest;
 import io.oxbow.consensus.wire.ReadIndexResponse;
 import io.oxbow.consensus.wire.Report;
 import io.oxbow.consensus.wire.VoteRequest;
@@ -41,6 +40,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private final ReadIndexRequests readIndexRequests;
   private final CheckpointTransfers checkpoints;
   private final CatchUp catchUp;
+  private final ProgressSupervisor supervisor;
   private final RetentionHolds holds = new RetentionHolds();
   private final PeerReports peerReports = new PeerReports();
 
@@ -78,10 +78,11 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     this.messenger = new Messenger(links, restartRule, group.getHistoryId());
     this.receiver = new LogReceiver(log, messenger);
     this.delivery = new Delivery(context, log, appliedIndex);
-    this.readIndexRequests = new ReadIndexRequests(context, this::sendReadIndexQuery);
+    this.readIndexRequests = new ReadIndexRequests(context, messenger, () -> core);
     this.checkpoints = new CheckpointTransfers(context, group.getHistoryId(), this);
     this.catchUp =
         new CatchUp(context, metadata, log, delivery, checkpoints, this::scheduleAdvance);
+    this.supervisor = new ProgressSupervisor(context, log, messenger, peerReports);
     this.core = new RaftCore(context, metadata, log, this);
   }
 
@@ -147,8 +148,9 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     List<String> targets = new ArrayList<>(context.peerNames());
     targets.addAll(RaftModels.listMembers(log.getLatestMembership()));
     messenger.links().setTargets(targets);
-    sendReports();
     peerReports.runTick();
+    supervisor.runTick(core, getPhase() == Phase.ACTIVE);
+    sendReports();
     if (leadership != null) {
       leadership.runTick();
     }
@@ -187,7 +189,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
 
   /** A node that asks to join holds none of the entries that it has acknowledged. */
   void handleJoinRequest(String sender) {
-    if (peerReports.removeReport(sender)) {
+    if (peerReports.hasReport(sender)) {
       discardReplies(sender);
     }
   }
@@ -202,7 +204,10 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   @Override
   public void sendVoteRequest(String peer, VoteRequest request) {
     // A leader without state could execute nothing, and would keep the others from leading.
-    if (permitsVote(request) && (!delivery.lacksState() || delivery.isInstalling())) {
+    boolean hasState = !delivery.lacksState() || delivery.isInstalling();
+    if (permitsVote(request)
+        && hasState
+        && (!request.getIsPreVote() || supervisor.permitsCandidacy())) {
       messenger.send(peer, Envelope.newBuilder().setVoteRequest(request));
     }
   }
@@ -261,6 +266,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   }
 
   private void discardReplies(String member) {
+    peerReports.removeReport(member);
     core.forgetMember(member);
     if (leadership != null) {
       leadership.getSender().forgetMember(member);
@@ -271,6 +277,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     peerReports.recordReport(sender, report);
     restartRule.recordReport(sender, report);
     holds.recordReport(sender, report);
+    supervisor.handleReport(core, sender, report);
     core.raiseTerm(restartRule.getLastForbiddenTerm());
 
     // MicroRaft learns no term from a refused pre-vote, so the best log could stay unelectable.
@@ -283,41 +290,39 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private void handleRaftMessage(String sender, Envelope message) {
     switch (message.getBodyCase()) {
       case APPEND_REQUEST -> handleAppendRequest(sender, message.getAppendRequest());
-      case APPEND_RESPONSE -> handleAppendResponse(sender, message.getAppendResponse());
+      case APPEND_RESPONSE -> {
+        if (leadership != null) {
+          leadership.handleAppendResponse(sender, message.getAppendResponse());
+        }
+      }
       case VOTE_REQUEST -> {
         if (permitsVote(message.getVoteRequest())) {
           core.handleVoteRequest(sender, message.getVoteRequest());
         }
       }
       case VOTE_RESPONSE -> core.handleVoteResponse(sender, message.getVoteResponse());
-      case READ_INDEX_REQUEST -> answerReadIndexQuery(sender, message.getReadIndexRequest());
+      case READ_INDEX_REQUEST ->
+          readIndexRequests.answerQuery(sender, message.getReadIndexRequest());
       case READ_INDEX_RESPONSE -> {
         ReadIndexResponse response = message.getReadIndexResponse();
         readIndexRequests.handleAnswer(response.getRequestId(), response.getIndex());
       }
+      case PROBE ->
+          messenger.send(sender, Envelope.newBuilder().setProbeReply(message.getProbe().getId()));
+      case PROBE_REPLY -> supervisor.handleProbeReply(core, sender, message.getProbeReply());
       case REPORT, JOIN_REQUEST, BODY_NOT_SET -> {}
     }
   }
 
   private void handleAppendRequest(String sender, AppendRequest request) {
+    if (request.getTerm() == core.getTerm() && supervisor.isDeposed(request.getTerm())) {
+      return;
+    }
     AppendResponse.Builder response =
         core.handleAppendRequest(sender, request, WireFormat.decodeRecords(request));
     receiver.respond(sender, request, response);
     if (request.getTerm() == core.getTerm()) {
       catchUp.handleAppendRequest(sender, request, response);
-    }
-  }
-
-  private void handleAppendResponse(String sender, AppendResponse response) {
-    if (leadership != null) {
-      WireFormat.checkRange(
-          "match_index",
-          response.getMatchIndex(),
-          response.getAccepted() && response.getTerm() == core.getTerm()
-              ? log.getLastIndex()
-              : Long.MAX_VALUE);
-      leadership.getSender().handleResponse(sender, response);
-      core.handleAppendResponse(sender, response);
     }
   }
 
@@ -347,25 +352,6 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     statusSink.accept(createStatus());
   }
 
-  private void sendReadIndexQuery(long queryId) {
-    String leader = core.getLeader();
-    if (core.isLeader()) {
-      core.confirmLeadership(index -> readIndexRequests.handleAnswer(queryId, index));
-    } else if (leader != null) {
-      ReadIndexRequest.Builder request = ReadIndexRequest.newBuilder().setRequestId(queryId);
-      messenger.send(leader, Envelope.newBuilder().setReadIndexRequest(request));
-    }
-  }
-
-  private void answerReadIndexQuery(String sender, ReadIndexRequest request) {
-    ReadIndexResponse.Builder response =
-        ReadIndexResponse.newBuilder().setRequestId(request.getRequestId());
-    core.confirmLeadership(
-        index ->
-            messenger.send(
-                sender, Envelope.newBuilder().setReadIndexResponse(response.setIndex(index))));
-  }
-
   private void sendReports() {
     LogPosition last = log.getLastPosition();
     Report.Builder report =
@@ -376,13 +362,17 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             .setLastIndex(last.index())
             .setLatestMembership(log.getLatestMembership())
             .setCommittedMembership(log.getMembership(core.getCommitIndex()))
+            .setCommitIndex(core.getCommitIndex())
+            .setTick(peerReports.getTickCount())
             .setHasReachedFloor(restartRule.hasReachedFloor())
             .setLogLost(metadata.getContent().getLogLost());
     Long neededAfterIndex = catchUp.getNeededAfterIndex(core.getCommitIndex());
     if (neededAfterIndex != null) {
       report.setNeededAfterIndex(neededAfterIndex);
     }
+    supervisor.addToReport(report);
     for (String peer : messenger.links().getConnectedPeers()) {
+      report.setEchoedTick(peerReports.getReportedTick(peer));
       messenger.send(peer, Envelope.newBuilder().setReport(report));
     }
   }
@@ -413,6 +403,10 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       leadership.end();
       leadership = null;
     }
+  }
+
+  MemberHealth getHealth() {
+    return supervisor.getHealth();
   }
 
   LogStatus createStatus() {

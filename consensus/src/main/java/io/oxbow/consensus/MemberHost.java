@@ -3,13 +3,14 @@ package io.oxbow.consensus;
 import io.oxbow.consensus.LogStatus.Phase;
 import io.oxbow.consensus.wire.Envelope;
 import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.EventLoop;
 import io.oxbow.storage.Disk;
-import io.oxbow.storage.UnusableDirectoryException;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,9 +30,13 @@ final class MemberHost implements ReplicatedLog {
   private final GroupDiscovery discovery;
   private final Set<String> foreignPeers = new HashSet<>();
   private @Nullable Member member;
-  private boolean closed;
+  private volatile boolean closed;
   private volatile boolean caughtUp;
   private volatile LogStatus status;
+  private volatile MemberHealth health = MemberHealth.NO_QUORUM;
+
+  /** The watchdog loop's ticks since the Raft loop's last one. That loop never uses the disk. */
+  private final AtomicLong missedTickCount = new AtomicLong();
 
   private MemberHost(MemberContext context, MetadataFile metadata, long appliedIndex) {
     this.context = context;
@@ -44,23 +49,17 @@ final class MemberHost implements ReplicatedLog {
 
   static MemberHost open(MemberContext context, long appliedIndex) {
     MetadataFile metadata = LogRepair.loadMetadata(context, appliedIndex);
-    if (metadata != null && metadata.getContent().hasGroup()) {
-      checkStateReachesLog(context.disk(), metadata, appliedIndex);
-    } else if (appliedIndex > 0 || !context.disk().listFiles(DiskLayout.LOG_DIRECTORY).isEmpty()) {
-      throw new UnusableDirectoryException(
-          "the file "
-              + DiskLayout.METADATA_FILE
-              + " is missing; empty this commit node's data directory, and it is rebuilt from the"
-              + " others");
-    }
     if (metadata == null) {
       metadata = MetadataFile.createWithoutGroup(context.disk(), context.environment().getRandom());
     }
+    checkStateReachesLog(context.disk(), metadata, appliedIndex);
     MemberHost host = new MemberHost(context, metadata, appliedIndex);
     if (metadata.hasJoined()) {
       host.member = host.createMember();
     }
     context.raftLoop().execute(host::start);
+    EventLoop watchdogLoop = context.environment().createLoop("raft-watchdog");
+    watchdogLoop.execute(() -> host.runWatchdogTick(watchdogLoop));
     return host;
   }
 
@@ -99,6 +98,11 @@ final class MemberHost implements ReplicatedLog {
   @Override
   public LogStatus getStatus() {
     return status;
+  }
+
+  @Override
+  public MemberHealth getHealth() {
+    return missedTickCount.get() > HealthMonitor.MAX_LAG_TICKS ? MemberHealth.BLOCKED : health;
   }
 
   @Override
@@ -163,7 +167,16 @@ final class MemberHost implements ReplicatedLog {
         status = createDiscoveryStatus();
       }
       runOnMember(Member::runTick);
+      health = member == null ? MemberHealth.NO_QUORUM : member.getHealth();
+      missedTickCount.set(0);
       context.raftLoop().schedule(context.getHeartbeatMillis(), this::runTick);
+    }
+  }
+
+  private void runWatchdogTick(EventLoop watchdogLoop) {
+    if (!closed) {
+      missedTickCount.incrementAndGet();
+      watchdogLoop.schedule(context.getHeartbeatMillis(), () -> runWatchdogTick(watchdogLoop));
     }
   }
 

@@ -56,6 +56,7 @@ final class PeerLinks implements LinkListener {
   private final BiConsumer<String, byte[]> receiver;
   private final Map<Link, Connection> connections = new LinkedHashMap<>();
   private final Map<String, Long> reconnectTicks = new HashMap<>();
+  private final Map<String, Long> receivedBytesByPeer = new HashMap<>();
   private final SortedSet<String> targets = new TreeSet<>();
   private long tickCount;
   private boolean closed;
@@ -106,6 +107,15 @@ final class PeerLinks implements LinkListener {
         .anyMatch(connection -> connection.receiving && connection.peer.equals(peer));
   }
 
+  /** Returns the bytes that have arrived from {@code peer}, with those of incomplete messages. */
+  long getReceivedBytes(String peer) {
+    return receivedBytesByPeer.getOrDefault(peer, 0L)
+        + connections.values().stream()
+            .filter(connection -> connection.peer.equals(peer))
+            .mapToLong(connection -> connection.link.getPartialMessageBytes())
+            .sum();
+  }
+
   void send(String peer, byte[] message) {
     Connection connection = findConnection(peer);
     if (connection != null) {
@@ -137,6 +147,7 @@ final class PeerLinks implements LinkListener {
     }
     connection.silentTicks = 0;
     connection.partialBytes = 0;
+    receivedBytesByPeer.merge(connection.peer, (long) message.length, Long::sum);
     try {
       if (message.length > 0) {
         receiver.accept(connection.peer, message);

@@ -3,6 +3,7 @@ package io.oxbow.consensus;
 import io.oxbow.consensus.wire.Report;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +20,31 @@ final class PeerReports {
     tickCount++;
   }
 
+  long getTickCount() {
+    return tickCount;
+  }
+
+  /** Returns the tick that {@code peer} put into its latest report, or 0. */
+  long getReportedTick(String peer) {
+    ReceivedReport received = reportsByPeer.get(peer);
+    return received == null ? 0 : received.report().getTick();
+  }
+
+  boolean hasRecentReport(String peer, Predicate<Report> condition) {
+    Report report = findRecentReport(peer);
+    return report != null && condition.test(report);
+  }
+
   void recordReport(String peer, Report report) {
     reportsByPeer.put(peer, new ReceivedReport(report, tickCount));
   }
 
-  /** Returns whether {@code peer} had a report. */
-  boolean removeReport(String peer) {
-    return reportsByPeer.remove(peer) != null;
+  boolean hasReport(String peer) {
+    return reportsByPeer.containsKey(peer);
+  }
+
+  void removeReport(String peer) {
+    reportsByPeer.remove(peer);
   }
 
   /** Returns the report of {@code peer}, unless it is older than the leader timeout. */

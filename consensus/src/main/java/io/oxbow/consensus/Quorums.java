@@ -12,6 +12,11 @@ import java.util.function.ToLongFunction;
 final class Quorums {
   private Quorums() {}
 
+  static boolean isQuorum(Membership membership, Predicate<String> isIncluded) {
+    return membership.getVotersList().stream().filter(isIncluded).count()
+        >= getQuorumSize(membership);
+  }
+
   /** Returns the highest value that a quorum of the voters has reached. */
   static long getQuorumValue(Membership membership, ToLongFunction<String> valueOfVoter) {
     long[] values = new long[membership.getVotersCount()];

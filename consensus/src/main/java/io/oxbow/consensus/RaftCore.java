@@ -230,6 +230,15 @@ final class RaftCore {
     node.leaderHeartbeatReceived();
   }
 
+  /** Steps down as the leader, or stops waiting for its heartbeats, so that an election starts. */
+  void abandonLeader() {
+    if (getLeader() != null) {
+      node.toFollower(getTerm());
+      scheduler.expireLeaderTimeout();
+      finishCall();
+    }
+  }
+
   void raiseTerm(int term) {
     if (term > getTerm() && !isRemoved()) {
       node.toFollower(term);

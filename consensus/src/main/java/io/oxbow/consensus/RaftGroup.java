@@ -62,8 +62,8 @@ public final class RaftGroup {
    * @param appliedIndex the last entry that the state machine's durable state includes. If the log
    *     starts after it, the member fetches the state from another, and keeps its log and votes.
    * @throws UnusableDirectoryException if the state and the log do not belong together
-   * @throws io.oxbow.storage.DamagedDataException if the metadata file is damaged and {@code
-   *     appliedIndex} is not 0
+   * @throws io.oxbow.storage.DamagedDataException if the metadata file is damaged or missing, and
+   *     {@code appliedIndex} is not 0
    */
   public static ReplicatedLog open(
       Environment environment,

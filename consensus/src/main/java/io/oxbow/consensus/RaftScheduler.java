@@ -24,7 +24,7 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
 
   private final MemberContext context;
   private final Runnable afterTimer;
-  private final long originMillis;
+  private long originMillis;
 
   /** The terms in which this member has been a candidate since it last knew a leader. */
   private int candidacyCount;
@@ -71,6 +71,11 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
     }
     long jitterMillis = context.environment().getRandom().nextLong(delayMillis / 2 + 1);
     context.raftLoop().schedule(delayMillis + jitterMillis, () -> runTimer(task));
+  }
+
+  /** Advances MicroRaft's clock, so that the last heartbeat is older than the leader timeout. */
+  void expireLeaderTimeout() {
+    originMillis -= context.settings().leaderTimeoutMillis();
   }
 
   void resetElectionTimeout() {

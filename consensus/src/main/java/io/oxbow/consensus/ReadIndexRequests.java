@@ -1,9 +1,12 @@
 package io.oxbow.consensus;
 
+import io.oxbow.consensus.wire.Envelope;
+import io.oxbow.consensus.wire.ReadIndexRequest;
+import io.oxbow.consensus.wire.ReadIndexResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * A member's unanswered requests for a read index. One query to the leader is outstanding at a
@@ -16,7 +19,8 @@ final class ReadIndexRequests {
   private record Request(CompletableFuture<Long> result, long deadlineMillis) {}
 
   private final MemberContext context;
-  private final LongConsumer querySender;
+  private final Messenger messenger;
+  private final Supplier<RaftCore> currentCore;
   private List<Request> queried = new ArrayList<>();
   private List<Request> waiting = new ArrayList<>();
   private long queryId;
@@ -24,11 +28,12 @@ final class ReadIndexRequests {
   /**
    * Creates an empty set of requests.
    *
-   * @param querySender asks the leader, if one is known, to answer the query of the given id
+   * @param currentCore the member's core, which a checkpoint replaces
    */
-  ReadIndexRequests(MemberContext context, LongConsumer querySender) {
+  ReadIndexRequests(MemberContext context, Messenger messenger, Supplier<RaftCore> currentCore) {
     this.context = context;
-    this.querySender = querySender;
+    this.messenger = messenger;
+    this.currentCore = currentCore;
   }
 
   void add(CompletableFuture<Long> result) {
@@ -45,8 +50,7 @@ final class ReadIndexRequests {
     if (queried.isEmpty() && !waiting.isEmpty()) {
       queried = waiting;
       waiting = new ArrayList<>();
-      queryId++;
-      querySender.accept(queryId);
+      sendQuery(++queryId);
     }
   }
 
@@ -62,12 +66,34 @@ final class ReadIndexRequests {
     long nowMillis = context.getMonotonicMillis();
     failRequestsDueBy(nowMillis, "no leader answered within " + getTimeoutMillis() + " ms");
     if (!queried.isEmpty()) {
-      querySender.accept(queryId);
+      sendQuery(queryId);
     }
   }
 
   void close() {
     failRequestsDueBy(Long.MAX_VALUE, "the log is closed");
+  }
+
+  /** Answers another member's query, unless this member fails to prove that it leads. */
+  void answerQuery(String sender, ReadIndexRequest request) {
+    ReadIndexResponse.Builder response =
+        ReadIndexResponse.newBuilder().setRequestId(request.getRequestId());
+    RaftCore core = currentCore.get();
+    core.confirmLeadership(
+        index ->
+            messenger.send(
+                sender, Envelope.newBuilder().setReadIndexResponse(response.setIndex(index))));
+  }
+
+  private void sendQuery(long sentQueryId) {
+    RaftCore core = currentCore.get();
+    String leader = core.getLeader();
+    if (core.isLeader()) {
+      core.confirmLeadership(index -> handleAnswer(sentQueryId, index));
+    } else if (leader != null) {
+      ReadIndexRequest.Builder request = ReadIndexRequest.newBuilder().setRequestId(sentQueryId);
+      messenger.send(leader, Envelope.newBuilder().setReadIndexRequest(request));
+    }
   }
 
   private void failRequestsDueBy(long deadlineMillis, String reason) {

@@ -51,6 +51,9 @@ public interface ReplicatedLog {
   /** Returns a recent status. */
   LogStatus getStatus();
 
+  /** Returns the health as of the last heartbeat interval. */
+  MemberHealth getHealth();
+
   /**
    * On the leader, adds {@code newMember}, waits until it has caught up, makes it a voter and
    * removes {@code oldMember}. Calling it again resumes a replacement that failed midway. It fails

@@ -72,7 +72,7 @@ final class WireFormat {
       case VOTE_REQUEST -> checkTerm(envelope.getVoteRequest().getTerm());
       case VOTE_RESPONSE -> checkTerm(envelope.getVoteResponse().getTerm());
       case READ_INDEX_RESPONSE -> checkIndex(envelope.getReadIndexResponse().getIndex());
-      case READ_INDEX_REQUEST, JOIN_REQUEST, BODY_NOT_SET -> {}
+      case READ_INDEX_REQUEST, JOIN_REQUEST, PROBE, PROBE_REPLY, BODY_NOT_SET -> {}
     }
     return envelope;
   }

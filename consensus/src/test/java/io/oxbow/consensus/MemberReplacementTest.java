@@ -52,18 +52,32 @@ class MemberReplacementTest {
   }
 
   @Test
-  void halfOfSixVotersCommitNothing() {
+  void leaderThatReachesHalfOfSixVotersStepsDown() {
+    TestMember successor = interruptReplacementAtSixVoters();
+
+    group.simulation.getNetwork().isolate(group.getFollowers().subList(0, 3));
+    group.simulation.runFor(1_500);
+
+    assertThat(successor.isLeader()).isFalse();
+  }
+
+  @Test
+  void leaderThatReachesOneOtherVoterAndALearnerStepsDown() {
+    group.getMember(NEW_MEMBER).environment.setStalled(true);
+    leader.stallCheckpoints();
     var _ = leader.log.replaceMember(followers.getFirst(), NEW_MEMBER);
-    group.simulation.runUntil(
-        () ->
-            followers.stream().filter(name -> group.getStatus(name).voters().size() == 6).count()
-                > 0,
-        TIMEOUT_MILLIS);
-    group.getNode(leader.getName()).crash();
-    group.startMember(leader.getName());
-    group.commitEverywhere(1);
-    TestMember successor = group.awaitLeader();
-    assertThat(successor.log.getStatus().voters()).hasSize(6);
+    group.simulation.runFor(2_000);
+    assertThat(leader.log.getStatus().learners()).containsExactly(NEW_MEMBER);
+
+    group.simulation.getNetwork().isolate(followers.subList(0, 3));
+    group.simulation.runFor(1_500);
+
+    assertThat(leader.isLeader()).isFalse();
+  }
+
+  @Test
+  void halfOfSixVotersCommitNothing() {
+    TestMember successor = interruptReplacementAtSixVoters();
 
     group.simulation.getNetwork().isolate(group.getFollowers().subList(0, 3));
     long commandCount = group.history.getCommandCount();
@@ -138,6 +152,21 @@ class MemberReplacementTest {
     awaitCompletion(leader.log.replaceMember(removed, NEW_MEMBER)).join();
     assertThat(awaitCompletion(leader.log.replaceMember(NEW_MEMBER, removed)).exceptionNow())
         .hasMessageContaining("choose a new name");
+  }
+
+  private TestMember interruptReplacementAtSixVoters() {
+    var _ = leader.log.replaceMember(followers.getFirst(), NEW_MEMBER);
+    group.simulation.runUntil(
+        () ->
+            followers.stream().filter(name -> group.getStatus(name).voters().size() == 6).count()
+                > 0,
+        TIMEOUT_MILLIS);
+    group.getNode(leader.getName()).crash();
+    group.startMember(leader.getName());
+    group.commitEverywhere(1);
+    TestMember successor = group.awaitLeader();
+    assertThat(successor.log.getStatus().voters()).hasSize(6);
+    return successor;
   }
 
   private CompletableFuture<Void> awaitCompletion(CompletableFuture<Void> result) {

@@ -275,9 +275,10 @@ class RebuildTest {
     TestGroup group = TestGroup.startFive(1, ConsensusSettings.DEFAULTS);
     TestMember leader = group.awaitLeader();
     long term = leader.getLeaderTerm();
-    List<String> followers = group.getFollowers();
-    followers.forEach(
-        name -> group.simulation.getNetwork().setBandwidth(leader.getName(), name, 100_000));
+    for (String first : group.founders) {
+      group.founders.forEach(
+          second -> group.simulation.getNetwork().setBandwidth(first, second, 100_000));
+    }
     long expectedCount = group.history.getCommandCount() + 3;
 
     // Each command occupies a link for five leader timeouts.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.consensus.LogStatus.Phase;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.UnusableDirectoryException;
 import io.oxbow.testkit.SimulatedDisk;
 import java.io.UncheckedIOException;
@@ -233,14 +234,18 @@ class ReplicatedLogTest {
   }
 
   @Test
-  void stateWithoutMetadataIsRefused() {
+  void stateWithoutMetadataIsDamageThatSettingItAsideRepairs() {
     TestGroup group = TestGroup.startFive(1, SMALL_LIMITS);
     group.commitEverywhere(50);
     group.getNode("commit-0").kill();
-    group.getNode("commit-0").getDisk().delete(DiskLayout.DIRECTORY);
+    group.getNode("commit-0").getDisk().delete(DiskLayout.METADATA_FILE);
     assertThatThrownBy(() -> group.startMember("commit-0"))
-        .isInstanceOf(UnusableDirectoryException.class)
+        .isInstanceOf(DamagedDataException.class)
         .hasMessageContaining("raft/metadata is missing");
+
+    group.discardState("commit-0");
+    group.startMember("commit-0");
+    group.commitEverywhere(1);
   }
 
   @Test

@@ -61,7 +61,8 @@ final class TestMember implements LogListener, CheckpointStore {
     return node.getName();
   }
 
-  long getAppliedIndex() {
+  @Override
+  public long getAppliedIndex() {
     return appliedIndex;
   }
 

@@ -77,6 +77,10 @@ final class FeedSubscriber implements MessageLink.Handler {
             this);
   }
 
+  ReconnectingLink getConnection() {
+    return connection;
+  }
+
   void setEnabled(boolean enabled) {
     connection.setEnabled(enabled);
   }

@@ -68,6 +68,19 @@ final class ReconnectingLink implements MessageLink.Handler {
     }
   }
 
+  /** Returns whether the link, open or not yet, goes to {@code nodeName}. */
+  boolean hasTarget(String nodeName) {
+    return link != null && link.getPeerName().equals(nodeName);
+  }
+
+  /** Moves the link to {@code nodeName} without a backoff, if that is another candidate. */
+  void switchTarget(String nodeName) {
+    if (!hasTarget(nodeName) && candidateNames.get().contains(nodeName)) {
+      redirect(nodeName);
+      connect();
+    }
+  }
+
   private void connect() {
     if (retryTimer != null) {
       retryTimer.cancel();

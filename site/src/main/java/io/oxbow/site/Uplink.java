@@ -29,6 +29,7 @@ final class Uplink {
   private final UplinkDiagnosis diagnosis;
   private final FeedSubscriber feed;
   private final Uploader uploader;
+  private final LeaderWatch leaderWatch;
   private long vacantMillis;
   private long millisSinceReport;
 
@@ -57,6 +58,8 @@ final class Uplink {
     diagnosis = new UplinkDiagnosis(identity.commitNodeNames());
     feed = new FeedSubscriber(environment, disk, identity, parts, diagnosis, onEvent);
     uploader = new Uploader(environment, identity, replica, settings, onEvent);
+    leaderWatch =
+        new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
   }
 
   /** Returns whether this node's own uplink works. */
@@ -119,6 +122,7 @@ final class Uplink {
     boolean enabled = !membership.isRetired() && shouldConnect();
     feed.setEnabled(enabled);
     uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
+    leaderWatch.setEnabled(enabled && (feed.isConnected() || uploader.isConnected()));
     feed.sendRequests();
     uploader.sendNextBlock();
   }

@@ -70,6 +70,10 @@ final class Uploader implements MessageLink.Handler {
     uploadedBytes = metrics.getCounter("site_uploaded_bytes", "Block bytes sent to the leader");
   }
 
+  ReconnectingLink getConnection() {
+    return connection;
+  }
+
   void setEnabled(boolean enabled) {
     connection.setEnabled(enabled);
   }

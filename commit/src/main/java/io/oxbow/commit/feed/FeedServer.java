@@ -14,6 +14,7 @@ import io.oxbow.replication.snapshot.SnapshotSender;
 import io.oxbow.replication.snapshot.SnapshotSettings;
 import io.oxbow.replication.snapshot.SnapshotSource;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.LeaderAnnouncement;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.Query;
 import io.oxbow.replication.wire.QueryReply;
@@ -35,8 +36,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the FEED links of one member: frames, snapshots and queries. It runs on its own loop, and
- * its public methods may be called from any thread.
+ * Serves the FEED links of one member: frames, snapshots, queries and leader announcements. It runs
+ * on its own loop, and its public methods may be called from any thread.
  */
 public final class FeedServer {
   /** Replies that a site does not read must not accumulate here. */
@@ -167,11 +168,16 @@ public final class FeedServer {
 
   private void runTick() {
     source.dropOldEpochs();
-    boolean hasLeader = components.log().getStatus().leader() != null;
+    if (!components.readiness().isReady()) {
+      // Each site then tries the next member.
+      links.forEach(FeedLink::close);
+    }
+    String leader = components.log().getStatus().leader();
     Map<String, SiteFeed> feeds = new HashMap<>();
     for (FeedLink link : links) {
+      link.announceLeader(leader);
       if (link.subscription != null) {
-        link.subscription.sendPaced(hasLeader);
+        link.subscription.sendPaced(leader != null);
         feeds.put(link.site, new SiteFeed(link.acknowledgedCsn, link.snapshotBytes));
       }
     }
@@ -187,6 +193,8 @@ public final class FeedServer {
     private String setPartition = "";
     private long acknowledgedCsn;
     private long snapshotBytes = -1;
+    private boolean watchesLeader;
+    private @Nullable String announcedLeader;
 
     @Override
     public void onOpen(MessageLink opened) {
@@ -222,6 +230,7 @@ public final class FeedServer {
           }
         }
         case SNAPSHOT_REQUEST -> sendSnapshot(from, message.getSnapshotRequest());
+        case WATCH_LEADER -> watchesLeader = true;
         case QUERY -> answerQuery(from, message.getQuery());
         default -> throw new MalformedDataException(message.getBodyCase() + " on a feed link");
       }
@@ -253,6 +262,15 @@ public final class FeedServer {
 
     private boolean isRetired(MessageLink from) {
       return source.getState().catalog().getRetiredSite(from.getPeerSite()) != null;
+    }
+
+    void announceLeader(@Nullable String leader) {
+      if (watchesLeader && link != null && leader != null && !leader.equals(announcedLeader)) {
+        link.send(
+            Envelope.newBuilder()
+                .setLeaderAnnouncement(LeaderAnnouncement.newBuilder().setLeaderName(leader)));
+        announcedLeader = leader;
+      }
     }
 
     private void subscribe(MessageLink from, Position position) {

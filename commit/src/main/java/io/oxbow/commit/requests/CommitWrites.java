@@ -51,7 +51,7 @@ public final class CommitWrites {
       RequestContext context,
       List<WriteSubmission> submissions,
       Responder<List<WriteResult>> responder) {
-    if (!readiness.isReady()) {
+    if (!readiness.acceptsRequests()) {
       responder.refuse(ViewReads.createNotReady());
       return;
     }

@@ -97,7 +97,7 @@ public final class ViewReads {
       long waitMillis,
       Responder<T> responder,
       Reader<T> reader) {
-    if (!readiness.isReady()) {
+    if (!readiness.acceptsRequests()) {
       responder.refuse(createNotReady());
       return;
     }

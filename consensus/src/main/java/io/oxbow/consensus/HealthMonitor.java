@@ -1,0 +1,83 @@
+package io.oxbow.consensus;
+
+import static io.oxbow.consensus.MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
+
+/**
+ * Derives a member's {@link MemberHealth} from one observation in each heartbeat interval. Lag is
+ * measured against what a majority has achieved, so a group that is slow as a whole has no lagging
+ * member. It counts ticks, so a pause of this process is no lag. Owned by the Raft loop.
+ */
+final class HealthMonitor {
+  static final int MAX_LAG_TICKS = HEARTBEATS_PER_LEADER_TIMEOUT * 3 / 2;
+
+  /** Lower than the limit, so that a member near the limit does not alternate. */
+  private static final int RECOVERY_LAG_TICKS = HEARTBEATS_PER_LEADER_TIMEOUT / 2;
+
+  private static final int MAX_LEADERLESS_TICKS = HEARTBEATS_PER_LEADER_TIMEOUT;
+  private static final int MAX_TICKS_WITHOUT_COMMIT = 5 * HEARTBEATS_PER_LEADER_TIMEOUT;
+
+  /** Covers an election, and the time in which a deposed leader's lag as a follower shows. */
+  private static final int DEPOSED_TICKS = 2 * MAX_LAG_TICKS;
+
+  /** This member's index in one stage, and the index that a majority has reached in it. */
+  record Progress(long ownIndex, long majorityIndex) {}
+
+  record Observation(
+      boolean hasLeader, long lastIndex, long commitIndex, Progress synced, Progress applied) {}
+
+  private final LagDetector syncLag = new LagDetector();
+  private final LagDetector applyLag = new LagDetector();
+  private long leaderlessTicks;
+  private long ticksWithoutCommit;
+  private long commitIndex;
+  private int remainingDeposedTicks;
+
+  void recordObservation(Observation observation) {
+    syncLag.recordProgress(observation.synced());
+    applyLag.recordProgress(observation.applied());
+    leaderlessTicks = observation.hasLeader() ? 0 : leaderlessTicks + 1;
+    boolean awaitsCommit =
+        observation.commitIndex() == commitIndex && observation.lastIndex() > commitIndex;
+    ticksWithoutCommit = awaitsCommit ? ticksWithoutCommit + 1 : 0;
+    commitIndex = observation.commitIndex();
+    remainingDeposedTicks = Math.max(0, remainingDeposedTicks - 1);
+  }
+
+  void recordDeposition() {
+    remainingDeposedTicks = DEPOSED_TICKS;
+  }
+
+  MemberHealth getHealth() {
+    if (isLagging()) {
+      return MemberHealth.LAGGING;
+    }
+    return leaderlessTicks > MAX_LEADERLESS_TICKS || ticksWithoutCommit > MAX_TICKS_WITHOUT_COMMIT
+        ? MemberHealth.NO_QUORUM
+        : MemberHealth.HEALTHY;
+  }
+
+  /** A lagging member lets the others try first. It may still hold the only electable log. */
+  boolean permitsCandidacy() {
+    return !isLagging() || leaderlessTicks > MAX_LEADERLESS_TICKS;
+  }
+
+  private boolean isLagging() {
+    return syncLag.isLagging || applyLag.isLagging || remainingDeposedTicks > 0;
+  }
+
+  private static final class LagDetector {
+    private final long[] majorityIndexes = new long[MAX_LAG_TICKS + 1];
+    private long tickCount;
+    private boolean isLagging;
+
+    void recordProgress(Progress progress) {
+      majorityIndexes[getSlot(++tickCount)] = progress.majorityIndex();
+      long comparedTick = tickCount - (isLagging ? RECOVERY_LAG_TICKS : MAX_LAG_TICKS);
+      isLagging = progress.ownIndex() < majorityIndexes[getSlot(comparedTick)];
+    }
+
+    private int getSlot(long tick) {
+      return Math.floorMod(tick, majorityIndexes.length);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.oxbow.consensus;
+
+import io.oxbow.consensus.HealthMonitor.Observation;
+import io.oxbow.consensus.HealthMonitor.Progress;
+import io.oxbow.consensus.wire.Membership;
+import io.oxbow.consensus.wire.Report;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares this member's progress with the reports of the others, and deposes a slow leader. A
+ * leader deposes itself when it lags, and a follower deposes one whose links are slow. Reports
+ * spread the deposed term, every member treats that term's leader as dead, and an ordinary election
+ * follows, so a wrong decision costs only time. Owned by the Raft loop.
+ */
+final class ProgressSupervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(ProgressSupervisor.class);
+
+  private final MemberContext context;
+  private final EntryLog log;
+  private final PeerReports reports;
+  private final HealthMonitor monitor = new HealthMonitor();
+  private final SlowLeaderDetector slowLeader;
+  private boolean canLead;
+  private int deposedTerm;
+
+  ProgressSupervisor(
+      MemberContext context, EntryLog log, Messenger messenger, PeerReports reports) {
+    this.context = context;
+    this.log = log;
+    this.reports = reports;
+    this.slowLeader = new SlowLeaderDetector(context, messenger, reports);
+  }
+
+  MemberHealth getHealth() {
+    return monitor.getHealth();
+  }
+
+  boolean permitsCandidacy() {
+    return monitor.permitsCandidacy();
+  }
+
+  boolean isDeposed(int term) {
+    return term == deposedTerm;
+  }
+
+  /**
+   * Runs once per heartbeat interval.
+   *
+   * @param isActive whether the member is in phase {@code ACTIVE}
+   */
+  void runTick(RaftCore core, boolean isActive) {
+    Membership membership = log.getLatestMembership();
+    MemberHealth previousHealth = getHealth();
+    monitor.recordObservation(createObservation(core, membership));
+    if (isActive && getHealth() != previousHealth) {
+      LOG.info(
+          "the health of {} changes from {} to {}", context.name(), previousHealth, getHealth());
+    }
+    boolean isLagging = getHealth() == MemberHealth.LAGGING;
+    canLead = isActive && !isLagging;
+    slowLeader.runTick(
+        core.getTerm(), isActive && !core.isLeader() ? core.getLeader() : null, membership);
+    if (core.isLeader()
+        && isLagging
+        && Quorums.isQuorum(
+            membership, peer -> reports.hasRecentReport(peer, Report::getCanLead))) {
+      deposeLeader(core, core.getTerm(), "it lags behind its followers");
+    }
+  }
+
+  void addToReport(Report.Builder report) {
+    report
+        .setAppliedIndex(context.listener().getAppliedIndex())
+        .setCanLead(canLead)
+        .setDelayedTerm(slowLeader.getDelayedTerm())
+        .setDeposedTerm(deposedTerm);
+  }
+
+  void handleReport(RaftCore core, String sender, Report report) {
+    if (report.getDeposedTerm() > deposedTerm) {
+      deposeLeader(core, report.getDeposedTerm(), sender + " reports it as slow");
+    }
+  }
+
+  void handleProbeReply(RaftCore core, String sender, long probeId) {
+    int slowTerm = slowLeader.handleProbeReply(sender, probeId, log.getLatestMembership());
+    deposeLeader(core, slowTerm, "its links are slower than those between its followers");
+  }
+
+  private void deposeLeader(RaftCore core, int term, String reason) {
+    if (term <= deposedTerm || term != core.getTerm()) {
+      return;
+    }
+    LOG.warn("{} deposes the leader of term {}: {}", context.name(), term, reason);
+    context.incrementCounter("consensus_deposed_leaders", "Terms that ended for a slow leader");
+    deposedTerm = term;
+    if (core.isLeader()) {
+      monitor.recordDeposition();
+    }
+    core.abandonLeader();
+  }
+
+  private Observation createObservation(RaftCore core, Membership membership) {
+    List<Report> recentReports =
+        membership.getVotersList().stream()
+            .map(reports::findRecentReport)
+            .filter(Objects::nonNull)
+            .toList();
+    // The leader's commit index is as late as its entries, but other followers report it too.
+    long groupCommitIndex =
+        recentReports.stream()
+            .mapToLong(Report::getCommitIndex)
+            .reduce(core.getCommitIndex(), Math::max);
+    long appliedIndex = context.listener().getAppliedIndex();
+    long[] appliedIndexes =
+        LongStream.concat(
+                LongStream.of(appliedIndex),
+                recentReports.stream().mapToLong(Report::getAppliedIndex))
+            .sorted()
+            .toArray();
+    return new Observation(
+        core.getLeader() != null,
+        log.getLastIndex(),
+        core.getCommitIndex(),
+        new Progress(log.getDurableIndex(), groupCommitIndex),
+        new Progress(appliedIndex, appliedIndexes[(appliedIndexes.length - 1) / 2]));
+  }
+}

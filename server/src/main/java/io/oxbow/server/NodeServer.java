@@ -3,6 +3,7 @@ package io.oxbow.server;
 import io.netty.channel.Channel;
 import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Environment;
+import io.oxbow.server.config.AddressCache;
 import io.oxbow.server.config.ConfigurationException;
 import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.ReloadingValue;
@@ -22,6 +23,7 @@ import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DirectoryLabel;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -53,6 +55,7 @@ public final class NodeServer {
   private final ReloadingValue<Topology> topology;
   private final ReloadingValue<TokenVerifier> tokenVerifier;
   private final @Nullable ReloadingValue<TlsContexts> tls;
+  private final AddressCache addresses;
   private final InetSocketAddress httpAddress;
   private final @Nullable InetSocketAddress proxyAddress;
   private final NodeMetrics metrics = new NodeMetrics();
@@ -98,6 +101,9 @@ public final class NodeServer {
             : new ReloadingValue<>(
                 List.of(tlsFiles.caCertificate(), tlsFiles.identity()),
                 () -> TlsContexts.load(tlsFiles, self));
+    addresses =
+        new AddressCache(
+            configuration.dataDirectory().resolve(AddressCache.FILE_NAME), InetAddress::getByName);
     String listenHost = Objects.requireNonNullElse(configuration.listenHost(), self.host());
     httpAddress = resolveAddress(listenHost, self.httpPort());
     if (tls == null && !httpAddress.getAddress().isLoopbackAddress()) {
@@ -132,7 +138,13 @@ public final class NodeServer {
     SocketNetwork network =
         new SocketNetwork(
             new SocketNetwork.Options(
-                self, topology, tls, proxyAddress, this::getCatalog, settings.transport()),
+                self,
+                topology,
+                tls,
+                proxyAddress,
+                this::getCatalog,
+                settings.transport(),
+                addresses),
             threads,
             metrics);
     Environment environment = new ProcessEnvironment(threads, network, metrics);
@@ -235,7 +247,7 @@ public final class NodeServer {
     }
   }
 
-  private static InetSocketAddress parseProxy(String hostAndPort) {
+  private InetSocketAddress parseProxy(String hostAndPort) {
     try {
       URI uri = new URI("http://" + hostAndPort).parseServerAuthority();
       return resolveAddress(uri.getHost(), uri.getPort());
@@ -244,11 +256,12 @@ public final class NodeServer {
     }
   }
 
-  private static InetSocketAddress resolveAddress(String host, int port) {
-    InetSocketAddress address = new InetSocketAddress(host, port);
-    if (address.isUnresolved()) {
-      throw new ConfigurationException("cannot resolve host " + host);
+  private InetSocketAddress resolveAddress(String host, int port) {
+    InetAddress address = addresses.resolveHost(host);
+    if (address == null) {
+      throw new ConfigurationException(
+          "cannot resolve host " + host + ", and no earlier start has recorded its address");
     }
-    return address;
+    return new InetSocketAddress(address, port);
   }
 }

@@ -4,6 +4,7 @@ import io.oxbow.bench.load.LoadException;
 import io.oxbow.cluster.fleet.KeyDirectory;
 import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Environment;
+import io.oxbow.server.config.AddressCache;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.process.NodeMetrics;
@@ -11,6 +12,7 @@ import io.oxbow.server.process.NodeThreads;
 import io.oxbow.server.process.ProcessEnvironment;
 import io.oxbow.server.security.TlsContexts;
 import io.oxbow.server.transport.SocketNetwork;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
@@ -44,7 +46,8 @@ final class SiteEnvironments {
             tls == null ? null : () -> tls,
             null,
             () -> Catalog.EMPTY,
-            ServerSettings.DEFAULTS.transport());
+            ServerSettings.DEFAULTS.transport(),
+            new AddressCache(null, InetAddress::getByName));
     return new ProcessEnvironment(shared, new SocketNetwork(options, shared, metrics), metrics);
   }
 

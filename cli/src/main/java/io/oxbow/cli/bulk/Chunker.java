@@ -49,9 +49,11 @@ final class Chunker {
 
   private final Consumer<Chunk> consumer;
   private final Map<Group, Buffer> buffers = new LinkedHashMap<>();
+  private final boolean allowsUnknownPartition;
   private long bufferedBytes;
 
-  Chunker(Consumer<Chunk> consumer) {
+  Chunker(Consumer<Chunk> consumer, boolean allowsUnknownPartition) {
+    this.allowsUnknownPartition = allowsUnknownPartition;
     this.consumer = consumer;
   }
 
@@ -98,12 +100,13 @@ final class Chunker {
   private void emitChunk(Group group, Buffer buffer) {
     bufferedBytes -= buffer.getByteCount();
     String arguments =
-        "{\"partition\":\"%s\",\"records\":{%s},\"expected_digests\":{%s},\"keep_other_fields\":%b}"
+        "{\"partition\":\"%s\",\"records\":{%s},\"expected_digests\":{%s},\"keep_other_fields\":%b,\"allow_unknown_partition\":%b}"
             .formatted(
                 group.partition(),
                 buffer.records.toString(UTF_8),
                 buffer.digests.toString(UTF_8),
-                group.keepsOtherFields());
+                group.keepsOtherFields(),
+                allowsUnknownPartition);
     consumer.accept(
         new Chunk(
             buffer.lineNumber, buffer.recordCount, arguments.getBytes(UTF_8), group.isDependent()));

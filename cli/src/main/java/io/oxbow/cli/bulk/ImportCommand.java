@@ -67,6 +67,11 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean overwrite;
 
   @Option(
+      names = "--allow-unknown-partition",
+      description = "Loads records into a partition that no site holds or may write.")
+  private boolean allowsUnknownPartition;
+
+  @Option(
       names = "--type",
       split = ",",
       paramLabel = "COLUMN=TYPE",
@@ -130,7 +135,11 @@ public final class ImportCommand implements Callable<Integer> {
     OxbowClient client = connection.createClient();
     return importRows(
         source,
-        new RecordImportPlan(new CallValidator(client), client.getStatus().clusterId(), overwrite));
+        new RecordImportPlan(
+            new CallValidator(client),
+            client.getStatus().clusterId(),
+            overwrite,
+            allowsUnknownPartition));
   }
 
   private int importCalls(String name) throws IOException, NoSuchAlgorithmException {

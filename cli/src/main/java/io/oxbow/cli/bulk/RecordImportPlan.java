@@ -13,7 +13,8 @@ import java.util.function.Consumer;
  *
  * @param overwrite whether to ignore the exported versions
  */
-record RecordImportPlan(CallValidator validator, String clusterId, boolean overwrite)
+record RecordImportPlan(
+    CallValidator validator, String clusterId, boolean overwrite, boolean allowsUnknownPartition)
     implements ImportPlan {
   @Override
   public String getProcedure() {
@@ -27,13 +28,13 @@ record RecordImportPlan(CallValidator validator, String clusterId, boolean overw
 
   @Override
   public long createChunks(RecordSource source, Consumer<Chunk> sink) throws IOException {
-    Chunker chunker = new Chunker(sink);
+    Chunker chunker = new Chunker(sink, allowsUnknownPartition);
     Set<String> checkedPartitions = new HashSet<>();
     long rowCount =
         InputCheck.checkRecords(
             source,
             (record, canonicalValue) -> {
-              if (checkedPartitions.add(record.partition())) {
+              if (!allowsUnknownPartition && checkedPartitions.add(record.partition())) {
                 validator.checkCall(
                     record.lineNumber(),
                     Chunker.PROCEDURE,

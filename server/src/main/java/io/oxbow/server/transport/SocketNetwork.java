@@ -14,6 +14,7 @@ import io.oxbow.runtime.Link;
 import io.oxbow.runtime.LinkListener;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.runtime.Network;
+import io.oxbow.server.config.AddressCache;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.process.IoThreads;
@@ -21,6 +22,7 @@ import io.oxbow.server.process.NodeThreads;
 import io.oxbow.server.security.NodeIdentity;
 import io.oxbow.server.security.TlsContexts;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Map;
@@ -63,7 +65,8 @@ public final class SocketNetwork implements Network {
       @Nullable Supplier<TlsContexts> tls,
       @Nullable InetSocketAddress proxy,
       Supplier<Catalog> catalog,
-      ServerSettings.Transport settings) {}
+      ServerSettings.Transport settings,
+      AddressCache addresses) {}
 
   private record Acceptor(EventLoop loop, LinkListener listener) {}
 
@@ -118,11 +121,20 @@ public final class SocketNetwork implements Network {
     }
     LinkHandler handler =
         new LinkHandler(this, decoder, link, policy.createHello(channel, nodeName));
-    // A name server behind a cut uplink blocks for seconds, which no loop can afford.
-    boolean needsLookup =
-        options.proxy() == null && NetUtil.createByteArrayFromIpAddressString(peer.host()) == null;
-    Executor executor = needsLookup ? resolver : loop;
-    executor.execute(() -> connectSocket(peer, link, decoder, handler));
+    InetAddress known = options.proxy() == null ? findAddress(peer.host()) : null;
+    if (known != null || options.proxy() != null) {
+      loop.execute(() -> connectSocket(peer, known, link, decoder, handler));
+    } else {
+      // A name server behind a cut uplink blocks for seconds, which no loop can afford.
+      resolver.execute(
+          () ->
+              connectSocket(
+                  peer,
+                  link.isClosed() ? null : options.addresses().resolveHost(peer.host()),
+                  link,
+                  decoder,
+                  handler));
+    }
     return link;
   }
 
@@ -169,15 +181,24 @@ public final class SocketNetwork implements Network {
     }
   }
 
+  private @Nullable InetAddress findAddress(String host) {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    return literal != null ? literal : options.addresses().findAddress(host, resolver);
+  }
+
   private void connectSocket(
-      Topology.Node peer, SocketLink link, MessageDecoder decoder, LinkHandler handler) {
+      Topology.Node peer,
+      @Nullable InetAddress address,
+      SocketLink link,
+      MessageDecoder decoder,
+      LinkHandler handler) {
     if (link.isClosed()) {
       return;
     }
     InetSocketAddress proxy = options.proxy();
     InetSocketAddress target =
-        proxy == null
-            ? new InetSocketAddress(peer.host(), peer.nodePort())
+        address != null
+            ? new InetSocketAddress(address, peer.nodePort())
             : InetSocketAddress.createUnresolved(peer.host(), peer.nodePort());
     InetSocketAddress firstHop = proxy == null ? target : proxy;
     if (firstHop.isUnresolved()) {

@@ -72,9 +72,7 @@ final class DiskFaults {
   }
 
   void damageFile(SimulatedNode node, Damage damage) {
-    if (damage == Damage.BAD_SECTOR && !OpenFault.BAD_SECTOR.isFixed()) {
-      return;
-    }
+
     if (damage == Damage.DELETION
         && FaultActions.isMember(node)
         && !OpenFault.MISSING_METADATA.isFixed()) {

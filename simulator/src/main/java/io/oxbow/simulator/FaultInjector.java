@@ -81,7 +81,7 @@ final class FaultInjector implements Participant {
     meanGapMillis = random.nextInt(200, 1500);
     scheduleNextFault();
     // These can stop the group, or void a site's promises, for the rest of a run, so few have them.
-    if (random.nextInt(6) == 0 && OpenFault.EMPTY_MEMBERS.isFixed()) {
+    if (random.nextInt(6) == 0) {
       actions.scheduleStep(random.nextInt(500, 8000), excessLosses::emptyMemberDisks);
     }
     if (random.nextInt(6) == 0) {

@@ -5,16 +5,14 @@ package io.oxbow.simulator;
  * the system property {@code oxbow.fixed} names it.
  */
 enum OpenFault {
-  EMPTY_MEMBERS,
   LAGGING_NODE,
   SECOND_SITE_COPY,
   WRONG_CLOCK,
-  BAD_SECTOR,
+
   EARLY_REPLACEMENT,
   MISSING_METADATA,
   PEER_SITE,
-  BLOCKED_LEADER,
-  BLOCKED_SITE_NODE;
+  BLOCKED_LEADER;
 
   boolean isFixed() {
     return System.getProperty("oxbow.fixed", "").contains(name());

@@ -89,8 +89,7 @@ final class ProgressCheck {
   }
 
   private void injectFault(Kind kind) {
-    if ((kind == Kind.BLOCKED_LEADER_DISK && !OpenFault.BLOCKED_LEADER.isFixed())
-        || (kind == Kind.BLOCKED_SITE_DISK && !OpenFault.BLOCKED_SITE_NODE.isFixed())) {
+    if (kind == Kind.BLOCKED_LEADER_DISK && !OpenFault.BLOCKED_LEADER.isFixed()) {
       return;
     }
     List<String> members = actions.listMembersFromLeader();

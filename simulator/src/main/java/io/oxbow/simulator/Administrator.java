@@ -10,7 +10,10 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** Sends the catalog's writes to the commit group, each until it has committed. */
 final class Administrator {
@@ -20,6 +23,9 @@ final class Administrator {
 
   private final SimulatedCluster cluster;
   private final ArrayDeque<WriteRequest> outbox = new ArrayDeque<>();
+  private final Map<Long, LongConsumer> callbacksBySequence = new HashMap<>();
+  private final Map<String, Boolean> holdsOptionalPartitionBySet = new HashMap<>();
+  private final Map<String, List<String>> extraPartitionsBySet = new HashMap<>();
   private long lastSequence = FreightPack.getRegistrationRequests().size();
   private long lastCsn;
 
@@ -39,15 +45,41 @@ final class Administrator {
   }
 
   void putSite(String site, boolean holdsOptionalPartition) {
-    outbox.add(
-        WriteRequest.createCall(
-            SESSION,
-            ++lastSequence,
-            "put_site",
-            cluster.describeSite(site, holdsOptionalPartition)));
+    holdsOptionalPartitionBySet.put(cluster.getReplicaSet(site), holdsOptionalPartition);
+    submitCall("put_site", describeSite(site), _ -> {});
+  }
+
+  /** Applies a topology in which {@code replicaSet} also holds and writes {@code partitions}. */
+  void setExtraPartitions(String replicaSet, List<String> partitions, LongConsumer onCommitted) {
+    extraPartitionsBySet.put(replicaSet, partitions);
+    // The catalog's revision never exceeds the sequence, so the topology is not stale.
+    submitCall(
+        "apply_topology",
+        Map.of(
+            "revision",
+            lastSequence + 1,
+            "hosts",
+            Map.of(),
+            "sites",
+            SimulatedCluster.SITES.stream().map(this::describeSite).toList()),
+        onCommitted);
+  }
+
+  /** Queues a call. {@code onCommitted} gets its CSN. */
+  void submitCall(String procedure, Map<String, ?> arguments, LongConsumer onCommitted) {
+    outbox.add(WriteRequest.createCall(SESSION, ++lastSequence, procedure, arguments));
+    callbacksBySequence.put(lastSequence, onCommitted);
     if (outbox.size() == 1) {
       sendOutbox();
     }
+  }
+
+  private Map<String, Object> describeSite(String site) {
+    String replicaSet = cluster.getReplicaSet(site);
+    return cluster.describeSite(
+        site,
+        holdsOptionalPartitionBySet.getOrDefault(replicaSet, false),
+        extraPartitionsBySet.getOrDefault(replicaSet, List.of()));
   }
 
   private void sendOutbox() {
@@ -69,6 +101,7 @@ final class Administrator {
               }
               lastCsn = status.csn();
               outbox.removeFirst();
+              callbacksBySequence.getOrDefault(status.sequence(), _ -> {}).accept(lastCsn);
             }
           }
           if (!outbox.isEmpty()) {

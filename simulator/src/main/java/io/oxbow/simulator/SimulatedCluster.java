@@ -126,7 +126,8 @@ final class SimulatedCluster {
   }
 
   /** Returns the arguments of {@code put_site}. */
-  Map<String, Object> describeSite(String site, boolean holdsOptionalPartition) {
+  Map<String, Object> describeSite(
+      String site, boolean holdsOptionalPartition, List<String> extraPartitions) {
     List<String> writable = List.of(SHARED_PARTITION, getReplicaSet(site), OPTIONAL_PARTITION);
     return Map.of(
         "site",
@@ -134,9 +135,13 @@ final class SimulatedCluster {
         "replica_set",
         getReplicaSet(site),
         "subscriptions",
-        writable.subList(0, holdsOptionalPartition ? 3 : 2),
+        Stream.concat(
+                writable.stream().limit(holdsOptionalPartition ? 3 : 2), extraPartitions.stream())
+            .toList(),
         "writable_partitions",
-        writable);
+        Stream.concat(writable.stream(), extraPartitions.stream()).toList(),
+        "nodes",
+        getNodeNames(site));
   }
 
   /** Starts the node unless it is running. */

@@ -1,9 +1,9 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.StoreMetadata;
-import io.oxbow.consensus.RaftGroup;
+import io.oxbow.engine.Histories;
 import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.DamagedDataException;
@@ -47,8 +47,9 @@ final class Backups {
     backup.replaceSmallFile(MANIFEST_FILE, FORMAT_VERSION, manifest.toByteArray());
   }
 
-  /** Makes {@code disk} that of a founder of a new group, which starts from {@code backup}. */
-  static void restoreBackup(Disk backup, Disk disk, List<String> members, long historyId) {
+  /** Copies {@code backup} to {@code disk}, as {@link CommitNode#restoreGroup} describes. */
+  static PendingRestore restoreBackup(
+      Disk backup, Disk disk, List<String> members, long randomBits, int generation) {
     byte[] manifest = backup.readSmallFile(MANIFEST_FILE, FORMAT_VERSION);
     if (manifest == null) {
       throw new UnusableDirectoryException("the backup has no manifest, so it is incomplete");
@@ -67,15 +68,24 @@ final class Backups {
     }
     disk.syncDirectory(RESTORE_DIRECTORY);
     disk.installCheckpoint(RESTORE_DIRECTORY, CommitState.STORE_NAME);
+    Position position;
     try (CommittedStore store = CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline())) {
-      if (store.getPosition().getHistoryId() == historyId) {
-        throw new UnusableDirectoryException("a restore needs a new history id");
-      }
-      store.apply(List.of(), store.getPosition().toBuilder().setHistoryId(historyId).build());
-      store.flush();
-      long appliedIndex = StoreMetadata.decode(store.getMetadata()).appliedIndex();
-      RaftGroup.create(disk, members, historyId, appliedIndex);
+      position = store.getPosition();
     }
+    long historyId = Histories.deriveHistoryId(position.getHistoryId(), randomBits);
+    int minGeneration = Histories.getGeneration(position.getCsn()) + 1;
+    if (historyId == position.getHistoryId()) {
+      throw new UnusableDirectoryException("a restore needs a new history id");
+    }
+    if ((generation != 0 && generation < minGeneration)
+        || Math.max(generation, minGeneration) > Histories.MAX_GENERATION) {
+      throw new UnusableDirectoryException(
+          "this backup needs a generation from %d to %d; empty the data directory and restore again"
+              .formatted(minGeneration, Histories.MAX_GENERATION));
+    }
+    PendingRestore restore = new PendingRestore(historyId, position.getCsn(), generation, members);
+    restore.write(disk);
+    return restore;
   }
 
   /** Copies and syncs a file, and returns its checksum. */

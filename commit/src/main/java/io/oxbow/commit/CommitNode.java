@@ -172,11 +172,17 @@ public final class CommitNode implements NodeService {
     RaftGroup.create(disk, members, historyId, 0);
   }
 
-  /** Like {@link #createGroup}, but the group starts from a backup. */
-  public static void restoreGroup(
-      Disk disk, Path backupDirectory, List<String> members, long newHistoryId) {
-    try (Disk backup = LocalDisk.open(backupDirectory)) {
-      Backups.restoreBackup(backup, disk, members, newHistoryId);
+  /**
+   * Like {@link #createGroup}, but the group starts from a backup, once {@link
+   * GenerationClaimant#completeRestore} has run on {@code disk}.
+   *
+   * @param randomBits distinguishes the new history's id from that of every other restore
+   * @param generation 0 to claim one from the sites; otherwise higher than any earlier restore's
+   */
+  public static PendingRestore restoreGroup(
+      Disk disk, Path backupDirectory, List<String> members, long randomBits, int generation) {
+    try (Disk backup = LocalDisk.openReadOnly(backupDirectory)) {
+      return Backups.restoreBackup(backup, disk, members, randomBits, generation);
     }
   }
 

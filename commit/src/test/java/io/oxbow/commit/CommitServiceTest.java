@@ -140,23 +140,29 @@ final class CommitServiceTest {
       SimulatedNode node = group.simulation.getNode(name);
       node.kill();
       node.getDisk().wipe();
-      CommitNode.restoreGroup(node.getDisk(), directory, TestGroup.MEMBERS, 0x52);
+      CommitNode.restoreGroup(node.getDisk(), directory, TestGroup.MEMBERS, 0x52, 1)
+          .startHistory(node.getDisk(), 1);
     }
     TestGroup.MEMBERS.forEach(group::startMember);
     group.waitUntilReady();
     site.addEntry(createReceipt(site, 2, 100));
+    group.runAdminWrite("authorize_history", Map.of("history_id", "52"));
     group.waitUntil(() -> site.snapshotTarget != null);
 
     assertThat(site.snapshotTarget.getHistoryId()).isEqualTo(0x52);
     RecordResult stock = readStock(follower, NO_TOKEN, View.LATEST).value();
-    assertThat(stock.csn()).isEqualTo(backup.value().get("csn"));
+    assertThat(stock.csn()).isEqualTo((1L << 45) + 1);
+    assertThat(group.getMember(follower).getCatalog().getRestores().findLatest().forkCsn())
+        .isEqualTo(backup.value().get("csn"));
     assertThat(Values.toJavaMap(stock.value())).containsEntry("available", 3L);
 
     try (var files = Files.list(directory.resolve("files"))) {
       Files.write(files.sorted().findFirst().orElseThrow(), new byte[] {1});
     }
     assertThatThrownBy(
-            () -> CommitNode.restoreGroup(new SimulatedDisk(1), directory, TestGroup.MEMBERS, 0x53))
+            () ->
+                CommitNode.restoreGroup(
+                    new SimulatedDisk(1), directory, TestGroup.MEMBERS, 0x53, 0))
         .isInstanceOf(DamagedDataException.class);
   }
 

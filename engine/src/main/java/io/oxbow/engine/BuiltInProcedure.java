@@ -76,6 +76,7 @@ abstract class BuiltInProcedure {
       Map<String, BuiltInProcedure> procedures = new TreeMap<>();
       for (BuiltInProcedure procedure :
           List.of(
+              new AuthorizeHistory(),
               new RecordProcedures.Noop(),
               new PutRecords(),
               new RecordProcedures.ClearException(),

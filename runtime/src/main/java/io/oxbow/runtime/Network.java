@@ -2,7 +2,10 @@ package io.oxbow.runtime;
 
 /** Opens links to other nodes by name. Addresses and authentication are the transport's job. */
 public interface Network {
-  /** Accepts links of {@code channel}, and calls {@code listener} on {@code loop}. */
+  /**
+   * Accepts links of {@code channel}, and calls {@code listener} on {@code loop}. It replaces an
+   * earlier listener, which keeps the links that it has.
+   */
   void listen(Channel channel, EventLoop loop, LinkListener listener);
 
   /**

@@ -70,6 +70,12 @@ public final class NodeServer {
   public interface RoleFactory {
     RunningRole createRole(
         Environment environment, Disk disk, Topology.Node self, Supplier<Topology> topology);
+
+    /** Starts work that must precede {@link #createRole}. The node accepts links meanwhile. */
+    default CompletableFuture<Void> prepareRole(
+        Environment environment, Disk disk, Topology.Node self) {
+      return CompletableFuture.completedFuture(null);
+    }
   }
 
   /** A role's service, and its admin commands if it has any. */
@@ -148,6 +154,15 @@ public final class NodeServer {
             threads,
             metrics);
     Environment environment = new ProcessEnvironment(threads, network, metrics);
+    InetSocketAddress linkAddress =
+        new InetSocketAddress(httpAddress.getAddress(), self.nodePort());
+    CompletableFuture<Void> preparation =
+        callOnMainLoop(() -> roleFactory.prepareRole(environment, disk, self));
+    if (!preparation.isDone()) {
+      Channel listener = network.bind(linkAddress);
+      preparation.join();
+      listener.close().awaitUninterruptibly();
+    }
     RunningRole role =
         callOnMainLoop(() -> roleFactory.createRole(environment, disk, self, topology));
     // Only now, because a directory that the role refuses must keep its owner.
@@ -156,7 +171,7 @@ public final class NodeServer {
     }
     service = role.service();
     registerGauges(role.service());
-    listeners.add(network.bind(new InetSocketAddress(httpAddress.getAddress(), self.nodePort())));
+    listeners.add(network.bind(linkAddress));
     httpServer =
         new HttpServer(
             new ApiContext(

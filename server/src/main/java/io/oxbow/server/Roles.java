@@ -2,6 +2,7 @@ package io.oxbow.server;
 
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.GenerationClaimant;
 import io.oxbow.runtime.Environment;
 import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.config.Topology;
@@ -12,6 +13,7 @@ import io.oxbow.site.SiteNode;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.storage.Disk;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Creates the role that the topology gives a node. */
@@ -23,6 +25,14 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
     return new Roles(
         binder.bind(SiteSettings.class, SiteSettings.DEFAULTS),
         binder.bind(CommitSettings.class, CommitSettings.DEFAULTS));
+  }
+
+  @Override
+  public CompletableFuture<Void> prepareRole(
+      Environment environment, Disk disk, Topology.Node self) {
+    return self.isCommitNode()
+        ? GenerationClaimant.completeRestore(environment, disk)
+        : CompletableFuture.completedFuture(null);
   }
 
   @Override

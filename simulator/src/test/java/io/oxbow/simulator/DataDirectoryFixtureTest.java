@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the data directories that each release wrote, as its nodes left them when they were killed.
@@ -78,6 +79,28 @@ class DataDirectoryFixtureTest {
     Files.deleteIfExists(fixture);
     writeFixture(fixture);
     verifyFixture(fixture);
+  }
+
+  /** Each backup holds one receipt of 100 units, at CSN 15. */
+  @ParameterizedTest
+  @ValueSource(strings = "0.1.0")
+  void restoresTheBackupOfARelease(String release) throws IOException {
+    Path backup = directory.resolve("backup");
+    try (FileSystem archive =
+        FileSystems.newFileSystem(Path.of("src/test/backups", release + ".zip"))) {
+      copyTree(archive.getPath("/"), backup);
+    }
+    try (NodePair pair = openPair(3, directory.resolve("restored"))) {
+      pair.restoreFleet(backup);
+
+      assertThat(pair.submitWrite(pair.siteNode, createReceipt(1, 100)).csn()).isEqualTo(15);
+      pair.submitWrite(pair.siteNode, createReceipt(2, 10));
+      pair.waitUntilDrained();
+      assertThat(readStock(pair, pair.commitNode, View.COMMITTED)).isEqualTo(110L);
+    }
+    assertThat(backup.toFile().list())
+        .as("a backup may be on read-only media")
+        .containsExactlyInAnyOrder("files", "manifest");
   }
 
   private void writeFixture(Path fixture) throws IOException {
@@ -156,9 +179,10 @@ class DataDirectoryFixtureTest {
   }
 
   private static void copyTree(Path source, Path target) throws IOException {
+    boolean isExtraction = target.getFileSystem().equals(FileSystems.getDefault());
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-        if (!OMITTED_FILES.matcher(file.getFileName().toString()).matches()) {
+        if (isExtraction || !OMITTED_FILES.matcher(file.getFileName().toString()).matches()) {
           Path copy = target.resolve(source.relativize(file).toString());
           Files.createDirectories(copy.getParent());
           Files.copy(file, copy);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.GenerationClaimant;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.freight.FreightPack;
@@ -21,6 +22,7 @@ import io.oxbow.site.SiteSettings;
 import io.oxbow.storage.Disk;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,20 @@ final class NodePair implements AutoCloseable {
     Map<String, Object> site =
         Map.of("site", SITE, "subscriptions", List.of(SITE), "writable_partitions", List.of(SITE));
     submitWrite(commitNode, WriteRequest.createCall("setup", 1, "put_site", site));
+    startSiteNode();
+  }
+
+  /** Starts the commit node from {@code backup}, and the site node on its empty disk. */
+  void restoreFleet(Path backup) {
+    long historyId = CommitNode.restoreGroup(commitDisk, backup, MEMBERS, 1, 1).historyId();
+    SimulatedNode node = simulation.getNode(COMMIT_NODE);
+    assertThat(GenerationClaimant.completeRestore(node.start(), commitDisk)).isDone();
+    node.kill();
+    startCommitNode(CommitSettings.DEFAULTS);
+    submitWrite(
+        commitNode,
+        WriteRequest.createCall(
+            "restore", 1, "authorize_history", Map.of("history_id", Long.toHexString(historyId))));
     startSiteNode();
   }
 

@@ -146,7 +146,10 @@ final class FeedSubscriber implements MessageLink.Handler {
         subscribedPosition = commitLog.getPosition();
         link.send(
             Envelope.newBuilder()
-                .setSubscribe(Subscribe.newBuilder().setPosition(subscribedPosition)));
+                .setSubscribe(
+                    Subscribe.newBuilder()
+                        .setPosition(subscribedPosition)
+                        .setFollowedHistoryId(handoff.getFollowedHistoryId())));
       }
     } else if (handoff.isReceiving()) {
       // A peer is sending the snapshot. Frames of this subscription may not fit its result.

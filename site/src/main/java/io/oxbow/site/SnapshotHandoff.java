@@ -112,6 +112,10 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
     return link.equals(sourceLink);
   }
 
+  long getFollowedHistoryId() {
+    return settings.getFollowedHistoryId();
+  }
+
   /** Returns whether this node may take the committed state of a replica at {@code position}. */
   boolean mayFollow(Position position) {
     return new HistoryRule(settings.getFollowedHistoryId())

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A directory of the local file system, locked against other processes while it is open. */
 public final class LocalDisk implements Disk {
@@ -32,10 +33,13 @@ public final class LocalDisk implements Disk {
   private static final Set<Path> LOCKED_ROOTS = ConcurrentHashMap.newKeySet();
 
   private final Path root;
-  private final FileChannel lockChannel;
+
+  /** Null if the directory is read-only. */
+  private final @Nullable FileChannel lockChannel;
+
   private final AtomicLong scratchFileCount = new AtomicLong();
 
-  private LocalDisk(Path root, FileChannel lockChannel) {
+  private LocalDisk(Path root, @Nullable FileChannel lockChannel) {
     this.root = root;
     this.lockChannel = lockChannel;
   }
@@ -55,6 +59,11 @@ public final class LocalDisk implements Disk {
     } catch (IOException e) {
       throw new UnusableDirectoryException("cannot use data directory " + directory + ": " + e, e);
     }
+  }
+
+  /** Opens {@code directory} for reading its files. It takes no lock and creates nothing. */
+  public static LocalDisk openReadOnly(Path directory) {
+    return new LocalDisk(directory.toAbsolutePath(), null);
   }
 
   private static FileChannel acquireLock(Path root) throws IOException {
@@ -83,6 +92,9 @@ public final class LocalDisk implements Disk {
         "open",
         path,
         file -> {
+          if (lockChannel == null) {
+            return new LocalFile(file, FileChannel.open(file, READ), /* persistent= */ true);
+          }
           createDirectories(resolvePath(Disk.getParent(path)));
           return new LocalFile(
               file, FileChannel.open(file, CREATE, READ, WRITE), /* persistent= */ true);
@@ -183,7 +195,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public void close() {
-    if (lockChannel.isOpen()) {
+    if (lockChannel != null && lockChannel.isOpen()) {
       try {
         lockChannel.close();
       } catch (IOException e) {

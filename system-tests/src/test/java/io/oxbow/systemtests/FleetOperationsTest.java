@@ -69,7 +69,7 @@ class FleetOperationsTest {
     String createGroup = "admin create-group --topology %s --data %s --node hq-1";
     runForJson(createGroup, getTopologyFile(), getData());
     assertThat(runForError(createGroup, getTopologyFile(), getData())).contains("is not empty");
-    startMachine("");
+    startMachine();
     waitUntilReady("hq");
     runAdmin("procedure register --freight");
   }
@@ -138,7 +138,7 @@ class FleetOperationsTest {
     runForJson(
         "admin backup %s --node hq-2 --topology %s --ca-certificate %s --token-file %s",
         backup, getTopologyFile(), getKeys().resolve("ca.crt"), directory.resolve("admin.token"));
-    receiveStock(SITE, 10, "60s");
+    long lostCsn = receiveStock(SITE, 10, "60s").path("csn").asLong();
     stopMachine();
     for (Topology.Node node : nodes) {
       if (node.isCommitNode()) {
@@ -151,7 +151,7 @@ class FleetOperationsTest {
                 backup, getTopologyFile(), getData())
             .path("history_id")
             .asText();
-    startMachine("");
+    startMachine();
     waitUntilReady("hq");
     waitUntilReady(SITE);
     assertThat(readStock(SITE, "hq")).contains("\"available\":1}");
@@ -159,16 +159,19 @@ class FleetOperationsTest {
     assertThat(readStock(SITE, SITE)).contains("\"available\":111}");
     assertThat(runWithAdminToken("admin retire-site depot").errors())
         .contains("1 tentative writes");
-    stopMachine();
-    startMachine(" --set site.follow_history_id=" + historyId);
+    assertThat(runAdmin("admin status --node " + SITE_NODE).at("/details/site_connected"))
+        .hasToString("false");
+    runAdmin("admin authorize-history " + historyId);
     waitUntil(
         "the site's write commits", () -> readStock(SITE, "hq").contains("\"available\":101}"));
     waitUntil(
         "the site follows", () -> readStock(SITE, SITE).contains("\"available\":101}  (version"));
 
+    assertThat(receiveStock("hq", 1, "60s").path("csn").asLong()).isGreaterThan(lostCsn);
+
     // The tentative log still holds the receipt of 10, which committed in the old history only.
     stopMachine();
-    startMachine("");
+    startMachine();
     waitUntilReady("hq");
     waitUntilReady(SITE);
     receiveStock(SITE, 1000, "60s");
@@ -185,13 +188,12 @@ class FleetOperationsTest {
     waitUntil("the site's node stops", () -> !ProcessGroup.isRunning(siteNode));
   }
 
-  private void startMachine(String options) throws IOException {
+  private void startMachine() throws IOException {
     machine =
         Commands.createProcess(
                 directory,
                 "machine --topology %s --host 127.0.0.1 --keys %s --data %s"
-                    + " --site-jvm-option=%s --commit-jvm-option=%s"
-                    + options,
+                    + " --site-jvm-option=%s --commit-jvm-option=%s",
                 getTopologyFile(),
                 getKeys(),
                 getData(),

@@ -26,9 +26,7 @@ final class SimulatedSockets implements Network {
 
   @Override
   public void listen(Channel channel, EventLoop loop, LinkListener listener) {
-    if (listeners.putIfAbsent(channel, new Binding(this, loop, listener)) != null) {
-      throw new IllegalStateException(node.getName() + " listens on " + channel + " already");
-    }
+    listeners.put(channel, new Binding(this, loop, listener));
   }
 
   @Override

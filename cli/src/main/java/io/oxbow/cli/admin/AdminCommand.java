@@ -17,8 +17,10 @@ import picocli.CommandLine.Command;
       GroupCommands.CreateGroup.class,
       GroupCommands.ReplaceMember.class,
       GroupCommands.OverrideRestartRule.class,
+      GroupCommands.OverridePeerWait.class,
       GroupCommands.Backup.class,
       GroupCommands.Restore.class,
+      GroupCommands.AuthorizeHistory.class,
       AotCacheCommand.class,
       StatusCommand.class
     })

@@ -1,19 +1,25 @@
 package io.oxbow.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.ApiJson;
+import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.client.ProcedureCall;
+import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.cluster.fleet.GroupFounder;
 import io.oxbow.cluster.fleet.NodeDirectory;
+import io.oxbow.engine.Histories;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -23,7 +29,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that create, change, back up and restore the commit group. */
+/** The commands that create, change, back up and restore the commit group, or override a wait. */
 final class GroupCommands {
   /** A backup or a new member's catch-up copies the whole store. */
   private static final Duration COPY_TIMEOUT = Duration.ofHours(24);
@@ -103,6 +109,13 @@ final class GroupCommands {
     @Parameters(paramLabel = "BACKUP", description = "The directory that `backup` wrote.")
     private Path backupDirectory;
 
+    @Option(
+        names = "--generation",
+        paramLabel = "N",
+        description =
+            "Starts without a majority of the sites. N must exceed every earlier restore's generation, or CSNs repeat.")
+    private int generation;
+
     @Mixin private Founder founder;
     @Mixin private Output output;
 
@@ -111,21 +124,49 @@ final class GroupCommands {
       if (!Files.isDirectory(backupDirectory)) {
         throw new CommandException(backupDirectory + " is not a directory");
       }
-      long historyId = GroupFounder.generateHistoryId();
-      GroupFounder.restoreMember(
-          founder.readTopology(),
-          founder.getEmptyDataDirectory("stop the node and move the directory away first"),
-          backupDirectory.toAbsolutePath(),
-          historyId);
-      String history = HexFormat.of().toHexDigits(historyId);
+      if (generation < 0 || generation > Histories.MAX_GENERATION) {
+        throw new CommandException(
+            "--generation is " + generation + ", expected 1 to " + Histories.MAX_GENERATION);
+      }
+      var restore =
+          GroupFounder.restoreMember(
+              founder.readTopology(),
+              founder.getEmptyDataDirectory("stop the node and move the directory away first"),
+              backupDirectory.toAbsolutePath(),
+              generation);
+      String history = HexFormat.of().toHexDigits(restore.historyId());
       output.printResult(
           """
-          Restored %s. Start it, and the other commit nodes with empty data directories.
-          Sites keep their state until they are started with --set site.follow_history_id=%s\
+          Restored %s to CSN %d. Start it, and the other commit nodes with empty data directories.
+          Repeat the catalog changes made since the backup, and then let the sites follow:
+            oxbow admin authorize-history %s\
           """
-              .formatted(founder.nodeName, history),
-          Map.of("history_id", history));
+              .formatted(founder.nodeName, restore.forkCsn(), history),
+          Map.of("history_id", history, "fork_csn", restore.forkCsn()));
       return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "authorize-history",
+      description = "Lets the sites replace their committed state by a restored history's.")
+  static final class AuthorizeHistory implements Runnable {
+    @Parameters(paramLabel = "HISTORY_ID", description = "The id that `restore` printed.")
+    private String historyId;
+
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      WriteReply verdict =
+          new CatalogAdmin(connection.createClient())
+              .commitCalls(
+                  List.of(ProcedureCall.of("authorize_history", Map.of("history_id", historyId))))
+              .getFirst();
+      output.printResult(
+          "Authorized at CSN " + verdict.csn() + ". Each site follows when its link is up.",
+          ApiJson.MAPPER.valueToTree(verdict));
     }
   }
 
@@ -188,6 +229,19 @@ final class GroupCommands {
         throw new CommandException("the override needs --disk-is-current");
       }
       runCommand(connection.createSingleNodeOptions(), "override-restart-rule", Map.of(), output);
+    }
+  }
+
+  @Command(
+      name = "override-peer-wait",
+      description = "Lets a site node that started with an empty disk serve without its peers.")
+  static final class OverridePeerWait implements Runnable {
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      runCommand(connection.createSingleNodeOptions(), "override-peer-wait", Map.of(), output);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.oxbow.cluster.fleet;
 
 import io.oxbow.commit.CommitNode;
+import io.oxbow.commit.PendingRestore;
 import io.oxbow.server.config.Topology;
 import io.oxbow.storage.LocalDisk;
 import java.io.IOException;
@@ -26,11 +27,13 @@ public final class GroupFounder {
     }
   }
 
-  public static void restoreMember(
-      Topology topology, Path dataDirectory, Path backupDirectory, long historyId)
+  /** {@code generation} is 0 to claim one from the sites when the member starts. */
+  public static PendingRestore restoreMember(
+      Topology topology, Path dataDirectory, Path backupDirectory, int generation)
       throws IOException {
     try (LocalDisk disk = LocalDisk.open(dataDirectory)) {
-      CommitNode.restoreGroup(disk, backupDirectory, listMembers(topology), historyId);
+      return CommitNode.restoreGroup(
+          disk, backupDirectory, listMembers(topology), generateHistoryId(), generation);
     }
   }
 

@@ -8,18 +8,21 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.Readiness;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.snapshot.SnapshotSender;
 import io.oxbow.replication.snapshot.SnapshotSettings;
 import io.oxbow.replication.snapshot.SnapshotSource;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.HistoryUnauthorized;
 import io.oxbow.replication.wire.LeaderAnnouncement;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.Query;
 import io.oxbow.replication.wire.QueryReply;
 import io.oxbow.replication.wire.SiteRetired;
 import io.oxbow.replication.wire.SnapshotRequest;
+import io.oxbow.replication.wire.Subscribe;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -222,7 +225,7 @@ public final class FeedServer {
         return;
       }
       switch (message.getBodyCase()) {
-        case SUBSCRIBE -> subscribe(from, message.getSubscribe().getPosition());
+        case SUBSCRIBE -> subscribe(from, message.getSubscribe());
         case FEED_ACK -> {
           acknowledgedCsn = message.getFeedAck().getCsn();
           if (subscription != null) {
@@ -273,9 +276,21 @@ public final class FeedServer {
       }
     }
 
-    private void subscribe(MessageLink from, Position position) {
+    private void subscribe(MessageLink from, Subscribe request) {
       if (subscription != null) {
         subscription.end();
+      }
+      Position position = request.getPosition();
+      RestoreRecord restore = source.getState().catalog().getRestores().findLatest();
+      if (restore != null
+          && !restore.authorized()
+          && restore.historyId() != request.getFollowedHistoryId()
+          && restore.historyId() != position.getHistoryId()) {
+        from.send(
+            Envelope.newBuilder()
+                .setHistoryUnauthorized(
+                    HistoryUnauthorized.newBuilder().setHistoryId(restore.historyId())));
+        return;
       }
       acknowledgedCsn = position.getCsn();
       snapshotBytes = -1;

@@ -395,12 +395,13 @@ public final class LocalCluster implements AutoCloseable {
     return replies.stream().map(CompletableFuture::join).toList();
   }
 
-  private List<String> expandTarget(String target) {
+  /** Checks the name, and replaces {@code sites} by the names of all sites. */
+  public List<String> expandTarget(String target) {
     selectNodes(topology, target);
     return target.equals(ClusterOptions.ALL_SITES) ? getSiteNames() : List.of(target);
   }
 
-  private void changeConditions(ConditionChange change) {
+  public void changeConditions(ConditionChange change) {
     checkRunning();
     requests.changeConditions(change);
   }

@@ -1,6 +1,5 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.state.Effect;
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a replica set's verdicts, exceptions and committed vector from one view. */
 public record SetReader(StateView state, SetRecords records) {
   /** A page of verdicts or exceptions ends once it holds this much. */
-  private static final int MAX_PAGE_BYTES = 4 << 20;
+  static final int MAX_PAGE_BYTES = 4 << 20;
 
   public VersionVector readCommittedVector() {
     VersionVector vector = VersionVector.EMPTY;
@@ -78,22 +77,9 @@ public record SetReader(StateView state, SetRecords records) {
   }
 
   public List<ExceptionRecord> listExceptions(long afterCsn, int limit) {
-    RecordKey after = records.createExceptionKey(afterCsn);
-    List<ExceptionRecord> exceptions = new ArrayList<>();
-    try (StateCursor cursor =
-        state.openCursor(
-            KeyRange.ofPrefix(records.getExceptionPrefix()).startAfter(after),
-            StateCursor.Direction.ASCENDING)) {
-      for (long bytes = 0; exceptions.size() < limit && bytes < MAX_PAGE_BYTES; ) {
-        Effect record = cursor.readNextLive();
-        if (record == null) {
-          break;
-        }
-        exceptions.add(ExceptionRecord.decode(record.getLiveValue()));
-        bytes += record.getSizeBytes();
-      }
-    }
-    return exceptions;
+    ExceptionScan scan = new ExceptionScan(afterCsn, limit);
+    scan.readRecords(this, Integer.MAX_VALUE);
+    return scan.getExceptions();
   }
 
   private static VerdictRun decodeRun(Effect record) {

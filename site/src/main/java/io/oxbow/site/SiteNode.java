@@ -42,6 +42,7 @@ public final class SiteNode implements NodeService {
   private final Reconciler reconciler;
   private final Replica replica;
   private final RequestSupport support;
+  private final ExceptionReads exceptionReads;
   private final RecordReads recordReads;
   private final SessionReads sessionReads;
   private final PredictionWatchers watchers = new PredictionWatchers();
@@ -69,6 +70,7 @@ public final class SiteNode implements NodeService {
             reconciler.getQueries(),
             new QueryClient(reconciler.getQueries()));
     acceptanceQueue = new AcceptanceQueue(replica, environment.getMainLoop(), this::handleEntry);
+    exceptionReads = new ExceptionReads(support);
     recordReads = new RecordReads(support);
     sessionReads = new SessionReads(support);
     writeCounters = new WriteReply.Counters(environment.getMetrics());
@@ -177,9 +179,7 @@ public final class SiteNode implements NodeService {
       int limit,
       Responder<List<ExceptionRecord>> responder) {
     if (admitRequest(responder)) {
-      responder.respond(
-          replica.getPrefix().getSetReader().listExceptions(afterCsn, limit),
-          support.guarantees().issueReadToken(context.token(), /* tentative= */ false));
+      exceptionReads.listExceptions(context, afterCsn, limit, responder);
     }
   }
 

@@ -4,9 +4,13 @@ import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.Quantities;
 import io.oxbow.cluster.LocalCluster;
+import io.oxbow.cluster.proxy.ConditionChange;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,7 +49,10 @@ public final class FaultCommand implements Runnable {
   @Parameters(index = "0", paramLabel = "ACTION", description = "See below.")
   private Action action;
 
-  @Parameters(index = "1", paramLabel = "TARGET", description = "A node, a site, hq or `sites`.")
+  @Parameters(
+      index = "1",
+      paramLabel = "TARGET",
+      description = "A node, a site, hq or `sites`; for a link fault, several with commas.")
   private String target;
 
   @Parameters(index = "2", arity = "0..1", paramLabel = "VALUE", description = "See below.")
@@ -53,6 +60,18 @@ public final class FaultCommand implements Runnable {
 
   @Option(names = "--cut-only", description = "With heal: keeps the delay and the throttle.")
   private boolean cutOnly;
+
+  @Option(
+      names = "--direction",
+      paramLabel = "D",
+      description = "Only what the target sends (out) or receives (in).")
+  private ConditionChange.@Nullable Direction direction;
+
+  @Option(
+      names = "--peers",
+      paramLabel = "NAMES",
+      description = "Only the target's links to these nodes or sites.")
+  private @Nullable String peers;
 
   @Mixin private DirectoryOption directory;
   @Mixin private Output output;
@@ -62,6 +81,11 @@ public final class FaultCommand implements Runnable {
     String actionName = action.name().toLowerCase(Locale.ROOT);
     if (value != null && action != Action.DELAY && action != Action.THROTTLE) {
       throw new CommandException(actionName + " takes one target and no value, but got " + value);
+    }
+    if ((direction != null || peers != null)
+        && !List.of(Action.CUT, Action.HEAL, Action.DELAY, Action.THROTTLE).contains(action)) {
+      throw new CommandException(
+          "--direction and --peers apply only to link faults, not to " + actionName);
     }
     try (LocalCluster cluster = directory.attachCluster()) {
       output.printResult(
@@ -74,10 +98,15 @@ public final class FaultCommand implements Runnable {
     String roundTrip = Objects.requireNonNullElse(value, "50ms");
     String rate = Objects.requireNonNullElse(value, "20mbit");
     switch (action) {
-      case CUT -> cluster.cut(target);
-      case HEAL -> healTarget(cluster);
-      case DELAY -> cluster.delay(target, Quantities.parseDuration(roundTrip));
-      case THROTTLE -> cluster.throttle(target, Quantities.parseBitsPerSecond(rate));
+      case CUT -> changeLinks(cluster, true, null, null);
+      case HEAL -> changeLinks(cluster, false, cutOnly ? null : 0L, cutOnly ? null : 0L);
+      case DELAY ->
+          changeLinks(
+              cluster,
+              null,
+              TimeUnit.MICROSECONDS.convert(Quantities.parseDuration(roundTrip)),
+              null);
+      case THROTTLE -> changeLinks(cluster, null, null, Quantities.parseBitsPerSecond(rate));
       case PAUSE -> cluster.pause(target);
       case RESUME -> cluster.resume(target);
       case KILL -> cluster.kill(target);
@@ -97,11 +126,24 @@ public final class FaultCommand implements Runnable {
     };
   }
 
-  private void healTarget(LocalCluster cluster) {
-    if (cutOnly) {
-      cluster.heal(target);
-    } else {
-      cluster.clearLinkFaults(target);
-    }
+  private void changeLinks(
+      LocalCluster cluster,
+      @Nullable Boolean cut,
+      @Nullable Long roundTripMicros,
+      @Nullable Long bitsPerSecond) {
+    cluster.changeConditions(
+        new ConditionChange(
+            expandNames(cluster, target),
+            cut,
+            roundTripMicros,
+            bitsPerSecond,
+            direction,
+            peers == null ? null : expandNames(cluster, peers)));
+  }
+
+  private static List<String> expandNames(LocalCluster cluster, String names) {
+    return Stream.of(names.split(",", -1))
+        .flatMap(name -> cluster.expandTarget(name).stream())
+        .toList();
   }
 }

@@ -2,19 +2,26 @@ package io.oxbow.cluster.proxy;
 
 import io.netty.util.NetUtil;
 import io.oxbow.cluster.UplinkTraffic;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The modelled network: an interface for each node and an uplink for each site. Thread-safe. */
 final class NetworkModel {
   private record Boundary(Hop egress, Hop ingress) {}
 
+  private record NodePair(ProxyRoute source, ProxyRoute destination) {}
+
   private final Map<String, Boundary> boundariesByName = new HashMap<>();
   private final Map<String, ProxyRoute> routesByAuthority = new HashMap<>();
+  private final Map<NodePair, Hop> hopsByPair = new ConcurrentHashMap<>();
 
   NetworkModel(List<ProxyRoute> routes) {
     for (ProxyRoute route : routes) {
@@ -32,11 +39,11 @@ final class NetworkModel {
     Hop first = getBoundary(source.name()).egress();
     Hop last = getBoundary(destination.name()).ingress();
     if (source.site().equals(destination.site())) {
-      return new NetworkPath(List.of(first, last));
+      return new NetworkPath(List.of(first, getPairHop(source, destination), last));
     }
     Hop uplink = getBoundary(source.site()).egress();
     Hop downlink = getBoundary(destination.site()).ingress();
-    return new NetworkPath(List.of(first, uplink, downlink, last));
+    return new NetworkPath(List.of(first, uplink, getPairHop(source, destination), downlink, last));
   }
 
   void applyChange(ConditionChange change) {
@@ -44,12 +51,50 @@ final class NetworkModel {
         || Objects.requireNonNullElse(change.roundTripMicros(), 0L) < 0) {
       throw new IllegalArgumentException("a rate or round trip must not be negative: " + change);
     }
-    List<Boundary> boundaries = change.targets().stream().map(this::getBoundary).toList();
     long nowNanos = System.nanoTime();
-    for (Boundary boundary : boundaries) {
-      boundary.egress().applyChange(change, nowNanos);
-      boundary.ingress().applyChange(change, nowNanos);
+    for (Boundary boundary : selectBoundaries(change)) {
+      if (change.direction() != ConditionChange.Direction.IN) {
+        boundary.egress().applyChange(change, nowNanos);
+      }
+      if (change.direction() != ConditionChange.Direction.OUT) {
+        boundary.ingress().applyChange(change, nowNanos);
+      }
     }
+  }
+
+  /** Healing a target also heals its links to particular peers. */
+  private List<Boundary> selectBoundaries(ConditionChange change) {
+    List<Boundary> boundaries = new ArrayList<>();
+    Set<ProxyRoute> targets = selectRoutes(change.targets());
+    if (change.peers() != null) {
+      for (ProxyRoute peer : selectRoutes(change.peers())) {
+        targets.forEach(target -> boundaries.add(getPairBoundary(target, peer)));
+      }
+      return boundaries;
+    }
+    change.targets().forEach(target -> boundaries.add(getBoundary(target)));
+    if (Boolean.FALSE.equals(change.cut())) {
+      for (NodePair pair : hopsByPair.keySet()) {
+        if (targets.contains(pair.source())) {
+          boundaries.add(getPairBoundary(pair.source(), pair.destination()));
+        }
+      }
+    }
+    return boundaries;
+  }
+
+  private Set<ProxyRoute> selectRoutes(List<String> names) {
+    Set<ProxyRoute> routes = new HashSet<>(routesByAuthority.values());
+    routes.removeIf(route -> !names.contains(route.name()) && !names.contains(route.site()));
+    return routes;
+  }
+
+  private Boundary getPairBoundary(ProxyRoute target, ProxyRoute peer) {
+    return new Boundary(getPairHop(target, peer), getPairHop(peer, target));
+  }
+
+  private Hop getPairHop(ProxyRoute source, ProxyRoute destination) {
+    return hopsByPair.computeIfAbsent(new NodePair(source, destination), _ -> new Hop());
   }
 
   Map<String, UplinkTraffic> getUplinkTraffic() {

@@ -90,6 +90,23 @@ class LinkProxyTest {
   }
 
   @Test
+  void oneWayCutBetweenGroupsSparesOtherTraffic() throws Exception {
+    Connection affected = openConnection(SITE_A, HQ_1);
+    Connection other = openConnection(SITE_A, HQ_2);
+    proxy.applyChange(
+        new ConditionChange(
+            List.of("site"), true, null, null, ConditionChange.Direction.OUT, List.of("hq-1")));
+    affected.client().getOutputStream().write(1);
+    affected.server().getOutputStream().write(2);
+    other.client().getOutputStream().write(3);
+    assertThat(affected.client().getInputStream().read()).isEqualTo(2);
+    assertThat(other.server().getInputStream().read()).isEqualTo(3);
+    assertSilent(affected.server());
+    setCut("site", false);
+    assertThat(affected.server().getInputStream().read()).isEqualTo(1);
+  }
+
+  @Test
   void nodeCutHidesNewConnectionsBetweenCommitNodes() throws Exception {
     setCut("hq-2", true);
     Socket client = sendConnect(HQ_1, routes.get(HQ_2).linkPort());

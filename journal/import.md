@@ -33,3 +33,21 @@ no clear gain while the machine has no idle core.
 
 Those versions missed the goal: the best run made 182,000 records/s. The check took 5 to 8 s on one thread, and cannot overlap the upload without giving up
 "a refused file loads nothing". [interfaces.md](interfaces.md) has the later version, which parses on several threads.
+
+## Conditional import
+
+Export, edit and import reverted whatever had changed in between. The executor sees values, not versions, so the condition is a digest of the value.
+
+| Option | Why not, or why |
+| --- | --- |
+| Every row conditional | One move during the edit fails the import, so it never succeeds on a live partition |
+| The command reads each record and compares | A request for each row, and the race remains |
+| The row carries a digest of its exported value | Chosen. Unedited rows are recognized without a request and are not sent; edited rows are checked in the commit order |
+
+The first draft had no digest of the address, and would have skipped every row of an export that is copied to another partition or cluster.
+Building it showed a second loss: a row of `export --fields location` replaced the whole pallet, and dropped its holder. Such rows now merge.
+
+## Numbers
+
+A cell is parsed strictly in four locales, and loads if all that accept it agree. `0.125` first came out as ambiguous, because the strict German format
+reads it as 125, so grouping is off after a leading zero. Refusing all scientific notation also refused `1.20E+02`; now only a number that has lost digits is refused.

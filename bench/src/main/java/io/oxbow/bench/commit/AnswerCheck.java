@@ -50,7 +50,7 @@ final class AnswerCheck {
   private final BitSet usedCsns = new BitSet();
 
   /** A write, its verdict, and whether the verdict of the write that it requires is a rejection. */
-  private record JudgedWrite(WorkloadWrite write, Verdict verdict, boolean isDependencyRejected) {
+  private record JudgedWrite(String site, WorkloadWrite write, Verdict verdict, boolean isDependencyRejected) {
     String getPartition() {
       return String.valueOf(write.operation().arguments().get("partition"));
     }
@@ -201,10 +201,6 @@ final class AnswerCheck {
   private void checkVerdict(FreightModel model, JudgedWrite judged) {
     WorkloadWrite write = judged.write();
     Verdict verdict = judged.verdict();
-    ModelResult expected =
-        judged.isDependencyRejected()
-            ? ModelResult.DEPENDENCY_REJECTED
-            : model.executeOperation(write.operation(), verdict.csn());
     Outcome outcome = Outcome.valueOf(verdict.outcome().name());
     HistoryEvent.Verdict actual =
         new HistoryEvent.Verdict(
@@ -215,6 +211,10 @@ final class AnswerCheck {
             outcome,
             decodeMap(verdict.detail()),
             false);
+    ModelResult expected =
+        judged.isDependencyRejected()
+            ? ModelResult.DEPENDENCY_REJECTED
+            : model.executeOperation(write.operation(), new HistoryEvent.SessionSite(write.session(), judged.site(), false), actual);
     if (verdict.sequence() != write.sequence() || !expected.matchesVerdict(actual)) {
       addViolation(write + " got " + actual + ", expected " + expected);
     }
@@ -242,7 +242,7 @@ final class AnswerCheck {
       session.rejectedSequences.set(Math.toIntExact(write.sequence()));
       site.rejectedCount++;
     }
-    return new JudgedWrite(
+    return new JudgedWrite(site.name,
         write, verdict, session.rejectedSequences.get(Math.toIntExact(write.requiredSequence())));
   }
 

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class GoodsCheckTest {
-  private static final Map<String, Object> STOCK = Map.of("partition", "p", "sku", "A", "reservation_id", "r");
+  private static final Map<String, Object> STOCK =
+      Map.of("partition", "p", "sku", "A", "reservation_id", "r");
   private static final Map<String, Object> PALLET = Map.of("partition", "p", "pallet_id", "P");
   private static final Map<String, Object> TWO_UNITS = Map.of("quantity", 2L);
 
@@ -41,7 +42,8 @@ final class GoodsCheckTest {
 
   @ParameterizedTest
   @CsvSource({"19, 1, 0", "21, 1, 1", "21, 2, 0"})
-  void pickThatWasSentOnceCannotConsumeALaterReservation(long reservationMicros, int sendCount, int violationCount) {
+  void pickThatWasSentOnceCannotConsumeALaterReservation(
+      long reservationMicros, int sendCount, int violationCount) {
     check.addSubmission(new Submission("s", 1, reservationMicros));
     for (int index = 0; index < sendCount; index++) {
       check.addSubmission(new Submission("s", 2, 10));
@@ -68,11 +70,19 @@ final class GoodsCheckTest {
     assertThat(result.getViolationCount()).isOne();
   }
 
-  private void addVerdict(String procedure, Map<String, Object> arguments, Map<String, Object> detail) {
+  private void addVerdict(
+      String procedure, Map<String, Object> arguments, Map<String, Object> detail) {
     sequence++;
     boolean isCommitted = !detail.containsKey("code");
     check.visitVerdict(
         new Write("s", sequence, new Operation(procedure, arguments), List.of(), false),
-        new Verdict("s", sequence, sequence, isCommitted, isCommitted ? Outcome.APPLIED : Outcome.CONFLICT, detail, false));
+        new Verdict(
+            "s",
+            sequence,
+            sequence,
+            isCommitted,
+            isCommitted ? Outcome.APPLIED : Outcome.CONFLICT,
+            detail,
+            false));
   }
 }

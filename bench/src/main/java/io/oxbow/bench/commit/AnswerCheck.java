@@ -50,7 +50,8 @@ final class AnswerCheck {
   private final BitSet usedCsns = new BitSet();
 
   /** A write, its verdict, and whether the verdict of the write that it requires is a rejection. */
-  private record JudgedWrite(String site, WorkloadWrite write, Verdict verdict, boolean isDependencyRejected) {
+  private record JudgedWrite(
+      String site, WorkloadWrite write, Verdict verdict, boolean isDependencyRejected) {
     String getPartition() {
       return String.valueOf(write.operation().arguments().get("partition"));
     }
@@ -214,7 +215,10 @@ final class AnswerCheck {
     ModelResult expected =
         judged.isDependencyRejected()
             ? ModelResult.DEPENDENCY_REJECTED
-            : model.executeOperation(write.operation(), new HistoryEvent.SessionSite(write.session(), judged.site(), false), actual);
+            : model.executeOperation(
+                write.operation(),
+                new HistoryEvent.SessionSite(write.session(), judged.site(), false),
+                actual);
     if (verdict.sequence() != write.sequence() || !expected.matchesVerdict(actual)) {
       addViolation(write + " got " + actual + ", expected " + expected);
     }
@@ -242,8 +246,11 @@ final class AnswerCheck {
       session.rejectedSequences.set(Math.toIntExact(write.sequence()));
       site.rejectedCount++;
     }
-    return new JudgedWrite(site.name,
-        write, verdict, session.rejectedSequences.get(Math.toIntExact(write.requiredSequence())));
+    return new JudgedWrite(
+        site.name,
+        write,
+        verdict,
+        session.rejectedSequences.get(Math.toIntExact(write.requiredSequence())));
   }
 
   /** Frames may overlap, so a run can arrive twice. */

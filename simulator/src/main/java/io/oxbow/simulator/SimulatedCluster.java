@@ -2,6 +2,7 @@ package io.oxbow.simulator;
 
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.GenerationClaimant;
 import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.NodeService;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -152,7 +154,19 @@ final class SimulatedCluster {
     }
     services.remove(name);
     Environment environment = node.start();
-    environment.getMainLoop().execute(() -> services.put(name, createService(node, environment)));
+    environment.getMainLoop().execute(() -> startService(node, environment));
+  }
+
+  private void startService(SimulatedNode node, Environment environment) {
+    CompletableFuture<Void> restore =
+        GenerationClaimant.completeRestore(environment, node.getDisk());
+    if (restore.isDone()) {
+      services.put(node.getName(), createService(node, environment));
+    } else {
+      var _ =
+          restore.thenRun(
+              () -> environment.getMainLoop().execute(() -> startService(node, environment)));
+    }
   }
 
   /** Returns the node's service, or null while it is down. */

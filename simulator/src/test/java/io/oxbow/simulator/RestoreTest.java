@@ -1,0 +1,267 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.NODE_B;
+import static io.oxbow.simulator.RecoveryCluster.NODE_C;
+import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.CommitNode;
+import io.oxbow.commit.PendingRestore;
+import io.oxbow.engine.Restores;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.ForkCheck;
+import io.oxbow.service.View;
+import io.oxbow.testkit.SimulatedNetwork;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Follows the runbook of docs/operations.md. The backup holds a stock of 100. */
+final class RestoreTest {
+  private static final String THIRD_SITE = "site-003";
+  private static final List<String> MEMBERS = SimulatedCluster.COMMIT_NODES;
+  private static final List<String> SITE_NODES =
+      Stream.of(SITE, OTHER_SITE, THIRD_SITE)
+          .flatMap(site -> SimulatedCluster.getNodeNames(site).stream())
+          .toList();
+
+  @TempDir private Path backup;
+  private RecoveryCluster fleet;
+  private SimulatedNetwork network;
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("oxbow.seeds", 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void writeThatStoppedNodesHoldAsTentativeTakesEffectOnce(int stoppedNodeCount) {
+    startFleetAndBackUp(1);
+    List<String> stoppedNodes = List.of(NODE_C, NODE_B, NODE_A).subList(0, stoppedNodeCount);
+    fleet.submitWrite(NODE_C, createReceipt("s", 2, 10), 0);
+    fleet.simulation.runFor(35);
+    fleet.killNodes(stoppedNodes);
+    fleet.simulation.runFor(3000);
+    assertThat(fleet.readStock("site-002-a", View.COMMITTED)).isEqualTo(110);
+
+    authorizeHistory(restoreGroup());
+    fleet.simulation.runFor(10_000);
+    fleet.startNodes(stoppedNodes);
+
+    assertThat(waitForCommonStock()).isEqualTo(110);
+  }
+
+  @Test
+  void sitesFollowOnlyAnAuthorizedHistory() {
+    startFleetAndBackUp(1);
+    fleet.commitWrite(NODE_A, createReceipt("s", 2, 10));
+    PendingRestore restore = restoreGroup();
+    fleet.submitWrite(NODE_A, createReceipt("s", 3, 1), 0);
+    WriteRequest mistyped =
+        WriteRequest.createCall("typo", 1, "authorize_history", Map.of("history_id", "abc"));
+    assertThat(fleet.submitWrite("hq-1", mistyped, 0).isRejected()).isTrue();
+    fleet.simulation.runFor(15_000);
+
+    assertSiteStaysDisconnected("authorize-history");
+    assertThat(fleet.readStock(NODE_A, View.TENTATIVE)).isEqualTo(111);
+
+    authorizeHistory(restore);
+    assertThat(waitForCommonStock()).isEqualTo(101);
+    fleet.commitWrite(NODE_A, createReceipt("s", 4, 1));
+  }
+
+  @Test
+  void sitesRefuseAGroupThatWasFoundedAgain() {
+    startFleetAndBackUp(1);
+    MEMBERS.forEach(fleet::wipeNode);
+    CommitNode.createGroup(fleet.getDisk("hq-1"), MEMBERS, fleet.simulation.getRandom().nextLong());
+    fleet.startNodes(MEMBERS);
+    new Administrator(fleet.cluster).putSite(SITE, false);
+    fleet.simulation.runFor(15_000);
+
+    assertSiteStaysDisconnected("site.follow_history_id");
+    assertThat(fleet.readStock(NODE_A, View.COMMITTED)).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void twoRestoresOfOneBackupUseDifferentCsns(boolean isFirstAuthorized) {
+    startFleetAndBackUp(1);
+    fleet.cutSite(THIRD_SITE);
+    PendingRestore first = restoreGroup();
+    long firstCsn = fleet.commitWrite("hq-1", createReceipt("first", 1, 10)).csn();
+    if (isFirstAuthorized) {
+      authorizeHistory(first);
+      fleet.waitUntil(() -> fleet.getStatus(NODE_A).csn() > firstCsn);
+    }
+    SITE_NODES.forEach(name -> fleet.simulation.getNode(name).crash());
+    MEMBERS.forEach(fleet::wipeNode);
+    network.healAll();
+    fleet.cutSite(SITE);
+    fleet.startNodes(SITE_NODES);
+
+    PendingRestore second = restoreGroup();
+    long secondCsn = fleet.commitWrite("hq-1", createReceipt("second", 1, 1)).csn();
+    authorizeHistory(second);
+    network.healAll();
+
+    assertThat(List.of(firstCsn, secondCsn)).containsExactly((1L << 45) + 1, (2L << 45) + 1);
+    assertThat(waitForCommonStock()).isEqualTo(101);
+    Restores restores = fleet.cluster.findService(NODE_A).getCatalog().getRestores();
+    assertThat(ForkCheck.findFork(restores, firstCsn).forkCsn()).isEqualTo(second.forkCsn());
+  }
+
+  @Test
+  void restoreWaitsForAMajorityOfTheNodesOfAMajorityOfTheReplicaSets() {
+    startFleetAndBackUp(1);
+    fleet.cutSite(THIRD_SITE);
+    fleet.killNodes(List.of(NODE_B, NODE_C));
+    startRestore(0);
+    fleet.simulation.runFor(30_000);
+    assertThat(MEMBERS).noneMatch(fleet.cluster::isReady);
+
+    fleet.simulation.getNode("hq-1").crash();
+    fleet.cluster.startNode(NODE_B);
+    fleet.startNodes(MEMBERS);
+
+    assertThat(fleet.getStatus("hq-1").csn()).isEqualTo(1L << 45);
+  }
+
+  @Test
+  void explicitGenerationNeedsNoSite() {
+    startFleetAndBackUp(1);
+    fleet.killNodes(SITE_NODES);
+    startRestore(7);
+    fleet.startNodes(MEMBERS);
+
+    assertThat(fleet.commitWrite("hq-2", createReceipt("s", 2, 1)).csn()).isEqualTo((7L << 45) + 1);
+  }
+
+  /** Each receipt has its own bit of the stock, and every other bit shows a repeated one. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void convergesWithoutRepeatingAWriteUnderFaults(long seed) {
+    startFleetAndBackUp(seed);
+    long allowedBits = 0;
+    long requiredBits = 0;
+    for (int index = 0; index < 14; index++) {
+      if (index == 7) {
+        PendingRestore restore = startRestore(1);
+        fleet.startNodes(MEMBERS);
+        authorizeHistory(restore);
+      }
+      String name = drawNode();
+      long quantity = 1L << (2 * index);
+      if (fleet.cluster.isReady(name)) {
+        fleet.submitWrite(name, createReceipt("s" + index, 1, quantity), 0);
+        allowedBits |= quantity;
+        requiredBits |= index >= 7 ? quantity : 0;
+      }
+      injectFault();
+    }
+    network.healAll();
+    fleet.startNodes(SITE_NODES);
+
+    long receivedBits = waitForCommonStock() - 100;
+
+    assertThat(receivedBits & ~allowedBits).isZero();
+    assertThat(receivedBits & requiredBits).isEqualTo(requiredBits);
+  }
+
+  private String drawNode() {
+    return SimulatedCluster.getNodeNames(SITE).get(fleet.simulation.getRandom().nextInt(3));
+  }
+
+  private void injectFault() {
+    String name = drawNode();
+    switch (fleet.simulation.getRandom().nextInt(6)) {
+      case 0 -> fleet.simulation.getNode(name).crash();
+      case 1 -> network.isolate(List.of(name));
+      case 2 -> fleet.cutSite(SITE);
+      case 3 -> SITE_NODES.forEach(fleet.cluster::startNode);
+      default -> network.healAll();
+    }
+    fleet.simulation.runFor(fleet.simulation.getRandom().nextLong(3000));
+  }
+
+  private void startFleetAndBackUp(long seed) {
+    fleet = new RecoveryCluster(seed, SITE, OTHER_SITE, THIRD_SITE);
+    network = fleet.simulation.getNetwork();
+    fleet.startNodes(SITE_NODES);
+    fleet.simulation.runFor(2000);
+    fleet.commitWrite(NODE_A, createReceipt("s", 1, 100));
+    fleet.<Map<String, Object>>sendRequest(
+        "hq-2",
+        (service, responder) ->
+            ((CommitNode) service)
+                .runAdminCommand("backup", Map.of("directory", backup.toString()), responder));
+  }
+
+  private PendingRestore startRestore(int generation) {
+    MEMBERS.forEach(fleet::wipeNode);
+    PendingRestore restore =
+        CommitNode.restoreGroup(
+            fleet.getDisk("hq-1"),
+            backup,
+            MEMBERS,
+            fleet.simulation.getRandom().nextLong(),
+            generation);
+    MEMBERS.forEach(fleet.cluster::startNode);
+    return restore;
+  }
+
+  private PendingRestore restoreGroup() {
+    PendingRestore restore = startRestore(0);
+    fleet.startNodes(MEMBERS);
+    return restore;
+  }
+
+  private void authorizeHistory(PendingRestore restore) {
+    String historyId = Long.toHexString(restore.historyId());
+    fleet.commitWrite(
+        "hq-1",
+        WriteRequest.createCall(
+            "restore", 1, "authorize_history", Map.of("history_id", historyId)));
+  }
+
+  private void assertSiteStaysDisconnected(String expectedAdvice) {
+    List<String> names = SimulatedCluster.getNodeNames(SITE);
+    BooleanSupplier isConnected =
+        () ->
+            names.stream()
+                .anyMatch(
+                    name -> fleet.getStatus(name).details().get("site_connected").equals(true));
+    assertThat(fleet.simulation.tryRunUntil(isConnected, 6000)).isFalse();
+    assertThat(fleet.getStatus(NODE_A).details().get("uplink_error"))
+        .asString()
+        .contains(expectedAdvice);
+  }
+
+  private long waitForCommonStock() {
+    for (int second = 0; !hasConverged(); second++) {
+      assertThat(second).as("seconds to converge").isLessThan(60);
+      fleet.simulation.runFor(1000);
+    }
+    long stock = fleet.readStock("hq-1", View.LATEST);
+    assertThat(SITE_NODES).allMatch(name -> fleet.readStock(name, View.TENTATIVE) == stock);
+    return stock;
+  }
+
+  private boolean hasConverged() {
+    long csn = fleet.getStatus("hq-1").csn();
+    return SITE_NODES.stream()
+        .map(fleet::getStatus)
+        .allMatch(status -> status.csn() == csn && status.tentativeCount() == 0);
+  }
+}

@@ -25,6 +25,8 @@ and markers from the uplink's node alone.
 The first version applied the stamp at headquarters too. That let a revoked admin write through a lagging member, and protected nothing, since a commit node
 acknowledges no write before its verdict. A revocation now applies there at once. The closing of a version does not, or a call that raced with a registration would be rejected.
 
+It also counted a site as sealed past its own registration, to spare new sites their markers. That is wrong for a site which a restore lost and an admin registered again.
+
 Only a marker ends a round. So removing the one dead node that blocked a round left it open for ever, until nodes repeated their marker in that state.
 
 ## Logs of 0.1.0

@@ -14,7 +14,8 @@ Each site's feed also had a version of its own, so two sites of one replica set 
 
 One design gives each registration an id, which then has to be in certificates, data directories, writes and the name of the set's partition.
 We chose never to register a retired name again. The name is then the registration, and none of those formats changes. A rebuilt warehouse takes a new
-site name and keeps its partition. Sites that 0.1.0 removed left no record, so their names are not protected.
+site name and keeps its partition. A site that 0.1.0 removed left no record, so an old file can register its name again. Its discarded writes are still rejected,
+because they have format version 1 and the new registration does not.
 
 ## Which file is newer
 

@@ -219,12 +219,9 @@ public final class Catalog {
    * took a permission away from one of its sites. It is 0 if none did.
    */
   public long getRequestedSealCsn(String replicaSet) {
-    long requestedCsn = 0;
+    long requestedCsn = fleetCutoffCsn;
     for (SiteRecord site : getReplicaSetMembers(replicaSet)) {
-      long cutoffCsn = Math.max(fleetCutoffCsn, site.history().getCutoffCsn());
-      if (cutoffCsn > site.history().registrationCsn()) {
-        requestedCsn = Math.max(requestedCsn, cutoffCsn);
-      }
+      requestedCsn = Math.max(requestedCsn, site.history().getCutoffCsn());
     }
     return requestedCsn;
   }

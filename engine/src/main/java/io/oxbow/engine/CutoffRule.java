@@ -43,8 +43,7 @@ final class CutoffRule {
       return null;
     }
     if (site != null && sealReader != null) {
-      long sealedCsn = Seal.readFrom(sealReader, site.replicaSet()).sealedCsn();
-      csn = Math.max(csn, Math.max(sealedCsn, site.history().registrationCsn()));
+      csn = Math.max(csn, Seal.readFrom(sealReader, site.replicaSet()).sealedCsn());
     }
     return new CutoffRule(catalog, write, site, csn);
   }

@@ -29,6 +29,16 @@ public record SiteHistory(
     return Math.max(findMaximum(removedSubscriptions), findMaximum(removedWritablePartitions));
   }
 
+  /**
+   * Returns whether {@code write} is of an earlier site with this name, which release 0.1.0 removed
+   * without a trace. After a restore, it can instead be of a site that the backup lacked.
+   */
+  boolean isOfEarlierSite(Write write) {
+    return write.getFormatVersion() == 1
+        && registrationCsn > 0
+        && Histories.getGeneration(registrationCsn) == 0;
+  }
+
   /** Returns the history after the current write has changed {@code before} to {@code after}. */
   SiteHistory withChange(SiteRecord before, SiteRecord after, long newSubscriptionVersion) {
     Set<String> formerNodes = new TreeSet<>(removedNodes);

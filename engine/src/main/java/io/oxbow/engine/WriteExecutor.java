@@ -63,6 +63,11 @@ public final class WriteExecutor {
               RecordKey.of(Catalog.SYSTEM_PARTITION, Catalog.SITE_PREFIX + write.getSite()),
               reader);
     }
+    if (site != null && site.history().isOfEarlierSite(write)) {
+      return createConflict(
+          Execution.FORBIDDEN,
+          "the write was discarded when site '" + site.name() + "' was retired");
+    }
     CutoffRule cutoff = CutoffRule.findRule(catalog, write, site, isCommitGroup ? reader : null);
     return cutoff == null
         ? executeWithRights(catalog, write, site, reader)

@@ -192,15 +192,18 @@ class CutoffRuleTest {
   @Test
   void version1WritesReplayWithTheirRecordsAndVerdicts() throws Exception {
     commitVersion1("register_procedure", "{`definition`:" + DEFINITION.formatted(2) + "}");
-    assertApplied(store.commit(createVersion1(COPY, SCANNER, "a")));
     assertVersionRefused(1);
 
     String site = "{`replica_set`:`b`,`site`:`b`,`subscriptions`:[`p`],`writable_partitions`:[%s]}";
     commitVersion1("put_site", site.formatted("`source`,`target`"));
+    Write version1Write = createVersion1(COPY, ADMIN, "b");
+    assertApplied(store.commit(version1Write));
     assertThat(commitVersion1("put_site", site.formatted("")).getResult()).isNull();
     assertThat(store.getRecord("_system", "site/b")).isEqualTo(site.formatted(""));
-    assertRejected(store.commit(createVersion1(COPY, ADMIN, "b")), "forbidden");
+    assertRejected(store.commit(version1Write), "forbidden");
     commitVersion1("remove_site", "{`site`:`b`}");
+    store.commitCall("put_site", site.formatted("`source`,`target`"));
+    assertRejected(store.commit(version1Write), "forbidden");
 
     commitVersion1("revoke", "{`principal`:`scanner`}");
     assertThat(store.getRecord("_system", "revocation/principal/scanner"))

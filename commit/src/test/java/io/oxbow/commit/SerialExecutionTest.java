@@ -7,6 +7,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionMarks;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
 import io.oxbow.replication.Verdict;
@@ -64,6 +65,7 @@ final class SerialExecutionTest {
       for (String partition : List.of(site.name, "global")) {
         RecordKey prefix = RecordKey.of(partition, "");
         assertThat(site.listRecords(prefix))
+            .filteredOn(record -> !SessionMarks.isMark(record.key()))
             .containsExactlyElementsOf(
                 expected.values().stream().filter(each -> each.key().startsWith(prefix)).toList());
       }

@@ -89,11 +89,7 @@ public final class Write {
     start = offset;
     end = offset + length;
     ByteReader reader = new ByteReader(buffer, offset, length);
-    int formatVersion = reader.readByte();
-    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
-      throw new MalformedDataException(
-          "write has format version " + formatVersion + ", expected 1 to " + FORMAT_VERSION);
-    }
+    int formatVersion = reader.readVersion(FORMAT_VERSION, "write");
     int roleRank = reader.readByte();
     siteStart = reader.skip(reader.readLength());
     siteEnd = reader.getPosition();

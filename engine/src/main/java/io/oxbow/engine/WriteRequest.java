@@ -77,6 +77,18 @@ public record WriteRequest(
         null);
   }
 
+  public WriteId getId() {
+    return new WriteId(session, sequence);
+  }
+
+  /** Returns the write that must precede this one, or null if there is none. */
+  public @Nullable WriteId getPredecessor() {
+    if (link != null) {
+      return link.previous();
+    }
+    return sequence > 1 ? new WriteId(session, sequence - 1) : null;
+  }
+
   public WriteRequest withVersion(int newVersion) {
     return new WriteRequest(
         session,

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One atomic change to the base and the tail of a {@link TentativeView}. The lists have random
- * access, and must not change until the rebase is published.
+ * access, and must not change until the rebase is published. The exception is that {@code changes}
+ * may gain a key before the first write that reads it is appended.
  *
  * @param base the new committed prefix, which may be the current one
  * @param changes every key whose committed value may differ from the current base, where a key's

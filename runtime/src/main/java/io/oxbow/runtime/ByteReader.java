@@ -105,6 +105,16 @@ public final class ByteReader {
     }
   }
 
+  /** Reads a format version from 1 to {@code maxVersion}. */
+  public int readVersion(int maxVersion, String formatName) {
+    int version = readByte();
+    if (version < 1 || version > maxVersion) {
+      throw new MalformedDataException(
+          formatName + " has format version " + version + ", expected 1 to " + maxVersion);
+    }
+    return version;
+  }
+
   private MalformedDataException createOverrunError(long length) {
     return new MalformedDataException(
         "length " + length + " at offset " + position + " exceeds the input end " + end);

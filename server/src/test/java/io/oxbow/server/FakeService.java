@@ -97,7 +97,8 @@ final class FakeService implements NodeService {
     for (WriteSubmission submission : batch) {
       WriteRequest request = submission.request();
       SessionKey session = SessionKey.of(context.caller().principal(), request.session());
-      long expected = lastSequences.getOrDefault(session, 0L) + 1;
+      long expected =
+          request.link() != null ? request.sequence() : lastSequences.getOrDefault(session, 0L) + 1;
       if (request.sequence() > expected) {
         results.add(Refusal.createSequenceGap(request.sequence(), expected));
       } else if (request.sequence() < expected) {

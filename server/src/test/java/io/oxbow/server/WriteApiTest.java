@@ -7,6 +7,8 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.WriteReply;
 import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.WriteSubmission;
@@ -57,6 +59,29 @@ final class WriteApiTest extends FleetTestBase {
   }
 
   @Test
+  void resolvesReferencesToEarlierWrites() throws Exception {
+    scanner.post(
+        "/v1/writes",
+        """
+   {"requires": [5, {"session": "new", "sequence": 6}, {"sequence": 2, "session": "old"}],
+    "previous": {"session": "old", "sequence": 7}, "skip": [8],
+    "session": "new", "sequence": 9, "procedure": "noop"}
+   """);
+    scanner.post(
+        "/v1/writes",
+        """
+   {"session": "new", "sequence": 9, "first": true, "procedure": "noop"}
+   """);
+
+    WriteRequest linked = service.submissions.getFirst().request();
+    assertThat(linked.requires()).containsExactly(5L, 6L);
+    assertThat(linked.requiredIds()).containsExactly(new WriteId("old", 2));
+    assertThat(linked.link())
+        .isEqualTo(new WriteLink(new WriteId("old", 7), List.of(new WriteId("new", 8))));
+    assertThat(service.submissions.getLast().request().link()).isEqualTo(WriteLink.FIRST);
+  }
+
+  @Test
   void answers202ForSingleDiskAndNamesOneWriteSessions() throws Exception {
     service.isAlone = true;
 
@@ -72,6 +97,7 @@ final class WriteApiTest extends FleetTestBase {
   @Test
   void refusesBadInputByFieldAndChangesNothing() throws Exception {
     String call = "{\"procedure\": \"noop\", ";
+    String fifthCall = call + "\"session\": \"s\", \"sequence\": 5, ";
     String[][] bodiesAndFields = {
       {"", null},
       {"[]", null},
@@ -99,6 +125,12 @@ final class WriteApiTest extends FleetTestBase {
       {call + "\"args\": {\"a\": 1, \"a\": 2}}", "args"},
       {call + "\"args\": {\"a\": \"\\ud800\"}}", "args"},
       {call + "\"requires\": [[1]]}", "requires"},
+      {call + "\"previous\": 1}", "previous"},
+      {fifthCall + "\"previous\": 5}", "previous"},
+      {fifthCall + "\"previous\": {\"sequence\": 4}}", "previous"},
+      {fifthCall + "\"requires\": [{\"session\": \"\", \"sequence\": 4}]}", "requires"},
+      {fifthCall + "\"previous\": 4, \"first\": true}", "first"},
+      {fifthCall + "\"skip\": [4]}", "skip"},
       {call + "\"min_copies\": 3}", "min_copies"},
       {call + "\"on_predicted_conflict\": \"ignore\"}", "on_predicted_conflict"},
       {call + "\"writes_follow_reads\": 1}", "writes_follow_reads"},

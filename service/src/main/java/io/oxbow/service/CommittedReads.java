@@ -3,6 +3,7 @@ package io.oxbow.service;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionMarks;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
@@ -61,7 +62,8 @@ public final class CommittedReads {
   public static RecordPage scanRecords(
       StateView state, ScanRequest request, Function<RecordKey, Iterator<Effect>> openOverlay) {
     RecordKey prefix = RecordKey.of(request.partition(), request.prefix());
-    KeyRange range = KeyRange.ofPrefix(prefix);
+    KeyRange range =
+        KeyRange.ofPrefix(prefix).endAt(SessionMarks.createPrefix(request.partition()));
     if (request.after() != null) {
       range = range.startAfter(RecordKey.of(request.partition(), request.after()));
     }
@@ -119,7 +121,7 @@ public final class CommittedReads {
     }
     long csn = state.getPosition().getCsn();
     List<RecordResult> changes = new ArrayList<>();
-    KeyRange range = KeyRange.ofPrefix(RecordKey.of(partition, ""));
+    KeyRange range = KeyRange.ofPartition(partition).endAt(SessionMarks.createPrefix(partition));
     try (StateCursor cursor = state.openCursor(range, StateCursor.Direction.ASCENDING)) {
       long bytes = 0;
       int examinedCount = 0;

@@ -1,6 +1,7 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRefusedException;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,18 @@ public record Refusal(ErrorCode code, String message, @Nullable String field, lo
         "sequence " + sequence + " leaves a gap; resend from sequence " + expectedSequence,
         "sequence",
         expectedSequence);
+  }
+
+  public static Refusal createLinkGap(WriteId previous) {
+    return new Refusal(
+        ErrorCode.SEQUENCE_GAP,
+        "previous names sequence "
+            + previous.sequence()
+            + " of session "
+            + previous.session()
+            + ", which this node lacks; resend it first",
+        "previous",
+        previous.sequence());
   }
 
   public static Refusal createSequenceReused(long sequence) {

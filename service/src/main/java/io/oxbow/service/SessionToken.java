@@ -61,6 +61,12 @@ public record SessionToken(
     return null;
   }
 
+  /** Returns the sequence through which the client has seen the verdicts of {@code session}. */
+  public long getVerdictSequence(SessionKey session) {
+    Mark mark = findMark(session);
+    return mark == null ? 0 : mark.verdictSequence();
+  }
+
   /** Returns a token that also covers {@code added}, as its most recently used mark. */
   public SessionToken withMark(Mark added) {
     List<Mark> merged = new ArrayList<>(marks.size() + 1);

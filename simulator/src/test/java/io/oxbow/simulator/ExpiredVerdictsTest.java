@@ -42,7 +42,7 @@ class ExpiredVerdictsTest {
             pair.siteNode.listVerdicts(NodePair.CONTEXT, "s", 0, 10, WAIT_MILLIS, responder));
   }
 
-  private static CommitSettings createSettings() {
+  static CommitSettings createSettings() {
     CommitSettings defaults = CommitSettings.DEFAULTS;
     return new CommitSettings(
         defaults.log(),

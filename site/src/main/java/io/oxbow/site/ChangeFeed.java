@@ -2,6 +2,7 @@ package io.oxbow.site;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.SessionMarks;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.wire.Frame;
@@ -99,7 +100,7 @@ final class ChangeFeed {
         List<Effect> effects = EffectChunks.decode(chunk);
         if (!effects.isEmpty() && effects.getFirst().key().getPartition().equals(partition)) {
           for (Effect effect : effects) {
-            if (effect.version() > examinedCsn) {
+            if (effect.version() > examinedCsn && !SessionMarks.isMark(effect.key())) {
               changes.add(CommittedReads.toResult(effect, frame.getToCsn()));
             }
           }

@@ -6,6 +6,7 @@ import io.oxbow.engine.PartitionSet;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.SessionMarks;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
@@ -142,15 +143,24 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
     if (verdictSequences.size() >= RejectionIndex.MAX_SESSION_COUNT) {
       verdictSequences.clear();
     }
-    if (sequence > verdictSequences.computeIfAbsent(session, this::readVerdictSequence)) {
+    if (sequence > verdictSequences.computeIfAbsent(session, getSetReader()::readLastSequence)) {
       return false;
     }
     Verdict verdict = getSetReader().findVerdict(session, sequence);
     return verdict != null && verdict.outcome() == Outcome.CONFLICT;
   }
 
+  /** Returns the session's last sequence that this prefix shows as decided, through any site. */
   long readVerdictSequence(SessionKey session) {
-    return getSetReader().readLastSequence(session);
+    long sequence = getSetReader().readLastSequence(session);
+    for (String partition : partitions.getNames()) {
+      byte[] mark =
+          partition.startsWith("_") ? null : read(SessionMarks.createKey(partition, session));
+      if (mark != null) {
+        sequence = Math.max(sequence, SessionMarks.decodeSequence(mark));
+      }
+    }
+    return sequence;
   }
 
   /**
@@ -178,8 +188,8 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
 
   @Override
   public byte @Nullable [] read(RecordKey key) {
-    if (TentativeRunner.isVirtualKey(key)) {
-      return TentativeRunner.readVirtualKey(key, this);
+    if (VirtualRecords.isVirtualKey(key)) {
+      return VirtualRecords.readCommittedValue(key, this);
     }
     Effect record = state.get(key);
     return record == null ? null : record.value();

@@ -5,13 +5,16 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.SessionMarks;
 import io.oxbow.replay.Rebase;
+import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Frame;
 import io.oxbow.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -167,13 +170,13 @@ final class FrameApplier {
   }
 
   private static boolean isReadByWrites(RecordKey key) {
-    return !key.isInternal() || Catalog.isSystemKey(key);
+    return key.isInternal() ? Catalog.isSystemKey(key) : !SessionMarks.isMark(key);
   }
 
   private static void addRejections(ChangeList changes, SessionKey session, VerdictRun run) {
     for (Verdict verdict : run.verdicts()) {
       if (verdict.outcome() == Outcome.CONFLICT) {
-        changes.addChange(TentativeRunner.createRejectionChange(session, verdict.sequence()));
+        changes.addChange(VirtualRecords.createRejectionChange(session, verdict.sequence()));
       }
     }
   }
@@ -243,6 +246,8 @@ final class FrameApplier {
     List<Effect> effects = decodeLastEffects(frames);
     store.apply(
         effects, previous.getPosition().toBuilder().setCsn(frames.getLast().getToCsn()).build());
+    StateView state = store.openView();
+    SetReader setReader = new SetReader(state, previous.getSetRecords());
     ChangeList changes = new ChangeList();
     Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
     Map<SessionKey, VerdictRun> recentRuns = new HashMap<>();
@@ -256,11 +261,14 @@ final class FrameApplier {
       } else if (value != null && key.startsWith(previous.getSetRecords().getVerdictPrefix())) {
         SessionKey session = SetRecords.getKeySession(key);
         VerdictRun run = VerdictRun.decode(SetRecords.getKeyNumber(key), value);
-        previous.getRejections().addRun(session, run, previous.getCsn());
+        previous.getRejections().addRun(session, run, () -> setReader.readLastSequence(session));
         verdictSequences.merge(session, run.lastSequence(), Math::max);
         addRejections(changes, session, run);
         verdictCount += run.verdicts().size();
         recentRuns.put(session, run);
+      } else if (value != null && SessionMarks.isMark(key)) {
+        verdictSequences.merge(
+            SessionMarks.getSession(key), SessionMarks.decodeSequence(value), Math::max);
       } else {
         hasSetDeletion |= value == null;
       }
@@ -268,8 +276,7 @@ final class FrameApplier {
     if (verdictCount > MAX_RECENT_VERDICTS || hasSetDeletion) {
       recentRuns = Map.of();
     }
-    return new Batch(
-        previous.advance(store.openView(), effects, recentRuns), changes, verdictSequences);
+    return new Batch(previous.advance(state, effects, recentRuns), changes, verdictSequences);
   }
 
   /**

@@ -95,7 +95,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             mainLoop,
             this::requestRound);
     SessionTable sessions = new SessionTable(prefix, settings.siteIdleSessions());
-    TentativeRunner runner = new TentativeRunner(sessions, prefix.getCatalog());
+    TentativeRunner runner = new TentativeRunner(prefix.getCatalog());
     Replica.Parts parts =
         new Replica.Parts(
             tail,

@@ -7,6 +7,7 @@ import io.oxbow.replication.VerdictRun;
 import java.util.Arrays;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.function.LongSupplier;
 
 /**
  * Each session's recent rejections, which spares {@code requires} a seek in the store. All prefixes
@@ -27,6 +28,12 @@ final class RejectionIndex {
       this.rejectedSequences = rejectedSequences;
     }
 
+    long getLastRejection() {
+      return rejectedSequences.length == 0
+          ? firstSequence - 1
+          : rejectedSequences[rejectedSequences.length - 1];
+    }
+
     Window withRejection(long sequence) {
       int count = rejectedSequences.length;
       boolean isFull = count == MAX_REJECTIONS_PER_SESSION;
@@ -38,18 +45,24 @@ final class RejectionIndex {
 
   private final ConcurrentMap<SessionKey, Window> windows = new ConcurrentHashMap<>();
 
-  /** Adds a run from the frames that follow {@code previousCsn}. No run may be left out. */
-  void addRun(SessionKey session, VerdictRun run, long previousCsn) {
+  /**
+   * Adds a run from the next frames. No run may be left out.
+   *
+   * @param readLastSequence reads the end of the session's last run, after those frames
+   */
+  void addRun(SessionKey session, VerdictRun run, LongSupplier readLastSequence) {
     // Retention rewrites old runs, which say nothing about the sequences after them.
     if (run.isExpired()) {
       return;
     }
-    // A retried write gets its first verdict from another site, which may fall inside the window.
-    if (run.verdicts().getFirst().csn() <= previousCsn) {
+    Window window = windows.get(session);
+    // The run of a retried or late write may precede others, which no window would then list.
+    if (window == null
+        ? run.lastSequence() < readLastSequence.getAsLong()
+        : run.firstSequence() <= window.getLastRejection()) {
       windows.remove(session);
       return;
     }
-    Window window = windows.get(session);
     if (window == null) {
       if (windows.size() >= MAX_SESSION_COUNT) {
         windows.clear();

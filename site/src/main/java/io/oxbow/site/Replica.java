@@ -127,10 +127,6 @@ final class Replica implements AutoCloseable {
     return sessions.getSession(key);
   }
 
-  boolean hasDeferredWrite(SessionKey key) {
-    return sessions.hasDeferredWrite(key);
-  }
-
   /** Returns whether a first snapshot has been published. */
   boolean hasState() {
     return prefix.getPosition().getHistoryId() != 0;
@@ -200,8 +196,11 @@ final class Replica implements AutoCloseable {
     long timestamp = Math.max(tail.getLastTimestamp(), lastCommittedTimestamp) + 1;
     lastStamp = new Stamp(timestamp, originId, openWrites.size());
     Write accepted = write.withPrediction(execution);
-    view.appendPredicted(lastStamp, accepted);
-    session.putStamp(write.getSequence(), lastStamp);
+    // As at the peers, a copy of a write that looks decided is only logged.
+    if (write.getSequence() > session.getVerdictSequence()) {
+      view.appendPredicted(lastStamp, accepted);
+      session.putStamp(write.getSequence(), lastStamp);
+    }
     openWrites.add(accepted);
     return openWrites.size();
   }
@@ -300,7 +299,7 @@ final class Replica implements AutoCloseable {
     List<Stamp> removals = new ArrayList<>();
     if (batch != null) {
       removals.addAll(sessions.beginRebase(target, batch.verdictSequences()));
-      runner.setCatalog(target.getCatalog());
+      runner.beginRebase(target, batch.changes());
     }
     List<Rebase.Insertion> insertions = new ArrayList<>();
     boolean defersInsertions = batch != null && tail.getWriteCount() > maxInsertionCount;
@@ -368,6 +367,7 @@ final class Replica implements AutoCloseable {
     }
     publishedVector = publishedVector.merge(finished.insertedVector()).subtract(prefix.getVector());
     sessions.finishRebase(prefix);
+    runner.finishRebase();
     if (batch != null) {
       listener.onCommitsPublished(
           batch.verdictSequences() == null ? null : batch.verdictSequences().keySet());

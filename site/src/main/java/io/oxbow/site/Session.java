@@ -23,7 +23,6 @@ final class Session {
   /** What {@link #verdictSequence} becomes when the running rebase is published. */
   private long nextVerdictSequence;
 
-  private long lastDeferredSequence;
   private boolean inserting;
 
   Session(SessionKey key, long verdictSequence) {
@@ -53,6 +52,10 @@ final class Session {
     return pending.size();
   }
 
+  int countPendingThrough(long sequence) {
+    return pending.findRowAfter(sequence);
+  }
+
   long getPendingSequence(int index) {
     return pending.get(index, SEQUENCE);
   }
@@ -75,12 +78,9 @@ final class Session {
     return sequence <= verdictSequence || (!inserting && pending.findRow(sequence) >= 0);
   }
 
-  boolean hasDeferredWrite() {
-    return lastDeferredSequence > verdictSequence;
-  }
-
-  void markDeferred(long sequence) {
-    lastDeferredSequence = Math.max(lastDeferredSequence, sequence);
+  /** Returns whether {@code sequence} has committed or is in the tail. */
+  boolean holdsWrite(long sequence) {
+    return sequence <= verdictSequence || pending.findRow(sequence) >= 0;
   }
 
   void markInserting() {

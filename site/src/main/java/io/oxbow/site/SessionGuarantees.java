@@ -28,7 +28,9 @@ final class SessionGuarantees {
     }
     for (Mark mark : token.marks()) {
       // A deferred write may be one whose reply was lost, and the view may hold its successors.
-      if (tentative && mark.writtenSequence() > 0 && replica.hasDeferredWrite(mark.session())) {
+      if (tentative
+          && mark.writtenSequence() > 0
+          && VirtualRecords.hasDeferredWrite(replica.getView(), mark.session())) {
         return false;
       }
       if (!mark.isCommitted()) {
@@ -96,6 +98,15 @@ final class SessionGuarantees {
     return issued;
   }
 
+  /** Returns a token that no view covers until the published tail has committed. */
+  SessionToken requireCommitOfView(SessionToken token) {
+    return new SessionToken(
+        token.csn(),
+        token.readVector(),
+        token.commitVector().merge(replica.getPublishedVector()),
+        token.marks());
+  }
+
   private boolean isHeld(Mark mark) {
     Session session = replica.getSession(mark.session());
     return mark.isCommitted()
@@ -105,7 +116,7 @@ final class SessionGuarantees {
   /** Covers the writes of {@code mark} by the view's vector, which keeps the token small. */
   private SessionToken replaceByVector(SessionToken token, Mark mark) {
     VersionVector published = replica.getPublishedVector();
-    boolean deferred = replica.getSession(mark.session()).hasDeferredWrite();
+    boolean deferred = VirtualRecords.hasDeferredWrite(replica.getView(), mark.session());
     List<Mark> marks = new ArrayList<>(token.marks());
     marks.removeIf(
         other ->

@@ -2,6 +2,7 @@ package io.oxbow.site;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.WriteId;
 import io.oxbow.replication.Verdict;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
@@ -12,6 +13,8 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -37,8 +40,13 @@ final class SessionReads {
       long waitMillis,
       Responder<WriteStatus> responder) {
     // A write that was acknowledged elsewhere in the site is on its way here.
-    boolean expected = getWrittenSequence(context, key) >= sequence || waitMillis > 0;
-    Runnable lookUp = () -> awaitVerdict(context, key, sequence, waitMillis, responder);
+    boolean hasSeenVerdict = sequence <= context.token().getVerdictSequence(key);
+    boolean expected =
+        hasSeenVerdict || getWrittenSequence(context, key) >= sequence || waitMillis > 0;
+    Runnable lookUp =
+        hasSeenVerdict
+            ? () -> respondWithWrite(context, key, sequence, waitMillis, responder)
+            : () -> awaitVerdict(context, key, sequence, waitMillis, responder);
     support
         .waiters()
         .awaitView(
@@ -47,7 +55,11 @@ final class SessionReads {
                 : 0,
             () -> {
               Session session = replica.getSession(key);
-              boolean known = sequence <= session.getLastSequence() && !session.isInserting();
+              boolean known =
+                  hasSeenVerdict
+                      ? sequence <= session.getVerdictSequence()
+                          || replica.getCsn() >= context.token().csn()
+                      : sequence <= session.getLastSequence() && !session.isInserting();
               if (known) {
                 lookUp.run();
               }
@@ -60,7 +72,7 @@ final class SessionReads {
     Runnable respondLocally =
         () ->
             support.respondWhenDurable(
-                describeSession(replica.getSession(key)),
+                describeSession(replica.getSession(key), context.token()),
                 support.guarantees().issueVerdictToken(context.token(), key),
                 /* tentative= */ true,
                 responder);
@@ -211,7 +223,11 @@ final class SessionReads {
       long waitMillis,
       Responder<WriteStatus> responder) {
     Session session = replica.getSession(key);
-    WriteResult result = support.lookup().findWrite(session, sequence);
+    // A client that has seen the verdict must never be told that the write is tentative.
+    boolean isStale =
+        sequence > session.getVerdictSequence()
+            && sequence <= context.token().getVerdictSequence(key);
+    WriteResult result = isStale ? null : support.lookup().findWrite(session, sequence);
     switch (result) {
       case Refusal refusal -> responder.refuse(refusal);
       case WriteStatus status -> {
@@ -252,49 +268,47 @@ final class SessionReads {
       long sequence,
       long waitMillis,
       Responder<WriteStatus> responder) {
-    SessionToken.Mark mark = context.token().findMark(key);
-    boolean decided =
-        sequence <= replica.getSession(key).getVerdictSequence()
-            || (mark != null && sequence <= mark.verdictSequence());
-    support
-        .commitGroup()
-        .getWrite(
-            withoutToken(context),
-            key.getSession(),
-            sequence,
-            waitMillis,
-            Responders.create(
-                (status, remoteToken) ->
-                    responder.respond(status, coverRemote(context, remoteToken, key, sequence)),
-                refusal -> {
-                  if (refusal.code() == ErrorCode.EXPIRED) {
-                    responder.refuse(refusal);
-                  } else if (decided) {
-                    responder.refuse(
-                        new Refusal(
-                            ErrorCode.COMMIT_UNREACHABLE,
-                            "the verdict is at the commit group, which did not supply it"));
-                  } else {
-                    // The client then sends the write again, which is safe.
-                    responder.refuse(Refusal.createWriteNotFound(sequence));
-                  }
-                }));
+    long decidedSequence =
+        Math.max(
+            replica.getSession(key).getVerdictSequence(), context.token().getVerdictSequence(key));
+    WriteId id = new WriteId(key.getSession(), sequence);
+    RemoteVerdicts remote = new RemoteVerdicts(support, context);
+    remote.fetchResults(
+        Set.of(id),
+        waitMillis,
+        () -> {
+          switch (Objects.requireNonNull(remote.findResult(id))) {
+            case WriteStatus verdict ->
+                responder.respond(
+                    verdict,
+                    coverRemote(context, SessionToken.fromCsn(verdict.csn()), key, sequence));
+            case Refusal refusal
+                when sequence <= decidedSequence || refusal.code() == ErrorCode.EXPIRED ->
+                responder.refuse(refusal);
+            // The client then sends the write again, which is safe.
+            case Refusal _ -> responder.refuse(Refusal.createWriteNotFound(sequence));
+          }
+        });
   }
 
-  private SessionStatus describeSession(Session session) {
+  /** Describes the session without the tentative writes whose verdicts {@code token} shows. */
+  private SessionStatus describeSession(Session session, SessionToken token) {
+    long verdictSequence =
+        Math.max(session.getVerdictSequence(), token.getVerdictSequence(session.getKey()));
     List<WriteStatus> pending = new ArrayList<>();
-    int count = Math.min(session.getPendingCount(), SessionStatus.MAX_PENDING);
-    for (int index = 0; index < count; index++) {
+    int firstIndex = session.countPendingThrough(verdictSequence);
+    int pendingCount = session.getPendingCount() - firstIndex;
+    for (int index = 0; index < Math.min(pendingCount, SessionStatus.MAX_PENDING); index++) {
       WriteStatus status =
-          support.lookup().findPrediction(session, session.getPendingSequence(index));
+          support.lookup().findPrediction(session, session.getPendingSequence(firstIndex + index));
       if (status != null) {
         pending.add(status);
       }
     }
     return new SessionStatus(
-        session.getLastSequence() + 1,
-        session.getVerdictSequence(),
-        session.getPendingCount(),
+        Math.max(session.getLastSequence(), verdictSequence) + 1,
+        verdictSequence,
+        pendingCount,
         pending);
   }
 

@@ -46,12 +46,6 @@ final class SessionTable {
     return session;
   }
 
-  /** Never reads the store, since a session with a tentative write is always in the table. */
-  boolean hasDeferredWrite(SessionKey key) {
-    Session session = sessions.get(key);
-    return session != null && session.hasDeferredWrite();
-  }
-
   /**
    * Prepares the sessions for a rebase onto {@code next}.
    *

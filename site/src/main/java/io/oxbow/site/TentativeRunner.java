@@ -8,85 +8,142 @@ import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
-import io.oxbow.replay.Rebase;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.replication.Dependencies;
-import io.oxbow.runtime.ByteReader;
-import io.oxbow.runtime.ByteWriter;
 import java.util.LinkedHashMap;
+import java.util.NavigableSet;
 import java.util.SequencedMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes tentative writes, and predicts the effect of {@code requires}. Owned by the main loop.
- *
- * <p>A rejection is modelled as a virtual record: a conflicting write writes it, the committed
- * verdicts back it, and a dependent write reads it. Replay then tracks it like any other key.
+ * Executes tentative writes, with the rules that relate a write to its session: {@code requires},
+ * and deferral. It expresses them through {@link VirtualRecords}. Owned by the main loop.
  */
 final class TentativeRunner implements WriteRunner {
-  private static final RecordKey REJECTION_PREFIX = RecordKey.of("_rejected", "");
-  private static final byte[] REJECTED = {1};
-
   private final WriteExecutor executor = WriteExecutor.createForSite();
-  private final SessionTable sessions;
+
+  /** The CSNs that deferred writes wait for. The writes of one session share theirs. */
+  private final NavigableSet<Long> awaitedCsns = new TreeSet<>();
+
   private Catalog catalog;
 
-  TentativeRunner(SessionTable sessions, Catalog catalog) {
-    this.sessions = sessions;
+  // The target and the known changes of the running rebase.
+  private long targetCsn;
+  private @Nullable ChangeList targetChanges;
+
+  TentativeRunner(Catalog catalog) {
     this.catalog = catalog;
   }
 
-  /** Switches to a later catalog. Procedure versions are immutable, so it serves both views. */
-  void setCatalog(Catalog catalog) {
-    this.catalog = catalog;
+  /**
+   * Switches to the catalog of {@code target}, which serves both views since procedure versions are
+   * immutable. Adds the awaited CSNs that it reaches to {@code changes}, if those are known.
+   */
+  void beginRebase(CommittedPrefix target, @Nullable ChangeList changes) {
+    catalog = target.getCatalog();
+    targetCsn = target.getCsn();
+    targetChanges = changes;
+    while (!awaitedCsns.isEmpty() && awaitedCsns.first() <= targetCsn) {
+      watchCsn(awaitedCsns.removeFirst());
+    }
+  }
+
+  void finishRebase() {
+    targetChanges = null;
+  }
+
+  /** Makes the rebase that reaches {@code csn} replay the writes that wait for it. */
+  private void watchCsn(long csn) {
+    if (csn > targetCsn) {
+      awaitedCsns.add(csn);
+    } else if (targetChanges != null) {
+      targetChanges.addChange(VirtualRecords.createCsnChange(csn));
+    }
   }
 
   @Override
   public Execution run(Write write, RecordReader reader) {
-    Execution execution = execute(write, reader);
-    if (execution.getOutcome() == Outcome.DEFERRED) {
-      sessions.getSession(write.getSessionKey()).markDeferred(write.getSequence());
-    } else if (execution.getOutcome() == Outcome.CONFLICT) {
-      SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
-      effects.put(createRejectionKey(write.getSessionKey(), write.getSequence()), REJECTED);
-      return Execution.createSuccess(Outcome.CONFLICT, execution.getReason(), effects);
+    long awaitedCsn = write.getAwaitedCsn();
+    Execution execution;
+    if (awaitedCsn != 0 && reader.read(VirtualRecords.createCsnKey(awaitedCsn)) == null) {
+      watchCsn(awaitedCsn);
+      execution =
+          addEffect(
+              Execution.DEFERRED,
+              VirtualRecords.createAwaitingKey(write.getSessionKey()),
+              VirtualRecords.encodeCsn(awaitedCsn));
+    } else {
+      execution = recordOutcome(write, execute(write, reader));
     }
-    return execution;
-  }
-
-  static boolean isVirtualKey(RecordKey key) {
-    return key.isInternal() && key.startsWith(REJECTION_PREFIX);
-  }
-
-  static byte @Nullable [] readVirtualKey(RecordKey key, CommittedPrefix prefix) {
-    ByteReader input = new ByteReader(key.getKeyBytes());
-    SessionKey session = SessionKey.wrap(input.readBytes());
-    long sequence = input.readVarint();
-    return prefix.isRejected(session, sequence) ? REJECTED : null;
-  }
-
-  static Rebase.Change createRejectionChange(SessionKey session, long sequence) {
-    return new Rebase.Change(createRejectionKey(session, sequence), REJECTED);
+    WriteLink link = write.getLink();
+    WriteId previous = link == null ? null : link.previous();
+    return previous == null
+        ? execution
+        : inheritDeferral(execution, write.getSessionKey(), previous, reader);
   }
 
   private Execution execute(Write write, RecordReader reader) {
     // Its client was told that it has no local effect, and every node of the site agrees.
-    if (write.getPredictedOutcome() == Outcome.DEFERRED) {
+    if (write.getPredictedOutcome() == Outcome.DEFERRED && write.getAwaitedCsn() == 0) {
       return Execution.DEFERRED;
     }
     for (long required : write.getRequires()) {
-      if (reader.read(createRejectionKey(write.getSessionKey(), required)) != null) {
-        return Dependencies.createRejection(required);
+      if (reader.read(VirtualRecords.createRejectionKey(write.getSessionKey(), required)) != null) {
+        return Dependencies.createRejection(null, required);
+      }
+    }
+    for (WriteId id : write.getRequiredIds()) {
+      SessionKey session = write.getSessionKey().withSession(id.session());
+      if (reader.read(VirtualRecords.createRejectionKey(session, id.sequence())) != null) {
+        return Dependencies.createRejection(id.session(), id.sequence());
       }
     }
     return executor.execute(catalog, write, reader);
   }
 
-  private static RecordKey createRejectionKey(SessionKey session, long sequence) {
-    ByteWriter output = new ByteWriter(64);
-    output.writeRaw(REJECTION_PREFIX.getEncoded());
-    output.writeBytes(session.getEncoded());
-    output.writeVarint(sequence);
-    return RecordKey.wrap(output.toByteArray());
+  private static Execution recordOutcome(Write write, Execution execution) {
+    return switch (execution.getOutcome()) {
+      case APPLIED, MERGED -> execution;
+      case DEFERRED ->
+          addEffect(
+              execution,
+              VirtualRecords.createDeferredKey(write.getSessionKey()),
+              VirtualRecords.PRESENT);
+      // Such a client would take a conflict for binding, and the commit group does not.
+      case CONFLICT ->
+          write.isRejectOnPredictedConflict() && write.getPredictedOutcome() == Outcome.DEFERRED
+              ? Execution.DEFERRED
+              : addEffect(
+                  execution,
+                  VirtualRecords.createRejectionKey(write.getSessionKey(), write.getSequence()),
+                  VirtualRecords.PRESENT);
+    };
+  }
+
+  /** Makes the writes that the view lacks from the previous session count for {@code session}. */
+  private static Execution inheritDeferral(
+      Execution execution, SessionKey session, WriteId previous, RecordReader reader) {
+    SessionKey previousSession = session.withSession(previous.session());
+    byte[] deferred = reader.read(VirtualRecords.createDeferredKey(previousSession));
+    byte[] awaited = reader.read(VirtualRecords.createAwaitingKey(previousSession));
+    Execution result = execution;
+    if (deferred != null) {
+      result = addEffect(result, VirtualRecords.createDeferredKey(session), deferred);
+    }
+    return awaited == null
+        ? result
+        : addEffect(result, VirtualRecords.createAwaitingKey(session), awaited);
+  }
+
+  private static Execution addEffect(Execution execution, RecordKey key, byte[] value) {
+    SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      effects.put(execution.getEffectKey(index), execution.getEffectValue(index));
+    }
+    effects.putIfAbsent(key, value);
+    return Execution.createSuccess(execution.getOutcome(), execution.getDetail(), effects);
   }
 }

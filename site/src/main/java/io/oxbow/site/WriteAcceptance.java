@@ -2,23 +2,20 @@ package io.oxbow.site;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
-import io.oxbow.service.SessionToken;
-import io.oxbow.service.SessionToken.Mark;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +27,16 @@ final class WriteAcceptance {
   /** How long a write waits for a rebase that concerns its session. */
   private static final long REBASE_WAIT_MILLIS = 5000;
 
+  private enum Wait {
+    NONE,
+    /** A rebase that changes the write's session. */
+    REBASE,
+    /** Writes or commits that the client knows of, and this node's view lacks. */
+    VIEW,
+    /** The commit group's answer about a write that looks decided. */
+    REMOTE_VERDICT
+  }
+
   private final RequestSupport support;
   private final Replica replica;
   private final WriteValidator validator;
@@ -37,12 +44,18 @@ final class WriteAcceptance {
   private final List<WriteSubmission> submissions;
   private final AcceptanceQueue queue;
   private final WriteReply reply;
-  private final Map<String, SessionKey> sessionKeys = new HashMap<>();
+  private final SessionOrder order;
+  private final RemoteVerdicts remoteVerdicts;
   private boolean entryFull;
-  private boolean blocked;
+
+  /** What the next write waits for. */
+  private Wait nextWait = Wait.NONE;
 
   /** Whether the request has used up its wait for missing writes. */
   private boolean waited;
+
+  /** Whether a binding conflict was predicted on a view that does not cover the token. */
+  private boolean hasUncoveredConflict;
 
   WriteAcceptance(
       RequestSupport support,
@@ -58,21 +71,24 @@ final class WriteAcceptance {
     this.submissions = submissions;
     this.queue = queue;
     this.reply = reply;
+    order = new SessionOrder(replica, context);
+    remoteVerdicts = new RemoteVerdicts(support, context);
   }
 
   /** Accepts writes until an entry is full or a write must wait. Only the queue calls it. */
   void acceptNextWrites() {
-    blocked = false;
+    nextWait = Wait.NONE;
     entryFull = false;
-    while (!blocked && !entryFull && reply.getResultCount() < submissions.size()) {
+    while (nextWait == Wait.NONE && !entryFull && reply.getResultCount() < submissions.size()) {
       WriteSubmission submission = submissions.get(reply.getResultCount());
       Session session = getSession(submission);
-      if (reply.isRefused(session.getKey())) {
+      if (reply.isRefused(session.getKey(), submission.request().link())) {
         reply.addResult(session.getKey(), submission, Refusal.createPredecessorRefused());
-      } else if (isBlocked(session, submission)) {
-        blocked = true;
       } else {
-        acceptWrite(session, submission);
+        nextWait = findWait(session, submission);
+        if (nextWait == Wait.NONE) {
+          acceptWrite(session, submission);
+        }
       }
     }
   }
@@ -89,7 +105,9 @@ final class WriteAcceptance {
   boolean replyOrWait() {
     if (getRemainingWriteCount() == 0) {
       reply.send();
-    } else if (blocked) {
+    } else if (nextWait == Wait.REMOTE_VERDICT) {
+      fetchRemoteVerdicts();
+    } else if (nextWait != Wait.NONE) {
       awaitUnblocking(submissions.get(reply.getResultCount()));
     } else {
       return false;
@@ -102,13 +120,13 @@ final class WriteAcceptance {
   }
 
   private void awaitUnblocking(WriteSubmission submission) {
-    boolean rebasing = !getSession(submission).isSettled(submission.request().sequence());
+    boolean rebasing = nextWait == Wait.REBASE;
     support
         .waiters()
         .awaitView(
             rebasing ? REBASE_WAIT_MILLIS : support.settings().siteSessionWaitMillis(),
             () -> {
-              boolean unblocked = !isBlocked(getSession(submission), submission);
+              boolean unblocked = findWait(getSession(submission), submission) == Wait.NONE;
               if (unblocked) {
                 resumeLater();
               }
@@ -126,69 +144,102 @@ final class WriteAcceptance {
             });
   }
 
-  private Session getSession(WriteSubmission submission) {
-    return replica.getSession(
-        sessionKeys.computeIfAbsent(
-            submission.request().session(),
-            name -> SessionKey.of(context.caller().principal(), name)));
+  /** Looks up the next write, and with it the later ones that look decided. */
+  private void fetchRemoteVerdicts() {
+    Set<WriteId> ids = new LinkedHashSet<>();
+    for (WriteSubmission submission :
+        submissions.subList(reply.getResultCount(), submissions.size())) {
+      if (ids.isEmpty()
+          || support
+              .lookup()
+              .isVerdictRemote(
+                  getSession(submission), submission.request().sequence(), context.token())) {
+        ids.add(submission.request().getId());
+      }
+    }
+    remoteVerdicts.fetchResults(ids, 0, () -> queue.addRequest(this));
   }
 
-  private boolean isBlocked(Session session, WriteSubmission submission) {
-    long sequence = submission.request().sequence();
-    if (!session.isSettled(sequence)) {
-      return true;
+  private Session getSession(WriteSubmission submission) {
+    return order.getSession(submission.request().session());
+  }
+
+  private Wait findWait(Session session, WriteSubmission submission) {
+    WriteRequest request = submission.request();
+    if (!order.isSettled(session, request)) {
+      return Wait.REBASE;
     }
     if (waited) {
-      return false;
+      return Wait.NONE;
     }
-    if (submission.writesFollowReads() && !isTokenCovered()) {
-      return true;
-    }
-    return sequence > session.getLastSequence() + 1
-        && (sequence > getTokenVerdictSequence(session) + 1 || isBehindToken());
+    boolean lacksToken =
+        (submission.writesFollowReads() || hasUncoveredConflict) && !isTokenCovered();
+    boolean lacksPredecessor =
+        !order.holdsPredecessor(session, request)
+            && (order.isBehindToken() || !context.showsPredecessorVerdict(request));
+    boolean lacksVerdict =
+        order.isBehindToken()
+            && request.sequence() > session.getVerdictSequence()
+            && request.sequence() <= context.token().getVerdictSequence(session.getKey());
+    return lacksToken || lacksPredecessor || lacksVerdict ? Wait.VIEW : Wait.NONE;
   }
 
   private boolean isTokenCovered() {
     return support.guarantees().isCovered(context.token(), /* tentative= */ true);
   }
 
-  private boolean isBehindToken() {
-    return replica.getCsn() < context.token().csn();
-  }
-
-  private long getTokenVerdictSequence(Session session) {
-    SessionToken token = context.token();
-    Mark mark = token.findMark(session.getKey());
-    return mark == null ? 0 : mark.verdictSequence();
-  }
-
   private void acceptWrite(Session session, WriteSubmission submission) {
     long sequence = submission.request().sequence();
-    if (sequence <= session.getLastSequence()) {
-      // The first copy may be in the open entry, and look-ups read the log.
-      queue.closeEntry();
-      WriteResult known = support.lookup().findWrite(session, sequence);
-      if (known != null) {
-        reply.addRetry(session.getKey(), submission, known);
-        return;
-      }
-      if (sequence <= session.getVerdictSequence()) {
-        reply.addRemoteRetry(session.getKey(), submission);
-        return;
-      }
+    boolean hasSeenVerdict = sequence <= context.token().getVerdictSequence(session.getKey());
+    if ((hasSeenVerdict || sequence <= session.getLastSequence())
+        && handleRetry(session, submission, hasSeenVerdict)) {
+      return;
     }
     Refusal refusal = checkPreconditions(session, submission);
-    reply.addResult(
-        session.getKey(),
-        submission,
-        refusal != null ? refusal : executeWrite(session, submission.request()));
+    if (refusal != null) {
+      reply.addResult(session.getKey(), submission, refusal);
+      return;
+    }
+    try {
+      executeWrite(session, submission);
+    } catch (WriteRefusedException e) {
+      reply.addResult(session.getKey(), submission, Refusal.fromException(e));
+    }
+  }
+
+  /** Returns false if no first copy is found, so that this one must be logged. */
+  private boolean handleRetry(Session session, WriteSubmission submission, boolean hasSeenVerdict) {
+    // The first copy may be in the open entry, and look-ups read the log.
+    queue.closeEntry();
+    WriteId id = submission.request().getId();
+    boolean isRemote = support.lookup().isVerdictRemote(session, id.sequence(), context.token());
+    WriteResult known = isRemote ? remoteVerdicts.findResult(id) : null;
+    if (isRemote && known == null) {
+      nextWait = Wait.REMOTE_VERDICT;
+      return true;
+    }
+    if (known instanceof Refusal refusal && refusal.code() != ErrorCode.EXPIRED) {
+      // A client that has seen the verdict must never be told that the write is tentative.
+      boolean isUndecided = refusal.code() == ErrorCode.NOT_FOUND;
+      known =
+          hasSeenVerdict && !isUndecided
+              ? new Refusal(ErrorCode.OUTCOME_UNKNOWN, refusal.message())
+              : null;
+      if (isUndecided) {
+        reply.delayReadsUntilCommit();
+      }
+    }
+    known = known != null ? known : support.lookup().findWrite(session, id.sequence());
+    if (known != null) {
+      reply.addRetry(session.getKey(), submission, known);
+    }
+    return known != null;
   }
 
   private @Nullable Refusal checkPreconditions(Session session, WriteSubmission submission) {
-    long sequence = submission.request().sequence();
-    long nextSequence = Math.max(session.getLastSequence(), getTokenVerdictSequence(session)) + 1;
-    if (sequence > nextSequence) {
-      return Refusal.createSequenceGap(sequence, nextSequence);
+    Refusal gap = order.checkPredecessor(session, submission.request());
+    if (gap != null) {
+      return gap;
     }
     if (submission.minCopies() > 1 && support.durability().isAlone()) {
       return new Refusal(
@@ -202,47 +253,55 @@ final class WriteAcceptance {
         : null;
   }
 
-  private WriteResult executeWrite(Session session, WriteRequest request) {
-    Write write;
-    try {
-      write =
-          validator.validate(
-              replica.getPrefix().getCatalog(),
-              request.withCsns(replica.getCsn(), 0),
-              context.caller(),
-              support.identity().siteName(),
-              support.environment().getClock().getWallClockMillis());
-    } catch (WriteRefusedException e) {
-      return Refusal.fromException(e);
-    }
+  private void executeWrite(Session session, WriteSubmission submission)
+      throws WriteRefusedException {
+    WriteRequest request = submission.request();
+    Write write = validateWrite(request, order.getAwaitedCsn(session, request));
+    // Below a later sequence, the view might show the write twice or out of order.
+    boolean isOvertaken = request.sequence() <= session.getLastSequence();
     Execution execution =
-        replica.predictWrite(
-            mustDefer(session, request.sequence())
-                ? write.withPrediction(Execution.DEFERRED)
-                : write);
+        replica.predictWrite(isOvertaken ? write.withPrediction(Execution.DEFERRED) : write);
     byte[] reason = execution.getReason();
     if (reason != null && execution.isForbidden()) {
-      return new Refusal(
-          ErrorCode.FORBIDDEN, String.valueOf(Values.toJavaMap(reason).get("message")));
+      String message = String.valueOf(Values.toJavaMap(reason).get("message"));
+      reply.addResult(session.getKey(), submission, new Refusal(ErrorCode.FORBIDDEN, message));
+      return;
+    }
+    // A conflict may bind only if the view includes everything that the client has done and seen.
+    if (reason != null && request.rejectOnPredictedConflict()) {
+      hasUncoveredConflict = !isTokenCovered();
+      if (hasUncoveredConflict && !waited) {
+        nextWait = Wait.VIEW;
+        return;
+      }
+      if (hasUncoveredConflict || order.hasDeferredPredecessor(session, request)) {
+        long awaitedCsn = Math.max(context.token().csn(), order.getInheritedCsn(session, request));
+        write =
+            validateWrite(request, Math.max(awaitedCsn, replica.getCsn()))
+                .withPrediction(Execution.DEFERRED);
+        execution = replica.predictWrite(write);
+      }
     }
     entryFull = queue.appendWrite(session, write, execution);
-    return new WriteStatus(
-        request.session(),
-        request.sequence(),
-        0,
-        execution.getOutcome(),
-        execution.getOutcome() == Outcome.CONFLICT ? reason : execution.getResult(),
-        0,
-        false);
+    reply.addResult(
+        session.getKey(),
+        submission,
+        new WriteStatus(
+            request.session(),
+            request.sequence(),
+            0,
+            execution.getOutcome(),
+            execution.getDetail(),
+            0,
+            false));
   }
 
-  /**
-   * Returns whether running the write here could show it twice, since it committed through another
-   * site, or show it without its predecessors, which committed beyond this node's prefix.
-   */
-  private boolean mustDefer(Session session, long sequence) {
-    long lastSequence = session.getLastSequence();
-    return sequence <= Math.max(lastSequence, getTokenVerdictSequence(session))
-        || (sequence > lastSequence + 1 && isBehindToken());
+  private Write validateWrite(WriteRequest request, long awaitedCsn) throws WriteRefusedException {
+    return validator.validate(
+        replica.getPrefix().getCatalog(),
+        request.withCsns(replica.getCsn(), awaitedCsn),
+        context.caller(),
+        support.identity().siteName(),
+        support.environment().getClock().getWallClockMillis());
   }
 }

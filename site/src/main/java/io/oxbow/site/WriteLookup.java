@@ -6,6 +6,7 @@ import io.oxbow.replay.Prediction;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.service.Refusal;
+import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,13 @@ final class WriteLookup {
   WriteLookup(Replica replica, Durability durability) {
     this.replica = replica;
     this.durability = durability;
+  }
+
+  /** Returns whether the view or {@code token} counts the write as decided, without its verdict. */
+  boolean isVerdictRemote(Session session, long sequence, SessionToken token) {
+    return sequence > session.getVerdictSequence()
+        ? sequence <= token.getVerdictSequence(session.getKey())
+        : replica.getPrefix().getSetReader().findRun(session.getKey(), sequence) == null;
   }
 
   /** Returns the write's status, a refusal if its verdict expired, or null if neither is here. */

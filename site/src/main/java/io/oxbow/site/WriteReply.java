@@ -3,6 +3,8 @@ package io.oxbow.site;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
@@ -18,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the results of one request's writes, and sends them once two disks hold the writes and
@@ -42,7 +45,7 @@ final class WriteReply {
 
   private final RequestSupport support;
   private final Counters counters;
-  private final RequestContext context;
+
   private final long deadlineMillis;
   private final Responder<List<WriteResult>> responder;
   private final List<Slot> slots = new ArrayList<>();
@@ -53,8 +56,7 @@ final class WriteReply {
   private final Map<SessionKey, Long> writtenSequences = new LinkedHashMap<>();
 
   private SessionToken token;
-  private int remoteLookupCount;
-  private boolean complete;
+  private boolean delaysReadsUntilCommit;
 
   WriteReply(
       RequestSupport support,
@@ -64,7 +66,7 @@ final class WriteReply {
       Responder<List<WriteResult>> responder) {
     this.support = support;
     this.counters = counters;
-    this.context = context;
+
     this.deadlineMillis = waitMillis == 0 ? Long.MIN_VALUE : getNowMillis() + waitMillis;
     this.responder = responder;
     this.token = context.token();
@@ -74,8 +76,19 @@ final class WriteReply {
     return results.size();
   }
 
-  boolean isRefused(SessionKey session) {
-    return !refusedSessions.isEmpty() && refusedSessions.contains(session);
+  /** Returns whether an earlier write of {@code session}, or of the linked one, was refused. */
+  boolean isRefused(SessionKey session, @Nullable WriteLink link) {
+    if (refusedSessions.isEmpty()) {
+      return false;
+    }
+    WriteId previous = link == null ? null : link.previous();
+    return refusedSessions.contains(session)
+        || (previous != null && refusedSessions.contains(session.withSession(previous.session())));
+  }
+
+  /** Notes a write that neither the view nor the token's marks can include: one that is late. */
+  void delayReadsUntilCommit() {
+    delaysReadsUntilCommit = true;
   }
 
   void addResult(SessionKey session, WriteSubmission submission, WriteResult result) {
@@ -83,7 +96,7 @@ final class WriteReply {
     results.add(result);
     if (result instanceof WriteStatus status) {
       writtenSequences.merge(session, status.sequence(), Math::max);
-    } else {
+    } else if (!isDecided((Refusal) result)) {
       refusedSessions.add(session);
     }
   }
@@ -91,45 +104,14 @@ final class WriteReply {
   /** Adds what is {@code known} about the first copy of a write that was sent again. */
   void addRetry(SessionKey session, WriteSubmission submission, WriteResult known) {
     counters.retries().increment();
+    if (known instanceof WriteStatus status && !status.isTentative()) {
+      token = token.advanceCsn(status.csn()).withMark(new Mark(session, 0, status.sequence()));
+    }
     addResult(session, submission, checkContent(submission, known));
-  }
-
-  /** Adds a retry of a write that committed through another site, whose verdict is not here. */
-  void addRemoteRetry(SessionKey session, WriteSubmission submission) {
-    int index = results.size();
-    long sequence = submission.request().sequence();
-    slots.add(new Slot(session, submission));
-    results.add(Refusal.createWriteNotFound(sequence));
-    remoteLookupCount++;
-    support
-        .commitGroup()
-        .getWrite(
-            new RequestContext(context.caller(), SessionToken.EMPTY),
-            session.getSession(),
-            sequence,
-            0,
-            Responders.create(
-                (status, _) -> {
-                  token = token.advanceCsn(status.csn());
-                  finishRemoteRetry(index, checkContent(submission, status));
-                },
-                refusal ->
-                    finishRemoteRetry(
-                        index,
-                        refusal.code() == ErrorCode.EXPIRED
-                            ? refusal
-                            : new Refusal(
-                                ErrorCode.OUTCOME_UNKNOWN,
-                                "the write has a verdict, which the commit group did not supply: "
-                                    + refusal.message()))));
   }
 
   /** Starts the wait for durability. Every write must have its result. */
   void send() {
-    complete = true;
-    if (remoteLookupCount > 0) {
-      return;
-    }
     if (writtenSequences.isEmpty()) {
       responder.respond(results, token);
       return;
@@ -137,15 +119,10 @@ final class WriteReply {
     List<Mark> marks = new ArrayList<>(writtenSequences.size());
     writtenSequences.forEach((session, sequence) -> marks.add(new Mark(session, sequence, 0)));
     token = support.guarantees().issueWriteToken(token, marks);
-    support.durability().awaitPublishedView(/* includeTentative= */ true, this::handleDurable);
-  }
-
-  private void finishRemoteRetry(int index, WriteResult result) {
-    results.set(index, result);
-    remoteLookupCount--;
-    if (complete) {
-      send();
+    if (delaysReadsUntilCommit) {
+      token = support.guarantees().requireCommitOfView(token);
     }
+    support.durability().awaitPublishedView(/* includeTentative= */ true, this::handleDurable);
   }
 
   private void handleDurable(Durability.Level level) {
@@ -217,6 +194,13 @@ final class WriteReply {
 
   private long getNowMillis() {
     return support.environment().getClock().getMonotonicMillis();
+  }
+
+  /**
+   * Returns whether only the verdict is unavailable, so that the session's next write may follow.
+   */
+  private static boolean isDecided(Refusal refusal) {
+    return refusal.code() == ErrorCode.EXPIRED || refusal.code() == ErrorCode.OUTCOME_UNKNOWN;
   }
 
   private static WriteResult checkContent(WriteSubmission submission, WriteResult known) {

@@ -18,9 +18,9 @@ class RejectionIndexTest {
   @Test
   void excludesOnlySequencesFromTheFirstRunOn() {
     assertThat(index.mayBeRejected(SESSION, 5)).isTrue();
-    index.addRun(SESSION, createRun(3, Outcome.APPLIED), 2);
-    index.addRun(SESSION, createRun(4, Outcome.CONFLICT), 3);
-    index.addRun(SESSION, createRun(5, Outcome.MERGED), 4);
+    index.addRun(SESSION, createRun(3, Outcome.APPLIED), () -> 0);
+    index.addRun(SESSION, createRun(4, Outcome.CONFLICT), () -> 0);
+    index.addRun(SESSION, createRun(5, Outcome.MERGED), () -> 0);
 
     assertThat(listCandidates(7)).containsExactly(1L, 2L, 4L);
   }
@@ -30,7 +30,7 @@ class RejectionIndexTest {
     int lastSequence = 2 * (RejectionIndex.MAX_REJECTIONS_PER_SESSION + 2);
     for (int sequence = 1; sequence <= lastSequence; sequence++) {
       Outcome outcome = sequence % 2 == 0 ? Outcome.CONFLICT : Outcome.APPLIED;
-      index.addRun(SESSION, createRun(sequence, outcome), 0);
+      index.addRun(SESSION, createRun(sequence, outcome), () -> 0);
     }
 
     assertThat(listCandidates(lastSequence))
@@ -42,31 +42,41 @@ class RejectionIndexTest {
   }
 
   @Test
-  void ignoresRewrittenAndExpiredRuns() {
-    index.addRun(SESSION, new VerdictRun(1, 1, 0, List.of()), 10);
-    index.addRun(SESSION, createRun(2, Outcome.APPLIED), 10);
+  void ignoresExpiredRunsAndThoseBeforeTheLast() {
+    index.addRun(SESSION, new VerdictRun(1, 1, 0, List.of()), () -> 0);
+    index.addRun(SESSION, createRun(2, Outcome.APPLIED), () -> 3);
 
     assertThat(listCandidates(3)).containsExactly(1L, 2L, 3L);
   }
 
   @Test
   void keepsARejectionFromAnotherSiteAsACandidate() {
-    index.addRun(SESSION, createRun(1, Outcome.APPLIED), 0);
-    index.addRun(SESSION, createRun(2, Outcome.CONFLICT), 10);
+    index.addRun(SESSION, createRun(1, Outcome.APPLIED), () -> 0);
+    index.addRun(SESSION, createRun(2, Outcome.CONFLICT), () -> 0);
 
     assertThat(listCandidates(2)).contains(2L);
   }
 
   @Test
   void keepsRejectionsOfEvictedSessionsAsCandidates() {
-    index.addRun(SESSION, createRun(1, Outcome.APPLIED), 0);
-    index.addRun(SESSION, createRun(2, Outcome.CONFLICT), 0);
+    index.addRun(SESSION, createRun(1, Outcome.APPLIED), () -> 0);
+    index.addRun(SESSION, createRun(2, Outcome.CONFLICT), () -> 0);
     for (int other = 0; other < RejectionIndex.MAX_SESSION_COUNT; other++) {
-      index.addRun(SessionKey.of("scanner", "other" + other), createRun(1, Outcome.APPLIED), 0);
+      index.addRun(
+          SessionKey.of("scanner", "other" + other), createRun(1, Outcome.APPLIED), () -> 0);
     }
-    index.addRun(SESSION, createRun(3, Outcome.APPLIED), 0);
+    index.addRun(SESSION, createRun(3, Outcome.APPLIED), () -> 0);
 
     assertThat(listCandidates(4)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void keepsALateRejectionAndThoseAfterItAsCandidates() {
+    index.addRun(SESSION, createRun(1, Outcome.APPLIED), () -> 1);
+    index.addRun(SESSION, createRun(3, Outcome.CONFLICT), () -> 3);
+    index.addRun(SESSION, createRun(2, Outcome.CONFLICT), () -> 3);
+
+    assertThat(listCandidates(3)).contains(2L, 3L);
   }
 
   private List<Long> listCandidates(long lastSequence) {

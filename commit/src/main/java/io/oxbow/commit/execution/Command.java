@@ -11,9 +11,15 @@ import java.util.List;
  *
  * @param timeMillis the leader's wall clock, which dates the verdicts for retention
  * @param memoryBytes the limit of its {@link MemoryBudget}, which all members must agree on
+ * @param formatVersion 1 for a command that release 0.1.0 logged, which must keep its effects
  */
-public record Command(long timeMillis, long memoryBytes, List<Section> sections) {
-  private static final int FORMAT_VERSION = 1;
+public record Command(
+    long timeMillis, long memoryBytes, List<Section> sections, int formatVersion) {
+  private static final int FORMAT_VERSION = 2;
+
+  public Command(long timeMillis, long memoryBytes, List<Section> sections) {
+    this(timeMillis, memoryBytes, sections, FORMAT_VERSION);
+  }
 
   /** What a section's payload is. The index of each constant is its stored code. */
   public enum Kind {
@@ -38,7 +44,7 @@ public record Command(long timeMillis, long memoryBytes, List<Section> sections)
   public byte[] encode() {
     ByteWriter output =
         new ByteWriter(sections.stream().mapToInt(section -> section.payload().length + 48).sum());
-    output.writeByte(FORMAT_VERSION);
+    output.writeByte(formatVersion);
     output.writeVarint(timeMillis);
     output.writeVarint(memoryBytes);
     for (Section section : sections) {
@@ -57,7 +63,7 @@ public record Command(long timeMillis, long memoryBytes, List<Section> sections)
       return new Command(0, 0, sections);
     }
     ByteReader input = new ByteReader(bytes);
-    input.expectVersion(FORMAT_VERSION, "command");
+    int formatVersion = input.readVersion(FORMAT_VERSION, "command");
     long timeMillis = input.readVarint();
     long memoryBytes = input.readVarint();
     while (input.hasRemaining()) {
@@ -69,6 +75,6 @@ public record Command(long timeMillis, long memoryBytes, List<Section> sections)
           new Section(
               Kind.BY_CODE.get(code), input.readString(), input.readVarint(), input.readBytes()));
     }
-    return new Command(timeMillis, memoryBytes, sections);
+    return new Command(timeMillis, memoryBytes, sections, formatVersion);
   }
 }

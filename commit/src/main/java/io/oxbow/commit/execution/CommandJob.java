@@ -3,14 +3,10 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.SessionRecord;
-import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The execution of one command. A worker constructs it, which decodes the command, and calls {@link
@@ -28,10 +24,11 @@ final class CommandJob implements PreparedCommand {
 
   private final CommitState state;
   private final long timeMillis;
+  private final int formatVersion;
   private final WorkingSet records;
   private final WriteRunner runner;
   private final List<DecodedSection> sections = new ArrayList<>();
-  private final Map<SessionKey, SessionProgress> sessions = new HashMap<>();
+  private final CommandSessions sessions;
   private int speculativePassCount;
   private int speculativeExecutionCount;
 
@@ -43,10 +40,12 @@ final class CommandJob implements PreparedCommand {
       WriteExecutor executor) {
     this.state = state;
     this.timeMillis = command.timeMillis();
+    this.formatVersion = command.formatVersion();
     int payloadBytes = command.sections().stream().mapToInt(each -> each.payload().length).sum();
     int expectedWrites = Math.min(MAX_EXPECTED_WRITES, payloadBytes / COMPRESSED_BYTES_PER_WRITE);
     records = new WorkingSet(state, predecessors, budget, KEYS_PER_WRITE * expectedWrites);
     runner = new WriteRunner(records, executor, expectedWrites);
+    sessions = new CommandSessions(state, records);
     for (Command.Section section : command.sections()) {
       sections.add(DecodedSection.decode(section, this::prepareWrite));
     }
@@ -55,7 +54,8 @@ final class CommandJob implements PreparedCommand {
   /** Runs the command against a recent state. {@code onSpeculated} may run on another thread. */
   void speculate(StoreFetcher fetcher, Runnable onSpeculated) {
     AppliedState applied = state.getApplied();
-    new CommandPass(records, runner, null, applied.catalog(), applied.csn()).run(sections);
+    new CommandPass(records, runner, sessions, null, applied.catalog(), applied.csn())
+        .run(sections);
     records.loadAssumedSlots(
         fetcher,
         isPassUseful -> {
@@ -78,8 +78,9 @@ final class CommandJob implements PreparedCommand {
   public Summary commit(Generation generation, ExecutionMetrics metrics) {
     AppliedState applied = state.getApplied();
     records.endSpeculation();
-    VerdictWriter verdicts = new VerdictWriter(state, records, timeMillis);
-    CommandPass pass = new CommandPass(records, runner, verdicts, applied.catalog(), applied.csn());
+    VerdictWriter verdicts = new VerdictWriter(state, records, timeMillis, formatVersion);
+    CommandPass pass =
+        new CommandPass(records, runner, sessions, verdicts, applied.catalog(), applied.csn());
     pass.run(sections);
     records.install(generation);
 
@@ -90,12 +91,6 @@ final class CommandJob implements PreparedCommand {
   }
 
   private PendingWrite prepareWrite(Write write) {
-    SessionKey key = write.getSessionKey();
-    SessionProgress session = sessions.get(key);
-    if (session == null) {
-      session = new SessionProgress(key, records.getSlot(SessionRecord.createKey(key)));
-      sessions.put(key, session);
-    }
-    return new PendingWrite(write, session);
+    return new PendingWrite(write, sessions.getSession(write.getSessionKey()));
   }
 }

@@ -6,10 +6,9 @@ import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
 import io.oxbow.engine.VersionVector;
-import io.oxbow.replication.Dependencies;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.Effect;
@@ -32,14 +31,17 @@ import org.slf4j.LoggerFactory;
  */
 final class CommandPass {
   private static final Logger LOG = LoggerFactory.getLogger(CommandPass.class);
+  private static final ExceptionCause LATE_WRITE =
+      ExceptionCause.create(
+          "late_write", "the write ran after a later write had skipped it", Map.of());
 
   private final WorkingSet records;
   private final WriteRunner runner;
+  private final CommandSessions sessions;
 
   /** Null in a speculative pass. */
   private final @Nullable VerdictWriter verdicts;
 
-  private final List<SessionProgress> readSessions = new ArrayList<>();
   private final List<Long> skippedLinkIds = new ArrayList<>();
   private final List<DirectResult> directResults = new ArrayList<>();
   private Catalog catalog;
@@ -50,11 +52,13 @@ final class CommandPass {
   CommandPass(
       WorkingSet records,
       WriteRunner runner,
+      CommandSessions sessions,
       @Nullable VerdictWriter verdicts,
       Catalog catalog,
       long csn) {
     this.records = records;
     this.runner = runner;
+    this.sessions = sessions;
     this.verdicts = verdicts;
     this.catalog = catalog;
     this.csn = csn;
@@ -81,13 +85,7 @@ final class CommandPass {
         case DecodedSection.Malformed malformed -> skipMalformed(malformed);
       }
     }
-    for (SessionProgress session : readSessions) {
-      if (verdicts != null && session.lastCsn != 0) {
-        records.write(session.slot, session.lastCsn, getRecord(session).encode());
-      }
-      session.record = null;
-      session.lastCsn = 0;
-    }
+    sessions.finishPass(/* isFinal= */ verdicts != null);
     if (verdicts != null) {
       verdicts.finishRuns();
     }
@@ -141,8 +139,8 @@ final class CommandPass {
   }
 
   private void runStampedWrite(Source source, PendingWrite pending) {
-    SessionRecord record = getRecord(pending.session);
-    if (pending.sequence > record.getHighWaterMark()) {
+    SessionRecord record = sessions.getRecord(pending.session);
+    if (!record.isDecided(pending.sequence)) {
       executeWrite(source, pending, record);
       return;
     }
@@ -177,13 +175,13 @@ final class CommandPass {
       return new Refusal(
           ErrorCode.OVERLOADED, "earlier writes used all of admission.command_memory_bytes");
     }
-    SessionRecord record = getRecord(pending.session);
-    long nextSequence = record.getHighWaterMark() + 1;
-    if (pending.sequence > nextSequence) {
-      return Refusal.createSequenceGap(pending.sequence, nextSequence);
-    }
+    SessionRecord record = sessions.getRecord(pending.session);
     Verdict verdict = null;
-    if (pending.sequence == nextSequence) {
+    if (!record.isDecided(pending.sequence)) {
+      Refusal gap = sessions.checkPredecessor(pending);
+      if (gap != null) {
+        return gap;
+      }
       verdict = executeWrite(source, pending, record);
     } else if (verdicts != null) {
       duplicateCount++;
@@ -205,40 +203,43 @@ final class CommandPass {
       Source source, PendingWrite pending, SessionRecord record) {
     csn++;
     verdictCount++;
-    Execution execution = checkDependencies(pending, record);
+    boolean isLate = pending.sequence <= record.getHighWaterMark();
+    if (pending.write.getFormatVersion() == 1) {
+      // The rule under which release 0.1.0 logged its commands.
+      record.rejectThrough(pending.sequence - 1);
+    }
+    Execution execution = sessions.checkDependencies(pending);
     boolean mispredicted;
     if (execution == null) {
       execution = runner.run(pending, catalog, source.replicaSet(), csn);
       mispredicted = pending.mispredicted;
+      sessions.markPartitions(pending.session, execution, catalog, source.replicaSet());
       catalog = catalog.withEffects(execution, csn);
     } else {
       mispredicted = WriteRunner.isMispredicted(pending.write, execution);
     }
-    record.recordVerdict(
-        pending.sequence, pending.acknowledgedSequence, execution.getOutcome() == Outcome.CONFLICT);
-    pending.session.lastCsn = csn;
+    sessions.recordVerdict(pending, execution, csn);
     if (verdicts == null) {
       pending.session.expectedVerdictBytes += Verdict.estimateBytes(execution.getDetail());
       return null;
     }
     Verdict verdict = verdicts.addVerdict(source, pending, record, execution, csn);
-    verdicts.addExceptions(source, pending, verdict, mispredicted, execution.getCauses());
+    verdicts.addExceptions(
+        source,
+        pending,
+        verdict,
+        mispredicted,
+        (isLate ? execution.withCause(LATE_WRITE) : execution).getCauses());
     return verdict;
-  }
-
-  private static @Nullable Execution checkDependencies(PendingWrite pending, SessionRecord record) {
-    for (long required : pending.requires) {
-      if (record.isRejected(required)) {
-        return Dependencies.createRejection(required);
-      }
-    }
-    return null;
   }
 
   private void runExpiry(DecodedSection.Expiry expiry) {
     csn++;
     for (Effect replacement : expiry.replacements()) {
       records.write(records.getSlot(replacement.key()), csn, replacement.value());
+      if (replacement.value() != null) {
+        sessions.expireMarks(replacement.key(), csn);
+      }
     }
   }
 
@@ -250,16 +251,6 @@ final class CommandPass {
           malformed.source().replicaSet(),
           malformed.problem());
     }
-  }
-
-  private SessionRecord getRecord(SessionProgress session) {
-    SessionRecord record = session.record;
-    if (record == null) {
-      record = SessionRecord.decode(records.read(session.slot));
-      session.record = record;
-      readSessions.add(session);
-    }
-    return record;
   }
 
   private long readTimestamp(Source source, long originId) {

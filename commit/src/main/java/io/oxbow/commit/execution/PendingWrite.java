@@ -3,6 +3,9 @@ package io.oxbow.commit.execution;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A write of a command, with its latest execution, which {@link WriteRunner} may reuse. */
@@ -13,6 +16,8 @@ final class PendingWrite {
   final long acknowledgedSequence;
   final long contentHash;
   final long[] requires;
+  final List<WriteId> requiredIds;
+  final @Nullable WriteLink link;
 
   @Nullable Execution execution;
 
@@ -32,5 +37,7 @@ final class PendingWrite {
     this.acknowledgedSequence = write.getAcknowledgedSequence();
     this.contentHash = write.getContentHash();
     this.requires = write.getRequires();
+    this.requiredIds = write.getRequiredIds();
+    this.link = write.getLink();
   }
 }

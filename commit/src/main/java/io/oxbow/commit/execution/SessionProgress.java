@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.replication.VerdictRun;
 import java.util.ArrayList;
@@ -18,6 +19,9 @@ final class SessionProgress {
   /** The CSN of the session's last executed write in the current pass; 0 without one. */
   long lastCsn;
 
+  /** One changed key of each partition that needs a mark after the current pass. */
+  final List<RecordKey> changedPartitionKeys = new ArrayList<>();
+
   /** What speculation expects the session's verdicts to take. */
   long expectedVerdictBytes;
 
@@ -32,5 +36,14 @@ final class SessionProgress {
   SessionProgress(SessionKey key, Slot slot) {
     this.key = key;
     this.slot = slot;
+  }
+
+  void addChangedPartition(RecordKey changedKey) {
+    for (RecordKey known : changedPartitionKeys) {
+      if (known.hasSamePartition(changedKey)) {
+        return;
+      }
+    }
+    changedPartitionKeys.add(changedKey);
   }
 }

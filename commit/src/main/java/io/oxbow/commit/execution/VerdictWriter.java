@@ -27,6 +27,7 @@ final class VerdictWriter {
   private final CommitState state;
   private final WorkingSet records;
   private final long timeMillis;
+  private final int commandVersion;
   private final List<OpenRun> runs = new ArrayList<>();
 
   /** Consecutive verdicts of a session in one replica set; all expired if the builder has none. */
@@ -53,10 +54,11 @@ final class VerdictWriter {
     }
   }
 
-  VerdictWriter(CommitState state, WorkingSet records, long timeMillis) {
+  VerdictWriter(CommitState state, WorkingSet records, long timeMillis, int commandVersion) {
     this.state = state;
     this.records = records;
     this.timeMillis = timeMillis;
+    this.commandVersion = commandVersion;
   }
 
   /** Records the verdict of an executed write. */
@@ -118,6 +120,16 @@ final class VerdictWriter {
               Map.of("csn", first.csn()));
       verdict = createVerdict(pending, rejection, csn);
       addExceptions(source, pending, verdict, true, List.of());
+    } else if (first == null && commandVersion > 1) {
+      // A look-up answers "expired", since this may as well be a retry of a committed write.
+      Execution unverifiable =
+          Execution.createConflict(
+              "duplicate_unverifiable",
+              "the write did not run: sequence "
+                  + pending.sequence
+                  + " was already used, and its expired verdict cannot show whether by the same content",
+              Map.of());
+      addExceptions(source, pending, createVerdict(pending, unverifiable, csn), true, List.of());
     }
     if (ownRun == null) {
       OpenRun run = extendRun(source, pending, verdict == null, csn);

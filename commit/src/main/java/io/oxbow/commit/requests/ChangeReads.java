@@ -3,6 +3,7 @@ package io.oxbow.commit.requests;
 import io.oxbow.commit.feed.ChangeRange;
 import io.oxbow.commit.feed.FeedServer;
 import io.oxbow.commit.requests.ViewReads.Answer;
+import io.oxbow.engine.SessionMarks;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.runtime.Clock;
@@ -103,7 +104,7 @@ public final class ChangeReads {
     List<RecordResult> changes = new ArrayList<>();
     for (byte[] chunk : range.getChunks()) {
       for (Effect effect : EffectChunks.decode(chunk)) {
-        if (effect.version() > csn) {
+        if (effect.version() > csn && !SessionMarks.isMark(effect.key())) {
           changes.add(CommittedReads.toResult(effect, range.getToCsn()));
         }
       }

@@ -76,7 +76,7 @@ public final class CommitReads implements ReadService {
         responder,
         (state, token, mayWait) -> {
           SessionRecord record = StoredVerdicts.readSession(state, key);
-          if (sequence < 1 || sequence > record.getHighWaterMark()) {
+          if (sequence < 1 || !record.isDecided(sequence)) {
             return mayWait ? null : Answer.createRefusal(Refusal.createWriteNotFound(sequence));
           }
           Verdict first = null;
@@ -178,7 +178,7 @@ public final class CommitReads implements ReadService {
 
   private static SessionToken advanceToken(
       RequestContext context, SessionToken viewToken, SessionKey key, SessionRecord record) {
-    long mark = record.getHighWaterMark();
+    long mark = record.getLastDecidedSequence();
     SessionToken token = context.token().advanceCsn(viewToken.csn());
     return mark == 0 ? token : token.withMark(new SessionToken.Mark(key, mark, mark));
   }

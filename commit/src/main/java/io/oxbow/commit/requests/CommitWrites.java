@@ -7,7 +7,9 @@ import io.oxbow.commit.state.Readiness;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Clock;
@@ -120,7 +122,8 @@ public final class CommitWrites {
       write =
           validator.validate(
               state.getApplied().catalog(),
-              submission.request().withCsns(state.getApplied().csn(), 0),
+              removeDecidedPredecessor(context, submission.request())
+                  .withCsns(state.getApplied().csn(), 0),
               context.caller(),
               Catalog.HEADQUARTERS,
               clock.getWallClockMillis());
@@ -133,6 +136,16 @@ public final class CommitWrites {
     }
     payload.writeBytes(write.getEncoded());
     return null;
+  }
+
+  /** A predecessor whose verdict the client has must not block the write if a restore lost it. */
+  private static WriteRequest removeDecidedPredecessor(
+      RequestContext context, WriteRequest request) {
+    if (!context.showsPredecessorVerdict(request)) {
+      return request;
+    }
+    WriteLink link = request.link();
+    return request.withLink(link == null ? WriteLink.FIRST : new WriteLink(null, link.skipped()));
   }
 
   private static void respond(

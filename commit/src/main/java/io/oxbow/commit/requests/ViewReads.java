@@ -162,8 +162,7 @@ public final class ViewReads {
     }
     for (SessionToken.Mark mark : token.marks()) {
       if (!mark.isCommitted()
-          && StoredVerdicts.readSession(view, mark.session()).getHighWaterMark()
-              < mark.writtenSequence()) {
+          && !StoredVerdicts.readSession(view, mark.session()).isDecided(mark.writtenSequence())) {
         return false;
       }
     }

@@ -4,6 +4,7 @@ import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.SessionMarks;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.service.CommittedReads;
@@ -33,6 +34,7 @@ public final class CommitState implements AutoCloseable {
   private volatile RecordCache cache;
   private volatile KeyFilter keyFilter;
   private volatile AppliedState applied;
+  private volatile SessionMarks sessionMarks = new SessionMarks(Catalog.EMPTY);
 
   public CommitState(Disk disk, PipelineSettings settings) {
     this.disk = disk;
@@ -56,6 +58,16 @@ public final class CommitState implements AutoCloseable {
 
   public void publishApplied(AppliedState state) {
     applied = state;
+  }
+
+  /** Returns the rule for marks under {@code catalog}, which is computed once for each catalog. */
+  public SessionMarks getSessionMarks(Catalog catalog) {
+    SessionMarks marks = sessionMarks;
+    if (!marks.getCatalog().equals(catalog)) {
+      marks = new SessionMarks(catalog);
+      sessionMarks = marks;
+    }
+    return marks;
   }
 
   public RecordCache getCache() {

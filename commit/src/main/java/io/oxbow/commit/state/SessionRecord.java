@@ -23,7 +23,13 @@ import org.jspecify.annotations.Nullable;
 public final class SessionRecord {
   public static final String PARTITION = "_sessions";
 
-  private static final int FORMAT_VERSION = 1;
+  /**
+   * Version 2 adds the open sequences and the marked partitions. A record with neither is written
+   * as version 1, so a member that replays old commands stores the same bytes as one that flushed
+   * them.
+   */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int WINDOW_WORDS = Write.MAX_REQUIRES_DISTANCE / Long.SIZE;
   private static final byte[] SESSION_PREFIX = RecordKey.of(PARTITION, "s").getEncoded();
   private static final byte[] ORIGIN_PREFIX = RecordKey.of(PARTITION, "o").getEncoded();
@@ -32,6 +38,8 @@ public final class SessionRecord {
   private final long[] rejectedWindow = new long[WINDOW_WORDS];
 
   private final List<String> replicaSets = new ArrayList<>(1);
+  private final List<String> markedPartitions = new ArrayList<>();
+  private final OpenSequences openSequences = new OpenSequences();
   private long highWaterMark;
   private long acknowledgedSequence;
 
@@ -58,11 +66,17 @@ public final class SessionRecord {
       return record;
     }
     ByteReader input = new ByteReader(value);
-    input.expectVersion(FORMAT_VERSION, "session record");
+    int version = input.readVersion(FORMAT_VERSION, "session record");
     record.highWaterMark = input.readVarint();
     record.acknowledgedSequence = input.readVarint();
     for (long words = input.readVarint(); words != 0; words &= words - 1) {
       record.rejectedWindow[Long.numberOfTrailingZeros(words)] = input.readLong();
+    }
+    if (version > 1) {
+      record.openSequences.readFrom(input);
+      for (int count = input.readLength(); count > 0; count--) {
+        record.markedPartitions.add(input.readString());
+      }
     }
     while (input.hasRemaining()) {
       record.replicaSets.add(input.readString());
@@ -72,7 +86,8 @@ public final class SessionRecord {
 
   public byte[] encode() {
     ByteWriter output = new ByteWriter(192);
-    output.writeByte(FORMAT_VERSION);
+    int version = openSequences.isEmpty() && markedPartitions.isEmpty() ? 1 : FORMAT_VERSION;
+    output.writeByte(version);
     output.writeVarint(highWaterMark);
     output.writeVarint(acknowledgedSequence);
     long nonZeroWords = 0;
@@ -85,11 +100,16 @@ public final class SessionRecord {
         output.writeLong(word);
       }
     }
+    if (version > 1) {
+      openSequences.writeTo(output);
+      output.writeVarint(markedPartitions.size());
+      markedPartitions.forEach(output::writeString);
+    }
     replicaSets.forEach(output::writeString);
     return output.toByteArray();
   }
 
-  /** Returns the highest executed sequence. A write at or below it is a duplicate. */
+  /** Returns the highest sequence that was executed or skipped. */
   public long getHighWaterMark() {
     return highWaterMark;
   }
@@ -103,26 +123,75 @@ public final class SessionRecord {
     return replicaSets;
   }
 
-  /** Returns whether {@code sequence}, which is within the window, was rejected or skipped. */
-  public boolean isRejected(long sequence) {
-    return sequence > highWaterMark
-        || (rejectedWindow[getWordIndex(sequence)] & 1L << sequence) != 0;
+  /** Returns the partitions in which the session has had a mark; see {@code SessionMarks}. */
+  public List<String> getMarkedPartitions() {
+    return markedPartitions;
   }
 
-  /** Advances the mark to {@code sequence}. Sequences that it skips count as rejected. */
-  public void recordVerdict(long sequence, long acknowledged, boolean rejected) {
-    for (long skipped = Math.max(highWaterMark + 1, sequence - Write.MAX_REQUIRES_DISTANCE);
-        skipped < sequence;
-        skipped++) {
-      rejectedWindow[getWordIndex(skipped)] |= 1L << skipped;
+  public void addMarkedPartition(String partition) {
+    if (!markedPartitions.contains(partition)) {
+      markedPartitions.add(partition);
     }
+  }
+
+  /** Returns whether {@code sequence} has a verdict, so that a write with it is a duplicate. */
+  public boolean isDecided(long sequence) {
+    return sequence <= highWaterMark && !openSequences.contains(sequence);
+  }
+
+  public long getLastDecidedSequence() {
+    return openSequences.findClosedFloor(highWaterMark);
+  }
+
+  /** Returns whether {@code sequence} is decided, and its outcome is still in the window. */
+  public boolean hasOutcome(long sequence) {
+    return isDecided(sequence) && highWaterMark - sequence < Write.MAX_REQUIRES_DISTANCE;
+  }
+
+  /** Returns whether a sequence that {@link #hasOutcome} was rejected. */
+  public boolean isRejected(long sequence) {
+    return (rejectedWindow[getWordIndex(sequence)] & 1L << sequence) != 0;
+  }
+
+  /** Advances the mark to at least {@code sequence}, and leaves the passed sequences open. */
+  public void skipThrough(long sequence) {
+    if (sequence > highWaterMark) {
+      openSequences.openRange(highWaterMark + 1, sequence);
+      highWaterMark = sequence;
+    }
+  }
+
+  /**
+   * Advances the mark to at least {@code sequence}, and counts the passed sequences as rejected.
+   */
+  public void rejectThrough(long sequence) {
+    for (long passed = Math.max(highWaterMark, sequence - Write.MAX_REQUIRES_DISTANCE);
+        passed < sequence; ) {
+      setRejected(++passed, true);
+    }
+    highWaterMark = Math.max(highWaterMark, sequence);
+  }
+
+  /** Records the verdict of a sequence that is not decided yet. */
+  public void recordVerdict(long sequence, long acknowledged, boolean rejected) {
+    if (sequence > highWaterMark) {
+      skipThrough(sequence - 1);
+      highWaterMark = sequence;
+    } else {
+      openSequences.closeSequence(sequence);
+    }
+    if (highWaterMark - sequence < Write.MAX_REQUIRES_DISTANCE) {
+      setRejected(sequence, rejected);
+    }
+    acknowledgedSequence = Math.max(acknowledgedSequence, acknowledged);
+  }
+
+  private void setRejected(long sequence, boolean rejected) {
     int index = getWordIndex(sequence);
     rejectedWindow[index] =
         rejected
             ? rejectedWindow[index] | 1L << sequence
             : rejectedWindow[index] & ~(1L << sequence);
-    highWaterMark = sequence;
-    acknowledgedSequence = Math.max(acknowledgedSequence, acknowledged);
   }
 
   public void addReplicaSet(String replicaSet) {

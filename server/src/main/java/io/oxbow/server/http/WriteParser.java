@@ -8,8 +8,10 @@ import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
+import io.oxbow.api.WriteReference;
 import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +52,10 @@ final class WriteParser {
   private int version = WriteRequest.LATEST_VERSION;
   private byte @Nullable [] args;
   private @Nullable Map<String, @Nullable Object> inlineBody;
-  private List<Long> requires = List.of();
+  private List<WriteReference> requires = List.of();
+  private boolean isFirst;
+  private @Nullable WriteReference previous;
+  private List<WriteReference> skipped = List.of();
   private boolean rejectOnPredictedConflict;
   private int minCopies = 1;
   private long acknowledgedSequence;
@@ -70,7 +76,10 @@ final class WriteParser {
     ON_PREDICTED_CONFLICT,
     MIN_COPIES,
     ACKNOWLEDGED_SEQUENCE,
-    WRITES_FOLLOW_READS
+    WRITES_FOLLOW_READS,
+    FIRST,
+    PREVIOUS,
+    SKIP
   }
 
   /** A write with either its submission or its refusal, and as much of its id as was valid. */
@@ -199,7 +208,10 @@ final class WriteParser {
         inlineBody = inlineBody == null ? new HashMap<>() : inlineBody;
         inlineBody.put(name, Values.toJava(Values.readJson(parser)));
       }
-      case REQUIRES -> requires = readRequires(name);
+      case REQUIRES -> requires = readReferences(name);
+      case FIRST -> isFirst = readBoolean(name);
+      case PREVIOUS -> previous = readReference(name);
+      case SKIP -> skipped = readReferences(name);
       case ON_PREDICTED_CONFLICT ->
           rejectOnPredictedConflict =
               switch (readString(name)) {
@@ -210,12 +222,7 @@ final class WriteParser {
       case MIN_COPIES -> minCopies = (int) readInteger(name, 1, 2);
       case ACKNOWLEDGED_SEQUENCE ->
           acknowledgedSequence = readInteger(name, 0, SessionEndpoints.MAX_SEQUENCE);
-      case WRITES_FOLLOW_READS -> {
-        if (!parser.currentToken().isBoolean()) {
-          throw createInvalid(name, name + " must be true or false");
-        }
-        writesFollowReads = parser.getBooleanValue();
-      }
+      case WRITES_FOLLOW_READS -> writesFollowReads = readBoolean(name);
     }
   }
 
@@ -233,6 +240,15 @@ final class WriteParser {
           "procedure", "a write has either procedure and args, or check, update and merge");
     }
     byte[] body = inlineBody != null ? Values.fromJava(inlineBody) : args;
+    List<Long> requiredSequences = new ArrayList<>(requires.size());
+    List<WriteId> requiredIds = new ArrayList<>();
+    for (WriteReference reference : requires) {
+      if (reference.session() == null || reference.session().equals(session)) {
+        requiredSequences.add(reference.sequence());
+      } else {
+        requiredIds.add(resolveReference("requires", reference));
+      }
+    }
     return new WriteSubmission(
         new WriteRequest(
             session == null ? createOneWriteSession() : session,
@@ -240,16 +256,44 @@ final class WriteParser {
             procedure,
             version,
             body == null ? NO_ARGS : body,
-            requires,
-            List.of(),
+            requiredSequences,
+            requiredIds,
             rejectOnPredictedConflict,
             acknowledgedSequence,
-            null,
+            createLink(),
             0,
             0,
             null),
         minCopies,
         writesFollowReads);
+  }
+
+  private @Nullable WriteLink createLink() {
+    if (isFirst && previous != null) {
+      throw createInvalid("first", "a write has either first or previous");
+    }
+    if (!isFirst && previous == null) {
+      if (!skipped.isEmpty()) {
+        throw createInvalid("skip", "skip needs first or previous");
+      }
+      return null;
+    }
+    return new WriteLink(
+        previous == null ? null : resolveReference("previous", previous),
+        skipped.stream().map(reference -> resolveReference("skip", reference)).toList());
+  }
+
+  private WriteId resolveReference(String name, WriteReference reference) {
+    if (session == null || reference.sequence() >= sequence) {
+      throw createInvalid(
+          name,
+          name
+              + " names sequence "
+              + reference.sequence()
+              + ", which is not below the write's own");
+    }
+    return new WriteId(
+        Objects.requireNonNullElse(reference.session(), session), reference.sequence());
   }
 
   private String readProcedureName(String name) throws IOException {
@@ -261,16 +305,49 @@ final class WriteParser {
     return text;
   }
 
-  private List<Long> readRequires(String name) throws IOException {
-    expectToken(JsonToken.START_ARRAY, name, "an array of sequences");
-    List<Long> sequences = new ArrayList<>(2);
+  private List<WriteReference> readReferences(String name) throws IOException {
+    expectToken(JsonToken.START_ARRAY, name, "an array of sequences or write ids");
+    List<WriteReference> references = new ArrayList<>(2);
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      if (sequences.size() == Write.MAX_REQUIRES_DISTANCE) {
-        throw createInvalid(name, name + " lists more than " + sequences.size() + " sequences");
+      if (references.size() == Protocol.MAX_WRITE_REFERENCES) {
+        throw createInvalid(name, name + " lists more than " + references.size() + " writes");
       }
-      sequences.add(readInteger(name, 1, SessionEndpoints.MAX_SEQUENCE));
+      references.add(readReference(name));
     }
-    return sequences;
+    return references;
+  }
+
+  /** Reads a sequence of the write's own session, or an object with a session and a sequence. */
+  private WriteReference readReference(String name) throws IOException {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
+      return new WriteReference(null, readInteger(name, 1, SessionEndpoints.MAX_SEQUENCE));
+    }
+    String namedSession = null;
+    long namedSequence = 0;
+    String member;
+    while ((member = parser.nextFieldName()) != null) {
+      parser.nextToken();
+      if (member.equals("session") && namedSession == null) {
+        namedSession = readString(name);
+      } else if (member.equals("sequence") && namedSequence == 0) {
+        namedSequence = readInteger(name, 1, SessionEndpoints.MAX_SEQUENCE);
+      } else {
+        throw createInvalid(
+            name, name + " has the unknown or repeated member " + quoteText(member));
+      }
+    }
+    if (namedSession == null || !SessionKey.isValidSession(namedSession) || namedSequence == 0) {
+      throw createInvalid(
+          name, name + " needs a sequence, and a session of " + SessionKey.SESSION_DESCRIPTION);
+    }
+    return new WriteReference(namedSession, namedSequence);
+  }
+
+  private boolean readBoolean(String name) throws IOException {
+    if (!parser.currentToken().isBoolean()) {
+      throw createInvalid(name, name + " must be true or false");
+    }
+    return parser.getBooleanValue();
   }
 
   private String readString(String name) throws IOException {

@@ -1,0 +1,173 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.SessionMarks;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
+import io.oxbow.replication.Dependencies;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.service.Refusal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions that one command touches, and the rules on their records: gaps, skips, dependencies
+ * and marks. Owned by the thread that owns the command's {@link WorkingSet}.
+ */
+final class CommandSessions {
+  private final CommitState state;
+  private final WorkingSet records;
+  private final Map<SessionKey, SessionProgress> sessions = new HashMap<>();
+  private final List<SessionProgress> readSessions = new ArrayList<>();
+
+  CommandSessions(CommitState state, WorkingSet records) {
+    this.state = state;
+    this.records = records;
+  }
+
+  SessionProgress getSession(SessionKey key) {
+    SessionProgress session = sessions.get(key);
+    if (session == null) {
+      session = new SessionProgress(key, records.getSlot(SessionRecord.createKey(key)));
+      sessions.put(key, session);
+    }
+    return session;
+  }
+
+  SessionRecord getRecord(SessionProgress session) {
+    SessionRecord record = session.record;
+    if (record == null) {
+      record = SessionRecord.decode(records.read(session.slot));
+      session.record = record;
+      readSessions.add(session);
+    }
+    return record;
+  }
+
+  /**
+   * Refuses a write whose predecessor has not run. Uploads need no check: their order is causal.
+   */
+  @Nullable Refusal checkPredecessor(PendingWrite pending) {
+    WriteLink link = pending.link;
+    if (link == null) {
+      long nextSequence = getRecord(pending.session).getHighWaterMark() + 1;
+      return pending.sequence > nextSequence
+          ? Refusal.createSequenceGap(pending.sequence, nextSequence)
+          : null;
+    }
+    WriteId previous = link.previous();
+    return previous == null
+            || getRecord(getNamedSession(pending, previous)).isDecided(previous.sequence())
+        ? null
+        : Refusal.createLinkGap(previous);
+  }
+
+  /** Returns the write's rejection if a write that it requires is not known to have committed. */
+  @Nullable Execution checkDependencies(PendingWrite pending) {
+    SessionRecord record = getRecord(pending.session);
+
+    for (long required : pending.requires) {
+      Execution rejection = checkDependency(record, null, required);
+      if (rejection != null) {
+        return rejection;
+      }
+    }
+    for (int index = 0; index < pending.requiredIds.size(); index++) {
+      WriteId id = pending.requiredIds.get(index);
+      Execution rejection =
+          checkDependency(getRecord(getNamedSession(pending, id)), id.session(), id.sequence());
+      if (rejection != null) {
+        return rejection;
+      }
+    }
+    return null;
+  }
+
+  void recordVerdict(PendingWrite pending, Execution execution, long csn) {
+    if (pending.link != null) {
+      for (WriteId skipped : pending.link.skipped()) {
+        SessionProgress session = getNamedSession(pending, skipped);
+        getRecord(session).skipThrough(skipped.sequence());
+        session.lastCsn = csn;
+      }
+    }
+    getRecord(pending.session)
+        .recordVerdict(
+            pending.sequence,
+            pending.acknowledgedSequence,
+            execution.getOutcome() == Outcome.CONFLICT);
+    pending.session.lastCsn = csn;
+  }
+
+  /** Notes the partitions in which other replica sets will see the effects of {@code execution}. */
+  void markPartitions(
+      SessionProgress session, Execution execution, Catalog catalog, String replicaSet) {
+    SessionMarks marks = state.getSessionMarks(catalog);
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      RecordKey key = execution.getEffectKey(index);
+      boolean isRepeated = index > 0 && key.hasSamePartition(execution.getEffectKey(index - 1));
+      if (!isRepeated && marks.needsMark(key, replicaSet)) {
+        session.addChangedPartition(key);
+      }
+    }
+  }
+
+  /** Deletes a session's marks if the expired run with {@code runKey} had its last verdict. */
+  void expireMarks(RecordKey runKey, long csn) {
+    SessionKey key = SetRecords.getKeySession(runKey);
+    SessionRecord record = getRecord(getSession(key));
+    if (record.getLastDecidedSequence() == SetRecords.getKeyNumber(runKey)) {
+      for (String partition : record.getMarkedPartitions()) {
+        records.write(records.getSlot(SessionMarks.createKey(partition, key)), csn, null);
+      }
+    }
+  }
+
+  /** Writes the changed records and marks if the pass is final, and prepares for the next pass. */
+  void finishPass(boolean isFinal) {
+    for (SessionProgress session : readSessions) {
+      if (isFinal && session.lastCsn != 0) {
+        writeSession(session, getRecord(session));
+      }
+      session.record = null;
+      session.lastCsn = 0;
+      session.changedPartitionKeys.clear();
+    }
+    readSessions.clear();
+  }
+
+  private void writeSession(SessionProgress session, SessionRecord record) {
+    for (RecordKey changedKey : session.changedPartitionKeys) {
+      String partition = changedKey.getPartition();
+      record.addMarkedPartition(partition);
+      records.write(
+          records.getSlot(SessionMarks.createKey(partition, session.key)),
+          session.lastCsn,
+          SessionMarks.encodeSequence(record.getLastDecidedSequence()));
+    }
+    records.write(session.slot, session.lastCsn, record.encode());
+  }
+
+  private SessionProgress getNamedSession(PendingWrite pending, WriteId id) {
+    SessionProgress session = getSession(pending.session.key.withSession(id.session()));
+    records.getBudget().chargeAccess(session.slot.key.getEncoded());
+    return session;
+  }
+
+  private static @Nullable Execution checkDependency(
+      SessionRecord record, @Nullable String session, long sequence) {
+    if (!record.hasOutcome(sequence)) {
+      return Dependencies.createUnknown(session, sequence);
+    }
+    return record.isRejected(sequence) ? Dependencies.createRejection(session, sequence) : null;
+  }
+}

@@ -1,0 +1,114 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.service.ChangePage;
+import io.oxbow.service.RecordPage;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.ScanRequest;
+import io.oxbow.service.View;
+import io.oxbow.site.SiteNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One write id reaches the commit group through two sites. */
+final class DuplicateWriteTest extends SessionTestBase {
+  private static final RecordKey STOCK_KEY = RecordKey.of(PARTITION, "stock/A");
+
+  private final WriteRequest receipt = createReceipt("s", 1, 5);
+
+  @Test
+  void retryIsHiddenIfTheViewHasTheFirstCopysCommit() {
+    startCluster(CommitSettings.DEFAULTS);
+    long csn = new ScriptedScanner(cluster).decideWrite(OTHER_SITE_NODE, receipt).csn();
+    isolateNodes(SITE_NODES);
+
+    scanner.logWrite(NODE_A, receipt);
+    scanner.logWrite(NODE_A, createReceipt("s", 2, 100));
+
+    assertThat(SITE_NODES).map(this::readStock).containsOnly(105L);
+    healNetwork();
+    assertThat(scanner.awaitVerdict(NODE_A, receipt).csn()).isEqualTo(csn);
+  }
+
+  @Test
+  void retryIsHiddenWhenTheFirstCopysCommitArrives() {
+    startCluster(CommitSettings.DEFAULTS);
+    isolateNodes(List.of(NODE_C));
+    scanner.logWrite(NODE_C, receipt);
+    new ScriptedScanner(cluster).decideWrite(OTHER_SITE_NODE, receipt);
+    cluster.getSimulation().runFor(1000);
+
+    cluster.getSimulation().getNetwork().healAll();
+    cluster.getSimulation().getNetwork().isolate(SITE_NODES);
+    cluster.getSimulation().runFor(10_000);
+
+    assertThat(cluster.findService(NODE_A).getStatus().tentativeCount()).isEqualTo(1);
+    assertThat(SITE_NODES).map(this::readStock).containsOnly(5L);
+  }
+
+  @Test
+  void sessionMarksAreInvisibleAndExpireWithTheVerdicts() {
+    startCluster(ExpiredVerdictsTest.createSettings());
+    scanner.decideWrite(OTHER_SITE_NODE, receipt);
+
+    for (String node : List.of(NODE_A, COMMIT_NODE)) {
+      ScanRequest scan = new ScanRequest(PARTITION, "", null, 1, View.TENTATIVE);
+      RecordPage page =
+          scanner.requestValue(
+              node,
+              (service, responder) -> service.scanRecords(scanner.getContext(), scan, responder));
+      ChangePage changes =
+          scanner.requestValue(
+              node,
+              (service, responder) ->
+                  service.listChanges(
+                      scanner.getContext(),
+                      PARTITION,
+                      scanner.token.csn() - 1,
+                      10,
+                      1000,
+                      responder));
+      assertThat(page.records()).map(RecordResult::key).containsExactly(STOCK_KEY);
+      assertThat(page.next()).isNull();
+      assertThat(changes.changes()).map(RecordResult::key).containsExactly(STOCK_KEY);
+    }
+    assertThat(readStoredKeys()).hasSize(2);
+    cluster.getSimulation().runFor(60_000);
+    assertThat(readStoredKeys()).containsExactly(STOCK_KEY);
+  }
+
+  @Test
+  void duplicateOfAnExpiredVerdictIsAnException() {
+    startCluster(ExpiredVerdictsTest.createSettings());
+    new ScriptedScanner(cluster).decideWrite(OTHER_SITE_NODE, receipt);
+    cluster.getSimulation().runFor(60_000);
+    isolateNodes(SITE_NODES);
+    WriteRequest afterReset = createReceipt("s", 1, 7);
+
+    scanner.logWrite(NODE_A, afterReset);
+    healNetwork();
+
+    assertRefused(scanner.lookUpWrite(NODE_A, afterReset, 0), ErrorCode.EXPIRED);
+    assertThat(readStock(NODE_A)).isEqualTo(5L);
+    assertThat(scanner.listExceptions(NODE_A))
+        .singleElement()
+        .satisfies(
+            exception -> {
+              assertThat(exception.write().getArgs()).isEqualTo(afterReset.args());
+              assertThat(getCode(exception.verdict().detail())).isEqualTo("duplicate_unverifiable");
+            });
+  }
+
+  private List<RecordKey> readStoredKeys() {
+    return ((SiteNode) cluster.findService(NODE_A))
+        .readPublishedView().state().scan(RecordKey.of(PARTITION, ""), null, 10).stream()
+            .map(Effect::key)
+            .toList();
+  }
+}

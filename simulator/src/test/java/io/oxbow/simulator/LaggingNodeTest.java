@@ -1,0 +1,131 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.SessionStatus;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A scanner continues its session at a node whose view lacks its earlier writes. */
+final class LaggingNodeTest extends SessionTestBase {
+  @BeforeEach
+  void createPalletAtL1() {
+    startCluster(CommitSettings.DEFAULTS);
+    scanner.decideWrite(NODE_A, createPallet("s", 1, PARTITION));
+  }
+
+  @Test
+  void conflictIsNotBindingBehindADeferredWrite() {
+    isolateNodes(List.of(NODE_C));
+    scanner.decideWrite(NODE_A, createMove("s", 2, "L1", "L2"));
+    scanner.logWrite(NODE_C, createReceipt("s", 3, 1));
+
+    assertDeferredThenApplied(NODE_C, createMove("s", 4, "L2", "L3"));
+  }
+
+  @Test
+  void conflictIsNotBindingBehindTheTokenOfAnotherSession() {
+    isolateNodes(List.of(NODE_C));
+    scanner.decideWrite(NODE_A, createMove("s", 2, "L1", "L2"));
+
+    assertDeferredThenApplied(NODE_C, createMove("other", 1, "L2", "L3"));
+  }
+
+  @Test
+  void conflictIsNotBindingBehindAWriteToAPartitionThatIsNotHeld() {
+    String region = SimulatedCluster.OPTIONAL_PARTITION;
+    Map<String, ?> receipt = Map.of("partition", region, "sku", "A", "quantity", 5);
+    Map<String, ?> transfer =
+        Map.of("partition", region, "sku", "A", "quantity", 5, "to_partition", PARTITION);
+    Map<String, ?> reservation =
+        Map.of("partition", PARTITION, "sku", "A", "quantity", 5, "reservation_id", "r");
+    isolateNodes(SITE_NODES);
+    scanner.logWrite(NODE_A, WriteRequest.createCall("s", 2, "receive_stock", receipt));
+    scanner.logWrite(NODE_A, WriteRequest.createCall("s", 3, "transfer_stock", transfer));
+
+    assertDeferredThenApplied(
+        NODE_A, WriteRequest.createCall("s", 4, "reserve_stock", reservation));
+  }
+
+  @Test
+  void readWithoutTheTokenSeesNoGapInTheSession() {
+    isolateNodes(List.of(NODE_C));
+    scanner.decideWrite(NODE_A, createReceipt("s", 2, 1));
+    scanner.logWrite(NODE_C, createReceipt("s", 3, 10));
+    scanner.logWrite(NODE_C, createReceipt("s", 4, 100));
+
+    assertThat(new ScriptedScanner(cluster).readRecord(NODE_C, PARTITION, "stock/A")).isNull();
+  }
+
+  @Test
+  void droppingReadGuaranteesResumesPredictionsAndReads() {
+    isolateNodes(List.of(NODE_C));
+    scanner.decideWrite(NODE_A, createReceipt("s", 2, 1));
+    scanner.logWrite(NODE_C, createReceipt("s", 3, 10));
+    scanner.token = scanner.token.dropReadGuarantees();
+
+    assertThat(scanner.logWrite(NODE_C, createReceipt("s", 4, 100)).outcome())
+        .isEqualTo(Outcome.APPLIED);
+    assertThat(readStock(NODE_C)).isEqualTo(100L);
+  }
+
+  @Test
+  void decidedWriteThatTheNodeLacksIsNeverTentative() {
+    WriteRequest move = createMove("s", 2, "L1", "L2");
+    isolateNodes(List.of(NODE_C));
+
+    assertNeverTentativeAfterVerdict(move);
+  }
+
+  @Test
+  void decidedWriteThatTheNodeHoldsIsNeverTentative() {
+    WriteRequest move = createMove("s", 2, "L1", "L2");
+    isolateNodes(List.of(NODE_C));
+    scanner.logWrite(NODE_C, move);
+
+    assertNeverTentativeAfterVerdict(move);
+  }
+
+  @Test
+  void deferredWriteRunsOnceTheViewCoversItsPredecessor() {
+    isolateNodes(List.of(NODE_B));
+    scanner.decideWrite(NODE_A, createReceipt("s", 2, 1));
+    assertThat(scanner.logWrite(NODE_B, createReceipt("s", 3, 10)).outcome())
+        .isEqualTo(Outcome.DEFERRED);
+    scanner.logWrite(NODE_B, createReceipt("s", 4, 100));
+    cluster.getSimulation().getNetwork().healAll();
+    cluster.getSimulation().getNetwork().isolate(SITE_NODES);
+    cluster.getSimulation().runFor(10_000);
+
+    assertThat(SITE_NODES).map(this::readStock).containsOnly(111L);
+  }
+
+  private void assertNeverTentativeAfterVerdict(WriteRequest write) {
+    long csn = scanner.decideWrite(NODE_A, write).csn();
+
+    assertRefused(scanner.submitWrite(NODE_C, write), ErrorCode.OUTCOME_UNKNOWN);
+    assertRefused(scanner.lookUpWrite(NODE_C, write, 0), ErrorCode.COMMIT_UNREACHABLE);
+    SessionStatus session =
+        scanner.requestValue(
+            NODE_C,
+            (service, responder) -> service.getSession(scanner.getContext(), "s", responder));
+    assertThat(session).isEqualTo(new SessionStatus(3, 2, 0, List.of()));
+    healNetwork();
+    assertThat(scanner.logWrite(NODE_C, write).csn()).isEqualTo(csn);
+  }
+
+  private void assertDeferredThenApplied(String node, WriteRequest write) {
+    WriteRequest binding = write.withRejectOnPredictedConflict(true);
+    Outcome predicted = scanner.logWrite(node, binding).outcome();
+    healNetwork();
+
+    assertThat(scanner.awaitVerdict(node, binding).outcome()).isEqualTo(Outcome.APPLIED);
+    assertThat(predicted).isEqualTo(Outcome.DEFERRED);
+  }
+}

@@ -1,0 +1,100 @@
+package io.oxbow.site;
+
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Relates the writes of one request to their predecessors: whether a write may enter the log, and
+ * whether the published view can predict it. Owned by the main loop.
+ */
+final class SessionOrder {
+  private final Replica replica;
+  private final RequestContext context;
+  private final Map<String, SessionKey> sessionKeys = new HashMap<>();
+
+  SessionOrder(Replica replica, RequestContext context) {
+    this.replica = replica;
+    this.context = context;
+  }
+
+  Session getSession(String name) {
+    return replica.getSession(
+        sessionKeys.computeIfAbsent(name, _ -> SessionKey.of(context.caller().principal(), name)));
+  }
+
+  boolean isBehindToken() {
+    return replica.getCsn() < context.token().csn();
+  }
+
+  /** Returns false while a rebase changes what the view says of the write or its predecessor. */
+  boolean isSettled(Session session, WriteRequest request) {
+    WriteId previous = findLinkedWrite(request);
+    return session.isSettled(request.sequence())
+        && (previous == null || getSession(previous.session()).isSettled(previous.sequence()));
+  }
+
+  /** Returns whether the predecessor, if there is one, has committed or is in the tail. */
+  boolean holdsPredecessor(Session session, WriteRequest request) {
+    if (request.link() == null) {
+      return request.sequence() <= session.getLastSequence() + 1;
+    }
+    WriteId previous = findLinkedWrite(request);
+    return previous == null || getSession(previous.session()).holdsWrite(previous.sequence());
+  }
+
+  /** Refuses a write that could commit before its predecessor. */
+  @Nullable Refusal checkPredecessor(Session session, WriteRequest request) {
+    if (holdsPredecessor(session, request) || context.showsPredecessorVerdict(request)) {
+      return null;
+    }
+    WriteId previous = findLinkedWrite(request);
+    long lastSequence =
+        Math.max(session.getLastSequence(), context.token().getVerdictSequence(session.getKey()));
+    return previous == null
+        ? Refusal.createSequenceGap(request.sequence(), lastSequence + 1)
+        : Refusal.createLinkGap(previous);
+  }
+
+  /**
+   * Returns the CSN before which a view would show the write without its predecessors, or 0. A
+   * client that has dropped its read guarantees gets predictions again.
+   */
+  long getAwaitedCsn(Session session, WriteRequest request) {
+    if (!isBehindToken()) {
+      return 0;
+    }
+    return holdsPredecessor(session, request)
+        ? getInheritedCsn(session, request)
+        : context.token().csn();
+  }
+
+  /** Returns the CSN for which a predecessor in the tail waits, or 0. */
+  long getInheritedCsn(Session session, WriteRequest request) {
+    return VirtualRecords.readAwaitedCsn(
+        replica.getView(), getPredecessorSession(session, request));
+  }
+
+  /** Returns whether the view lacks the effects of a predecessor that is in the tail. */
+  boolean hasDeferredPredecessor(Session session, WriteRequest request) {
+    return getInheritedCsn(session, request) != 0
+        || VirtualRecords.hasDeferredWrite(
+            replica.getView(), getPredecessorSession(session, request));
+  }
+
+  private static SessionKey getPredecessorSession(Session session, WriteRequest request) {
+    WriteId previous = findLinkedWrite(request);
+    return previous == null ? session.getKey() : session.getKey().withSession(previous.session());
+  }
+
+  private static @Nullable WriteId findLinkedWrite(WriteRequest request) {
+    WriteLink link = request.link();
+    return link == null ? null : link.previous();
+  }
+}

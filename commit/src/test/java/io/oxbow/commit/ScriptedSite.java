@@ -275,7 +275,7 @@ final class ScriptedSite {
     public void onMessage(MessageLink link, Envelope message) {
       if (message.hasSnapshotRequired()) {
         snapshotTarget = message.getSnapshotRequired().getTarget();
-      } else {
+      } else if (!message.hasSiteRetired()) {
         applyFrame(message.getFrame());
         link.send(Envelope.newBuilder().setFeedAck(FeedAck.newBuilder().setCsn(position.getCsn())));
       }

@@ -73,11 +73,6 @@ final class DiskFaults {
 
   void damageFile(SimulatedNode node, Damage damage) {
 
-    if (damage == Damage.DELETION
-        && FaultActions.isMember(node)
-        && !OpenFault.MISSING_METADATA.isFixed()) {
-      return;
-    }
     long repairCount = getRepairCount(node);
     if (!tryLoseDisk(node, () -> getRepairCount(node) > repairCount)) {
       return;

@@ -1,5 +1,6 @@
 package io.oxbow.simulator;
 
+import io.oxbow.consensus.RaftGroup;
 import io.oxbow.engine.Catalog;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNetwork;
@@ -17,6 +18,8 @@ import java.util.random.RandomGenerator;
 final class ExcessDiskLosses {
   /** How long after the end of all faults a group that has not recovered gets its disks back. */
   private static final long RECOVERY_TIMEOUT_MILLIS = 10_000;
+
+  private static final long POLL_INTERVAL_MILLIS = 20;
 
   private final RunContext run;
   private final SimulatedCluster cluster;
@@ -70,19 +73,30 @@ final class ExcessDiskLosses {
           run.recorder().incrementCount("excess_member_disk_losses");
           run.trace().accept("emptied the disks of " + emptiedMembers);
           emptiedMembers.forEach(this::removeDisk);
-          // The empty members may hear the leader briefly, and restart before they have caught up.
+          discardDisksAfterRecovery();
           actions.healNodes(emptiedMembers);
-          actions.scheduleStep(
-              random.nextInt(2) * random.nextLong(300),
-              () -> {
-                actions.isolateNodes(members.subList(0, 1));
-                for (String name : emptiedMembers) {
-                  if (random.nextBoolean()) {
-                    restartNode(actions.getNode(name));
-                  }
-                }
-              });
+          if (random.nextInt(3) == 0) {
+            actions.isolateNodes(members.subList(0, 1));
+          } else {
+            members.subList(1, 3).forEach(name -> cutAfterJoining(name, members.getFirst()));
+          }
         });
+  }
+
+  /** An empty member hears the leader just long enough to join the group, and may then restart. */
+  private void cutAfterJoining(String name, String leader) {
+    SimulatedNode node = actions.getNode(name);
+    if (!node.isRunning() || !RaftGroup.hasGroup(node.getDisk())) {
+      actions.scheduleStep(1, () -> cutAfterJoining(name, leader));
+      return;
+    }
+    SimulatedNetwork network = cluster.getSimulation().getNetwork();
+    network.cut(name, leader);
+    actions.scheduleStep(random.nextInt(2000, 8000), () -> network.heal(name, leader));
+    if (random.nextBoolean()) {
+      node.crash();
+      actions.repairNode(node);
+    }
   }
 
   /**
@@ -93,8 +107,7 @@ final class ExcessDiskLosses {
     run.scheduleTask(
         RECOVERY_TIMEOUT_MILLIS,
         () -> {
-          if (!removedDisks.isEmpty()
-              && removedDisks.keySet().stream().noneMatch(cluster::isReady)) {
+          if (!removedDisks.isEmpty()) {
             run.recorder().incrementCount("stopped_groups");
             run.trace().accept("returned the disks of " + removedDisks.keySet());
             removedDisks.forEach(
@@ -108,16 +121,20 @@ final class ExcessDiskLosses {
         });
   }
 
+  /** Once an emptied member has taken part again, its old disk would be a rollback. */
+  private void discardDisksAfterRecovery() {
+    if (removedDisks.keySet().stream().anyMatch(cluster::isReady)) {
+      removedDisks.clear();
+    } else {
+      run.scheduleTask(POLL_INTERVAL_MILLIS, this::discardDisksAfterRecovery);
+    }
+  }
+
   private void removeDisk(String name) {
     SimulatedNode node = actions.getNode(name);
     node.crash();
     removedDisks.put(name, node.getDisk().copy());
     node.getDisk().wipe();
-    actions.repairNode(node);
-  }
-
-  private void restartNode(SimulatedNode node) {
-    node.crash();
     actions.repairNode(node);
   }
 }

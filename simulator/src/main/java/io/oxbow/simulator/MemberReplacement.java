@@ -57,19 +57,11 @@ final class MemberReplacement {
               if (answer.value() == null) {
                 run.scheduleTask(500, () -> sendCommand(oldName, newName));
               } else {
-                removeMember(oldName, newName);
+                run.cluster().removeMember(oldName);
+                run.recorder().incrementCount("member_replacements");
+                running = false;
               }
             });
-  }
-
-  private void removeMember(String oldName, String newName) {
-    if (!OpenFault.EARLY_REPLACEMENT.isFixed() && !run.cluster().isReady(newName)) {
-      run.scheduleTask(100, () -> removeMember(oldName, newName));
-      return;
-    }
-    run.cluster().removeMember(oldName);
-    run.recorder().incrementCount("member_replacements");
-    running = false;
   }
 
   /** Checks that the group's voters are the members that the operator was told about. */

@@ -7,12 +7,7 @@ package io.oxbow.simulator;
 enum OpenFault {
   LAGGING_NODE,
   SECOND_SITE_COPY,
-  WRONG_CLOCK,
-
-  EARLY_REPLACEMENT,
-  MISSING_METADATA,
-  PEER_SITE,
-  BLOCKED_LEADER;
+  WRONG_CLOCK;
 
   boolean isFixed() {
     return System.getProperty("oxbow.fixed", "").contains(name());

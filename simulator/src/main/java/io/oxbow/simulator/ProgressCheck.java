@@ -75,9 +75,7 @@ final class ProgressCheck {
                 .filter(other -> cluster.getReplicaSet(other).equals(cluster.getReplicaSet(site)))
                 .count()
             > 1;
-    if (hasPeerSite && !OpenFault.PEER_SITE.isFixed()) {
-      return;
-    }
+
     if (hasPeerSite && run.getRandom().nextBoolean()) {
       names.forEach(name -> cluster.getMemberNames().forEach(member -> network.cut(name, member)));
       recordFault("uplink_of_peer_site_cut", site);
@@ -89,9 +87,7 @@ final class ProgressCheck {
   }
 
   private void injectFault(Kind kind) {
-    if (kind == Kind.BLOCKED_LEADER_DISK && !OpenFault.BLOCKED_LEADER.isFixed()) {
-      return;
-    }
+
     List<String> members = actions.listMembersFromLeader();
     SimulatedNode node =
         actions.getNode(

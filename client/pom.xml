@@ -11,6 +11,8 @@
   <description>The Java client: failover, session token, durable outbox and verdict callbacks.</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <!-- On Android, Jackson finds a record's components by its constructor's parameter names. -->
+    <maven.compiler.parameters>true</maven.compiler.parameters>
   </properties>
   <dependencies>
     <dependency>
@@ -18,5 +20,19 @@
       <artifactId>oxbow-api</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.squareup.okhttp3</groupId>
+      <artifactId>okhttp</artifactId>
+      <version>4.12.0</version>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>animal-sniffer-maven-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,7 +1,7 @@
 package io.oxbow.api;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,11 +10,22 @@ import org.jspecify.annotations.Nullable;
 public record BatchReply(List<Result> results) {
   /** Holds exactly one of {@code write} and {@code error}. */
   public record Result(@Nullable WriteReply write, @Nullable Problem error) {
-    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-    public static Result fromJson(JsonNode json) throws JsonProcessingException {
-      return json.has("error")
-          ? new Result(null, ApiJson.MAPPER.treeToValue(json.get("error"), Problem.class))
-          : new Result(ApiJson.MAPPER.treeToValue(json, WriteReply.class), null);
+    @JsonCreator
+    public static Result fromFields(
+        @JsonProperty("session") String session,
+        @JsonProperty("sequence") long sequence,
+        @JsonProperty("status") WriteReply.Status status,
+        @JsonProperty("csn") @Nullable Long csn,
+        @JsonProperty("durability") WriteReply.@Nullable Durability durability,
+        @JsonProperty("outcome") WriteReply.Outcome outcome,
+        @JsonProperty("result") @Nullable JsonNode result,
+        @JsonProperty("reason") @Nullable Reason reason,
+        @JsonProperty("error") @Nullable Problem error) {
+      return error != null
+          ? new Result(null, error)
+          : new Result(
+              new WriteReply(session, sequence, status, csn, durability, outcome, result, reason),
+              null);
     }
   }
 }

@@ -3,6 +3,7 @@ package io.oxbow.api;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,9 @@ public record WriteBody(
         args,
         requires == null
             ? null
-            : requires.stream().map(required -> new WriteReference(null, required)).toList(),
+            : requires.stream()
+                .map(required -> new WriteReference(null, required))
+                .collect(Collectors.toList()),
         onPredictedConflict,
         minCopies,
         acknowledgedSequence,
@@ -66,6 +69,6 @@ public record WriteBody(
   public @Nullable List<Long> requires() {
     return dependencies == null
         ? null
-        : dependencies.stream().map(WriteReference::sequence).toList();
+        : dependencies.stream().map(WriteReference::sequence).collect(Collectors.toList());
   }
 }

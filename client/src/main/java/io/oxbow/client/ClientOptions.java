@@ -1,31 +1,31 @@
 package io.oxbow.client;
 
+import io.oxbow.client.core.NodePool;
+import io.oxbow.client.http.CertificateTrust;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import okhttp3.ConnectionPool;
+import okhttp3.ConnectionSpec;
+import okhttp3.OkHttpClient;
 import org.jspecify.annotations.Nullable;
 
 /** The configuration of an {@link OxbowClient}. Setters return this object. Not thread-safe. */
 public final class ClientOptions {
+  private static final int MAX_IDLE_CONNECTIONS = 64;
+  private static final long IDLE_CONNECTION_SECONDS = 50;
+
   private final List<URI> nodeUrls;
   private final Supplier<String> bearerToken;
-  private Duration failoverTimeout = FailoverTimeout.DEFAULT_MINIMUM;
-  private Duration requestTimeout = Duration.ofSeconds(10);
-  private @Nullable HttpClient httpClient;
+  private Duration failoverTimeout = NodePool.DEFAULT_FAILOVER_TIMEOUT;
+  private Duration requestTimeout = NodePool.DEFAULT_REQUEST_TIMEOUT;
+  private @Nullable OkHttpClient httpClient;
 
   /** Give all clients of a site the same order of {@code nodeUrls}: they prefer the first. */
   public ClientOptions(List<URI> nodeUrls, String bearerToken) {
@@ -68,17 +68,20 @@ public final class ClientOptions {
     return setHttpClient(createHttpClient(caCertificateFile));
   }
 
-  /** Shares connections and threads with other clients, or supplies other TLS settings. */
-  public ClientOptions setHttpClient(HttpClient httpClient) {
+  /** Shares connections with other clients, or supplies other TLS settings. */
+  public ClientOptions setHttpClient(OkHttpClient httpClient) {
     this.httpClient = httpClient;
     return this;
   }
 
-  /** Returns an HTTP client that trusts {@code caCertificateFile}, or the JDK's CAs for null. */
-  public static HttpClient createHttpClient(@Nullable Path caCertificateFile) throws IOException {
-    HttpClient.Builder builder = HttpClient.newBuilder();
+  /**
+   * Returns an HTTP client that trusts {@code caCertificateFile}, or the platform's CAs for null.
+   */
+  public static OkHttpClient createHttpClient(@Nullable Path caCertificateFile) throws IOException {
+    OkHttpClient.Builder builder = createBuilder();
     if (caCertificateFile != null) {
-      builder.sslContext(createSslContext(caCertificateFile));
+      CertificateTrust trust = CertificateTrust.readFile(caCertificateFile);
+      builder.sslSocketFactory(trust.sslContext().getSocketFactory(), trust.trustManager());
     }
     return builder.build();
   }
@@ -99,25 +102,22 @@ public final class ClientOptions {
     return requestTimeout;
   }
 
-  HttpClient getOrCreateHttpClient() {
-    return httpClient == null ? HttpClient.newHttpClient() : httpClient;
+  OkHttpClient getOrCreateHttpClient() {
+    if (httpClient != null) {
+      return httpClient;
+    }
+    OkHttpClient.Builder builder = createBuilder();
+    if (nodeUrls.stream().allMatch(url -> url.getScheme().equals("http"))) {
+      // This spares loading the platform's certificate authorities.
+      builder.connectionSpecs(List.of(ConnectionSpec.CLEARTEXT));
+    }
+    return builder.build();
   }
 
-  private static SSLContext createSslContext(Path caCertificateFile) throws IOException {
-    try (InputStream input = Files.newInputStream(caCertificateFile)) {
-      KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
-      anchors.load(null, null);
-      for (Certificate ca : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        anchors.setCertificateEntry("ca-" + anchors.size(), ca);
-      }
-      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(anchors);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IOException(caCertificateFile + " is not a PEM certificate: " + e.getMessage(), e);
-    }
+  private static OkHttpClient.Builder createBuilder() {
+    return new OkHttpClient.Builder()
+        .connectionPool(
+            new ConnectionPool(MAX_IDLE_CONNECTIONS, IDLE_CONNECTION_SECONDS, TimeUnit.SECONDS));
   }
 
   private static void checkUrl(URI url) {

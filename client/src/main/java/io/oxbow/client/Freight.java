@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Typed calls of the freight procedures on one partition. */
@@ -52,6 +53,16 @@ public final class Freight {
     return createCall("pick_stock", Map.of("reservation_id", reservationId));
   }
 
+  /** Picks a part of a reservation, which keeps the rest. */
+  public ProcedureCall pickStock(String reservationId, long quantity) {
+    return pickStock(reservationId).withArgument("quantity", quantity);
+  }
+
+  /** Records a count of the unreserved units. */
+  public ProcedureCall countStock(String sku, long counted) {
+    return createCall("count_stock", Map.of("sku", sku, "counted", counted));
+  }
+
   public ProcedureCall transferStock(String sku, long quantity, String toPartition) {
     return createCall(
         "transfer_stock", Map.of("sku", sku, "quantity", quantity, "to_partition", toPartition));
@@ -94,6 +105,11 @@ public final class Freight {
     return createCall("cancel_booking", Map.of("booking_id", bookingId));
   }
 
+  /** Lists the partition's docks, after which other names are refused. For supervisors. */
+  public ProcedureCall setDocks(List<String> docks) {
+    return createCall("set_docks", Map.of("docks", docks));
+  }
+
   private ProcedureCall createPalletCall(
       String procedure, String palletId, String holder, List<String> alternatives) {
     ProcedureCall call = createCall(procedure, Map.of("pallet_id", palletId, "holder", holder));
@@ -107,7 +123,8 @@ public final class Freight {
     return alternatives.isEmpty()
         ? call
         : call.withArgument(
-            "alternatives", alternatives.stream().map(DockSlot::toArguments).toList());
+            "alternatives",
+            alternatives.stream().map(DockSlot::toArguments).collect(Collectors.toList()));
   }
 
   private ProcedureCall createCall(String procedure, Map<String, ?> arguments) {

@@ -2,7 +2,6 @@ package io.oxbow.client;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -13,25 +12,27 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 
 /**
- * A locked, append-only file of checksummed lines: a header, then {@code CRC32C SPACE PAYLOAD}.
- * Each line is synced before the next is written, so a crash can tear only the last. Not
- * thread-safe.
+ * A locked, append-only file of checksummed lines: a header, then {@code CRC32 SPACE PAYLOAD}. Each
+ * line is synced before the next is written, so a crash can tear only the last. Not thread-safe.
  *
  * <p>Appends avoid {@link FileChannel}, which an interrupt of the caller's thread would close.
  */
 final class OutboxFile implements Closeable {
-  private static final byte[] HEADER = "oxbow-outbox 1\n".getBytes(US_ASCII);
+  private static final byte[] HEADER = "oxbow-outbox 2\n".getBytes(US_ASCII);
+  private static final byte[] VERSION_1_HEADER = "oxbow-outbox 1\n".getBytes(US_ASCII);
   private static final int PREFIX_BYTES = 9;
 
   /** Closing a second descriptor of a lock file would release the first one's POSIX lock. */
   private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
+
+  record Content(boolean isVersion1, List<byte[]> payloads) {}
 
   private final Path path;
   private final RandomAccessFile lockFile;
@@ -69,42 +70,50 @@ final class OutboxFile implements Closeable {
     throw new IOException("outbox " + path + " is in use by another session");
   }
 
-  /** Returns the payloads, without a torn last line. Empty only if the file does not exist. */
-  List<byte[]> readPayloads() throws IOException {
+  /** Returns the payloads, without a torn last line. It creates a missing file. */
+  Content readContent() throws IOException {
     List<byte[]> payloads = new ArrayList<>();
     if (!Files.exists(path)) {
-      return payloads;
+      replaceContent(payloads);
     }
     byte[] content = Files.readAllBytes(path);
-    if (Arrays.mismatch(HEADER, content) != HEADER.length) {
-      throw new IOException(path + " is not an outbox of format version 1");
+    byte[] header = Arrays.copyOf(content, HEADER.length);
+    boolean isVersion1 = Arrays.equals(header, VERSION_1_HEADER);
+    if (!isVersion1 && !Arrays.equals(header, HEADER)) {
+      throw new IOException(path + " is not an outbox of format version 1 or 2");
     }
     int start = HEADER.length;
-    while (start < content.length) {
+    int lineNumber = 2;
+    while (start < content.length || lineNumber == 2) {
       int end = start;
       while (end < content.length && content[end] != '\n') {
         end++;
       }
       byte[] payload = Arrays.copyOfRange(content, Math.min(start + PREFIX_BYTES, end), end);
-      byte[] expected = encodeLine(payload);
+      byte[] expected =
+          encodeLine(payload, isVersion1 ? computeCrc32c(payload) : computeCrc32(payload));
       if (end == content.length
-          || !Arrays.equals(expected, 0, expected.length, content, start, end + 1)) {
+          || !Arrays.equals(expected, Arrays.copyOfRange(content, start, end + 1))) {
         // The first line was written by an atomic rename, so it cannot be torn.
-        if (end + 1 < content.length || payloads.isEmpty()) {
-          throw new IOException("outbox " + path + " is damaged at line " + (payloads.size() + 2));
+        if (end + 1 < content.length || lineNumber == 2) {
+          throw new IOException("outbox " + path + " is damaged at line " + lineNumber);
         }
         break;
       }
-      payloads.add(payload);
+      if (payload.length > 0) {
+        payloads.add(payload);
+      }
+      lineNumber++;
       start = end + 1;
     }
     sizeBytes = start;
-    return payloads;
+    return new Content(isVersion1, payloads);
   }
 
   /** Returns once {@code payload}, which has no line feed, is durable. */
   void appendPayload(byte[] payload) throws IOException {
-    byte[] line = encodeLine(payload);
+
+    byte[] line = encodeLine(payload, computeCrc32(payload));
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
       try {
         if (file.length() != sizeBytes) {
@@ -123,11 +132,15 @@ final class OutboxFile implements Closeable {
   }
 
   /** Replaces the content atomically and durably. */
-  void replaceContent(byte[] payload) throws IOException {
+  void replaceContent(List<byte[]> payloads) throws IOException {
     Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
     try (FileOutputStream file = new FileOutputStream(temporaryPath.toFile())) {
       file.write(HEADER);
-      file.write(encodeLine(payload));
+      for (byte[] payload : payloads) {
+        file.write(encodeLine(payload, computeCrc32(payload)));
+      }
+      // With this line last, damage to a line above is never taken for a torn append.
+      file.write(encodeLine(new byte[0], 0));
       file.getFD().sync();
     }
     long newSizeBytes = Files.size(temporaryPath);
@@ -141,10 +154,6 @@ final class OutboxFile implements Closeable {
     }
   }
 
-  long getSizeBytes() {
-    return sizeBytes;
-  }
-
   @Override
   public void close() throws IOException {
     try {
@@ -154,14 +163,31 @@ final class OutboxFile implements Closeable {
     }
   }
 
-  private static byte[] encodeLine(byte[] payload) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(payload);
-    ByteArrayOutputStream line = new ByteArrayOutputStream(PREFIX_BYTES + payload.length + 1);
-    line.writeBytes(HexFormat.of().toHexDigits((int) checksum.getValue()).getBytes(US_ASCII));
-    line.write(' ');
-    line.writeBytes(payload);
-    line.write('\n');
-    return line.toByteArray();
+  private static byte[] encodeLine(byte[] payload, int checksum) {
+    byte[] line =
+        Arrays.copyOf(
+            String.format(Locale.ROOT, "%08x ", checksum).getBytes(US_ASCII),
+            PREFIX_BYTES + payload.length + 1);
+    System.arraycopy(payload, 0, line, PREFIX_BYTES, payload.length);
+    line[line.length - 1] = '\n';
+    return line;
+  }
+
+  private static int computeCrc32(byte[] payload) {
+    CRC32 checksum = new CRC32();
+    checksum.update(payload, 0, payload.length);
+    return (int) checksum.getValue();
+  }
+
+  /** Version 1 uses CRC-32C, which Android provides only from release 14. */
+  private static int computeCrc32c(byte[] payload) {
+    int checksum = -1;
+    for (byte value : payload) {
+      checksum ^= value & 0xff;
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        checksum = (checksum >>> 1) ^ (0x82f63b78 & -(checksum & 1));
+      }
+    }
+    return ~checksum;
   }
 }

@@ -11,14 +11,32 @@ import io.oxbow.api.SessionReply;
 import io.oxbow.api.StatusReply;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
+import io.oxbow.client.core.Cancellable;
+import io.oxbow.client.core.Json;
+import io.oxbow.client.core.NodePool;
+import io.oxbow.client.core.Request;
+import io.oxbow.client.core.Result;
+import io.oxbow.client.http.HttpCall;
+import io.oxbow.client.http.HttpCodec;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,62 +49,104 @@ import org.jspecify.annotations.Nullable;
 public final class OxbowClient {
   private static final int PAGE_SIZE = 1000;
 
+  private static final int MAX_REMEMBERED_SESSIONS = 1024;
+
+  private final CoreLock lock = new CoreLock();
   private final NodePool pool;
 
+  /** The latest opening of each name, oldest first, for look-ups by name and sequence. */
+  private final Map<String, Session> sessions = new LinkedHashMap<>();
+
   public OxbowClient(ClientOptions options) {
-    pool = new NodePool(options);
+    List<URI> nodeUrls = options.getNodeUrls();
+    pool =
+        new NodePool(
+            nodeUrls.stream().map(URI::toString).collect(Collectors.toList()),
+            new OkHttpTransport(nodeUrls, options.getOrCreateHttpClient(), lock),
+            lock,
+            new BearerTokens(options.getBearerToken()),
+            options.getFailoverTimeout(),
+            options.getRequestTimeout());
   }
 
   /**
-   * Opens the write session {@code name}, and resumes the writes left in {@code outboxFile}. A new
-   * outbox needs a node, which tells where the session's sequence stands.
+   * Opens the write session {@code name}, and resumes the writes left in {@code outboxFile}. It
+   * needs no node.
    *
    * @throws IOException if the outbox is in use, damaged or belongs to another session
    */
   public Session openSession(String name, Path outboxFile, SessionListener listener)
       throws IOException {
-    Outbox outbox = Outbox.open(outboxFile, name, () -> getSessionState(name).nextSequence());
-    return Session.start(name, outbox, this, pool, listener);
+    synchronized (lock) {
+      FileOutbox outbox = new FileOutbox(outboxFile, pool.fetchCredential().principal());
+      try {
+        Session session = new Session(name, outbox, pool, lock, listener);
+        sessions.remove(name);
+        sessions.put(name, session);
+        if (sessions.size() > MAX_REMEMBERED_SESSIONS) {
+          sessions.remove(sessions.keySet().iterator().next());
+        }
+        return session;
+      } catch (IOException | RuntimeException e) {
+        outbox.close();
+        throw e;
+      }
+    }
   }
 
   /** Returns the record, or empty if it does not exist. */
   public Optional<RecordReply> getRecord(String partition, String key, View view) {
+    if (HttpCall.isDotSegment(key)) {
+      return scanPage(partition, key, null, 1, view).records().stream()
+          .filter(record -> record.key().equals(key))
+          .findFirst();
+    }
     return findReply(
-        Request.create("GET", "/v1/records/%s/%s", partition, key).withView(view),
-        RecordReply.class);
+        HttpCall.create(RecordReply.class, "GET", "/v1/records/%s/%s", partition, key)
+            .withParameter("view", formatView(view)));
   }
 
   /** Returns one page of the keys that start with {@code prefix}, from one consistent view. */
   public ScanReply scanPage(
       String partition, String prefix, @Nullable String afterKey, int limit, View view) {
-    return pool.fetchReply(
-        Request.create("GET", "/v1/records/%s", partition)
+    return fetchReply(
+        HttpCall.create(ScanReply.class, "GET", "/v1/records/%s", partition)
             .withParameter("prefix", prefix.isEmpty() ? null : prefix)
             .withParameter("after", afterKey)
             .withParameter("limit", limit)
-            .withView(view),
-        ScanReply.class);
+            .withParameter("view", formatView(view)));
   }
 
   /** Returns the records in key order, and fetches pages on demand. Pages may differ in CSN. */
   public Stream<RecordReply> scanRecords(String partition, String prefix, View view) {
-    return Stream.iterate(
-            Optional.of(scanPage(partition, prefix, null, PAGE_SIZE, view)),
-            Optional::isPresent,
-            page ->
-                page.map(ScanReply::next)
-                    .map(next -> scanPage(partition, prefix, next, PAGE_SIZE, view)))
-        .flatMap(page -> page.orElseThrow().records().stream());
+    ScanReply firstPage = scanPage(partition, prefix, null, PAGE_SIZE, view);
+    Spliterator<ScanReply> pages =
+        new Spliterators.AbstractSpliterator<>(Long.MAX_VALUE, Spliterator.ORDERED) {
+          private @Nullable ScanReply page;
+
+          @Override
+          public boolean tryAdvance(Consumer<? super ScanReply> action) {
+            if (page != null && page.next() == null) {
+              return false;
+            }
+            page =
+                page == null
+                    ? firstPage
+                    : scanPage(partition, prefix, page.next(), PAGE_SIZE, view);
+            action.accept(page);
+            return true;
+          }
+        };
+    return StreamSupport.stream(pages, false).flatMap(page -> page.records().stream());
   }
 
   /** Returns the next committed changes, and waits up to {@code wait} for the first. */
   public ChangesReply getChanges(String partition, long afterCsn, Duration wait) {
-    return pool.fetchReply(
-        Request.create("GET", "/v1/changes")
+    return fetchReply(
+        HttpCall.create(ChangesReply.class, "GET", "/v1/changes")
             .withParameter("partition", partition)
             .withParameter("after", afterCsn)
-            .withWait(wait),
-        ChangesReply.class);
+            .withWait(wait));
   }
 
   /** Sends {@code call} in a session of its own, without an outbox. */
@@ -106,43 +166,54 @@ public final class OxbowClient {
 
   /** Sends up to 1,000 writes whose sequences the caller manages, without an outbox. */
   public BatchReply sendBatch(List<WriteBody> bodies, Duration verdictWait) {
-    Request request = createBatchRequest(bodies).withWait(verdictWait);
+    HttpCall<BatchReply> request =
+        HttpCodec.createBatchCall()
+            .withBody(Json.encodeValue(Map.of("writes", bodies)))
+            .withServiceTime(
+                Duration.ofNanos(bodies.size() * Request.SubmitWrites.SERVICE_NANOS_PER_WRITE))
+            .withWait(verdictWait);
     boolean idempotent = bodies.stream().allMatch(body -> body.session() != null);
-    return pool.fetchReply(idempotent ? request : request.withoutRetries(), BatchReply.class);
+    return fetchReply(idempotent ? request : request.withoutRetries());
   }
 
-  /** Returns a write's prediction or verdict, or empty if the node does not hold the write. */
+  /**
+   * Returns a write's prediction or verdict, or empty if the node does not hold the write.
+   *
+   * @param session a server-side session, or a name that this client passed to {@link #openSession}
+   */
   public Optional<WriteReply> getWrite(String session, long sequence, Duration verdictWait) {
-    return findReply(
-        Request.create("GET", "/v1/writes/%s/%s", session, sequence).withWait(verdictWait),
-        WriteReply.class);
+    Request.GetWrite lookup = new Request.GetWrite(resolveSession(session, sequence), sequence);
+    return findReply(HttpCodec.encodeRequest(lookup).withWait(verdictWait));
   }
 
+  /** For a name that this client passed to {@link #openSession}, describes its newest session. */
   public SessionReply getSessionState(String session) {
-    return pool.fetchReply(Request.create("GET", "/v1/sessions/%s", session), SessionReply.class);
+    return fetchReply(new Request.GetSession(resolveSession(session, Long.MAX_VALUE)));
   }
 
   /** Returns a page of the writes whose verdict differs from their prediction. For supervisors. */
   public ExceptionsReply getExceptions(long afterCsn) {
-    return pool.fetchReply(
-        Request.create("GET", "/v1/exceptions").withParameter("after", afterCsn),
-        ExceptionsReply.class);
+    return fetchReply(
+        HttpCall.create(ExceptionsReply.class, "GET", "/v1/exceptions")
+            .withParameter("after", afterCsn));
   }
 
   public WriteReply clearException(long csn, Duration verdictWait) {
-    return pool.fetchReply(
-        Request.create("DELETE", "/v1/exceptions/%s", csn).withWait(verdictWait), WriteReply.class);
+    return fetchReply(
+        HttpCall.create(WriteReply.class, "DELETE", "/v1/exceptions/%s", csn)
+            .withWait(verdictWait));
   }
 
   public StatusReply getStatus() {
-    return pool.fetchReply(Request.create("GET", "/v1/status"), StatusReply.class);
+    return fetchReply(HttpCall.create(StatusReply.class, "GET", "/v1/status"));
   }
 
   /** Runs an operator's command on one commit node. It is never sent twice. */
   public JsonNode runAdminCommand(String command, Map<String, ?> arguments) {
-    return pool.fetchReply(
-        Request.create("POST", "/v1/admin/%s", command).withBody(arguments).withoutRetries(),
-        JsonNode.class);
+    return fetchReply(
+        HttpCall.create(JsonNode.class, "POST", "/v1/admin/%s", command)
+            .withBody(Json.encodeValue(arguments))
+            .withoutRetries());
   }
 
   /**
@@ -150,27 +221,51 @@ public final class OxbowClient {
    * the only disk that held another client's tentative write was lost.
    */
   public void dropReadGuarantees() {
-    pool.getSessionTokens().startGeneration();
-    pool.fetchReply(
-        Request.create("GET", "/v1/status").withParameter("drop_read_guarantees", true),
-        StatusReply.class);
-    pool.getSessionTokens().startGeneration();
+    fetchReply(new Request.DropReadGuarantees());
   }
 
-  static Request createBatchRequest(List<WriteBody> bodies) {
-    return Request.create("POST", "/v1/writes/batch")
-        .withBody(Map.of("writes", bodies))
-        .withServiceTime(Duration.ofMillis(bodies.size() / 10));
+  private static String formatView(View view) {
+    return view.name().toLowerCase(Locale.ROOT);
+  }
+
+  private String resolveSession(String name, long sequence) {
+    synchronized (lock) {
+      Session session = sessions.get(name);
+      return session == null ? name : session.resolveSession(sequence);
+    }
   }
 
   private WriteReply sendBody(Object body, boolean idempotent, Duration verdictWait) {
-    Request request = Request.create("POST", "/v1/writes").withBody(body).withWait(verdictWait);
-    return pool.fetchReply(idempotent ? request : request.withoutRetries(), WriteReply.class);
+    HttpCall<WriteReply> request =
+        HttpCall.create(WriteReply.class, "POST", "/v1/writes")
+            .withBody(Json.encodeValue(body))
+            .withWait(verdictWait);
+    return fetchReply(idempotent ? request : request.withoutRetries());
   }
 
-  private <T> Optional<T> findReply(Request request, Class<T> replyType) {
+  private <T> T fetchReply(Request<T> request) {
+    BlockingQueue<Result<T>> results = new ArrayBlockingQueue<>(1);
+    Cancellable exchange;
+    synchronized (lock) {
+      exchange = pool.sendRequest(request, results::add);
+    }
     try {
-      return Optional.of(pool.fetchReply(request, replyType));
+      Result<T> result = results.take();
+      if (result.failure() != null) {
+        throw OxbowException.fromFailure(result.failure());
+      }
+      return Objects.requireNonNull(result.value());
+    } catch (InterruptedException e) {
+      synchronized (lock) {
+        exchange.cancel();
+      }
+      throw UnavailableException.fromInterrupt();
+    }
+  }
+
+  private <T> Optional<T> findReply(Request<T> request) {
+    try {
+      return Optional.of(fetchReply(request));
     } catch (RefusedException e) {
       if (e.hasCode(ErrorCode.NOT_FOUND)) {
         return Optional.empty();

@@ -2,6 +2,7 @@ package io.oxbow.client;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
+import io.oxbow.client.core.Failure;
 
 /** A node refused the request, which had no effect. */
 public final class RefusedException extends OxbowException {
@@ -10,7 +11,7 @@ public final class RefusedException extends OxbowException {
   private final transient Problem problem;
 
   RefusedException(Problem problem) {
-    super(describeProblem(problem));
+    super(Failure.ofProblem(problem).message());
     this.problem = problem;
   }
 
@@ -20,10 +21,5 @@ public final class RefusedException extends OxbowException {
 
   public boolean hasCode(ErrorCode code) {
     return problem.hasCode(code);
-  }
-
-  static String describeProblem(Problem problem) {
-    String field = problem.field() == null ? "" : " (" + problem.field() + ")";
-    return problem.code() + field + ": " + problem.detail();
   }
 }

@@ -1,47 +1,68 @@
 package io.oxbow.client;
 
+import io.oxbow.api.Problem;
+import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReference;
+import io.oxbow.api.WriteReply;
+import io.oxbow.client.core.BlockedDependencyException;
+import io.oxbow.client.core.Failure;
+import io.oxbow.client.core.NodePool;
+import io.oxbow.client.core.SessionCore;
+import io.oxbow.client.core.SessionObserver;
+import io.oxbow.client.core.StoredWrite;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sequence of writes with a durable outbox. Thread-safe.
  *
  * <p>A submitted write stays in the outbox until its verdict. The session sends it, and sends it
- * again after a failover, a restart or a node's loss of it; it takes effect once. Three daemon
- * threads do that work.
+ * again after a failover, a restart or a node's loss of it; it takes effect once.
  */
 public final class Session implements Closeable {
-  private final WriteWindow window;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final CoreLock lock;
+  private final FileOutbox outbox;
   private final CallbackDispatcher callbacks;
-  private final List<Thread> networkThreads;
 
-  private Session(WriteWindow window, CallbackDispatcher callbacks, List<Thread> networkThreads) {
-    this.window = window;
-    this.callbacks = callbacks;
-    this.networkThreads = networkThreads;
-  }
+  /**
+   * Completes the futures, whose dependent actions must run neither in the core nor after a slow
+   * callback.
+   */
+  private final Executor completions;
 
-  static Session start(
-      String name, Outbox outbox, OxbowClient client, NodePool pool, SessionListener listener) {
-    CallbackDispatcher callbacks = new CallbackDispatcher(listener);
-    WriteWindow window =
-        new WriteWindow(name, outbox, pool.getSessionTokens(), callbacks::queueEvent);
-    startThread("callbacks", name, () -> callbacks.runCallbacks(window));
-    List<Thread> networkThreads =
-        List.of(
-            startThread("sender", name, new WriteSender(window, pool, callbacks)),
-            startThread(
-                "follower", name, new VerdictFollower(name, window, client, pool, callbacks)));
-    return new Session(window, callbacks, networkThreads);
+  private final Map<WriteReference, SubmittedWrite> handles = new LinkedHashMap<>();
+  private final SessionCore core;
+  private boolean isClosed;
+
+  /** The caller holds {@code lock}. */
+  Session(String name, FileOutbox outbox, NodePool pool, CoreLock lock, SessionListener listener)
+      throws IOException {
+    this.lock = lock;
+    this.outbox = outbox;
+    this.completions = CoreLock.createSerialExecutor("oxbow-futures-" + name);
+    this.core = SessionCore.open(name, outbox, pool, RANDOM::nextLong, new Observer());
+    this.callbacks = new CallbackDispatcher(name, listener, lock, core::confirmDelivery);
   }
 
   /**
    * Returns once {@code call} is durable in the outbox. Reads include it after its acknowledgement.
    *
    * @throws UncheckedIOException if the outbox cannot store it; the write was then not submitted
+   * @throws RefusedException if it depends on a blocked write
    */
   public SubmittedWrite submitWrite(ProcedureCall call) {
     return submitWrites(List.of(call)).get(0);
@@ -49,39 +70,161 @@ public final class Session implements Closeable {
 
   /** Submits separate writes with consecutive sequences, with one sync of the outbox. */
   public List<SubmittedWrite> submitWrites(List<ProcedureCall> calls) {
-    try {
-      return window.addCalls(calls);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    List<WriteBody> bodies = new ArrayList<>(calls.size());
+    calls.forEach(call -> bodies.add(call.toBody("", 0, 0)));
+    List<SubmittedWrite> submitted = new ArrayList<>(calls.size());
+    synchronized (lock) {
+      try {
+        for (StoredWrite write : core.submitWrites(bodies)) {
+          SubmittedWrite handle = new SubmittedWrite(write.session(), write.sequence());
+          handles.put(getId(write), handle);
+          submitted.add(handle);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      } catch (BlockedDependencyException e) {
+        throw new RefusedException(e.getProblem());
+      }
+    }
+    return submitted;
+  }
+
+  /** Returns how many writes of the current token's principal are in the outbox. */
+  public int getPendingCount() {
+    synchronized (lock) {
+      return core.getPendingCount();
     }
   }
 
-  /** Returns how many writes are in the outbox. */
-  public int getPendingCount() {
-    return window.getPendingCount();
+  /** Returns the writes in the outbox, including those that wait for another principal's token. */
+  public List<OutboxEntry> listPendingWrites() {
+    List<SessionCore.Entry> entries;
+    synchronized (lock) {
+      entries = core.listPendingWrites();
+    }
+    return entries.stream()
+        .map(
+            entry ->
+                new OutboxEntry(
+                    entry.write().principal(), entry.write().toBody(), entry.blockingProblem()))
+        .collect(Collectors.toList());
   }
 
-  /** Returns whether the listener received the outcome of every write within {@code timeout}. */
+  /**
+   * Stops sending a blocked write, so that the writes behind it proceed. It ends with {@link
+   * SessionListener#onOutcomeUnknown}, and still takes effect if some site holds it.
+   *
+   * @throws IllegalArgumentException if the write has no {@link OutboxEntry#blockingProblem}
+   */
+  public void abandonWrite(long sequence) throws IOException {
+    synchronized (lock) {
+      core.abandonWrite(sequence);
+    }
+  }
+
+  /** Returns whether {@link #getPendingCount} became 0 within {@code timeout}. */
   public boolean awaitVerdicts(Duration timeout) throws InterruptedException {
-    return window.awaitEmpty(timeout.toNanos());
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    synchronized (lock) {
+      while (core.getPendingCount() > 0 && !isClosed && deadlineNanos - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(lock, deadlineNanos - System.nanoTime());
+      }
+      return core.getPendingCount() == 0;
+    }
   }
 
   /** Stops without waiting. Pending writes resume when the outbox is opened again. */
   @Override
   public void close() throws IOException {
-    callbacks.close();
-    networkThreads.forEach(Thread::interrupt);
-    for (SubmittedWrite write : window.close()) {
-      write.completeWithFailure(
-          new UnavailableException(
-              "the session was closed; sequence " + write.getSequence() + " stays in the outbox"));
+    synchronized (lock) {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
+      lock.notifyAll();
+      callbacks.close();
+      for (SubmittedWrite handle : handles.values()) {
+        String message =
+            "the session was closed; sequence " + handle.getSequence() + " stays in the outbox";
+        completions.execute(() -> handle.completeWithFailure(new UnavailableException(message)));
+      }
+      handles.clear();
+      try (outbox) {
+        core.close();
+      }
     }
   }
 
-  private static Thread startThread(String purpose, String session, Runnable task) {
-    Thread thread = new Thread(task, "oxbow-" + purpose + "-" + session);
-    thread.setDaemon(true);
-    thread.start();
-    return thread;
+  String resolveSession(long sequence) {
+    synchronized (lock) {
+      return core.resolveSession(sequence);
+    }
+  }
+
+  private static WriteReference getId(StoredWrite write) {
+    return new WriteReference(write.session(), write.sequence());
+  }
+
+  private void completeHandle(
+      @Nullable SubmittedWrite handle, Consumer<SubmittedWrite> completion) {
+    if (handle != null) {
+      completions.execute(() -> completion.accept(handle));
+    }
+  }
+
+  private final class Observer implements SessionObserver {
+    @Override
+    public void onAcknowledged(StoredWrite write, WriteReply reply) {
+      completeHandle(handles.get(getId(write)), handle -> handle.completeAcknowledgement(reply));
+    }
+
+    @Override
+    public void onPredictionChanged(StoredWrite write, WriteReply prediction) {
+      callbacks.queueNotice(listener -> listener.onPredictionChanged(write.toBody(), prediction));
+    }
+
+    @Override
+    public void onVerdict(StoredWrite write, WriteReply verdict) {
+      queueOutcome(
+          write,
+          listener -> listener.onVerdict(write.toBody(), verdict),
+          handle -> handle.completeVerdict(verdict));
+    }
+
+    @Override
+    public void onRefusal(StoredWrite write, Problem problem) {
+      // A callback may be waiting for this write's acknowledgement.
+      completeHandle(
+          handles.get(getId(write)),
+          handle -> handle.completeWithFailure(new RefusedException(problem)));
+      queueOutcome(write, listener -> listener.onRefusal(write.toBody(), problem), handle -> {});
+    }
+
+    @Override
+    public void onOutcomeUnknown(StoredWrite write, Problem problem) {
+      queueOutcome(
+          write,
+          listener -> listener.onOutcomeUnknown(write.toBody(), problem),
+          handle ->
+              handle.completeWithFailure(new OutcomeUnknownException(write.toBody(), problem)));
+    }
+
+    @Override
+    public void onError(Failure failure) {
+      callbacks.reportError(OxbowException.fromFailure(failure));
+    }
+
+    @Override
+    public void onWritesFinished() {
+      lock.notifyAll();
+    }
+
+    private void queueOutcome(
+        StoredWrite write,
+        Consumer<SessionListener> callback,
+        Consumer<SubmittedWrite> completion) {
+      callbacks.queueOutcome(
+          write, callback, () -> completeHandle(handles.remove(getId(write)), completion));
+    }
   }
 }

@@ -9,16 +9,26 @@ import java.util.concurrent.TimeoutException;
 
 /**
  * A write that is in the outbox. Both futures fail with {@link RefusedException} if it is refused,
- * and with {@link UnavailableException} if the session is closed first. Their dependent actions run
- * on the session's threads, and must not block.
+ * with {@link OutcomeUnknownException} if its outcome is unknown, and with {@link
+ * UnavailableException} if the session is closed first. Their dependent actions run on the
+ * session's threads, and must not block.
  */
 public final class SubmittedWrite {
+  private final String session;
   private final long sequence;
   private final CompletableFuture<WriteReply> acknowledgement = new CompletableFuture<>();
   private final CompletableFuture<WriteReply> verdict = new CompletableFuture<>();
 
-  SubmittedWrite(long sequence) {
+  SubmittedWrite(String session, long sequence) {
+    this.session = session;
     this.sequence = sequence;
+  }
+
+  /**
+   * Returns the server-side session, {@code NAME.RANDOM}, by which other clients find the write.
+   */
+  public String getSession() {
+    return session;
   }
 
   public long getSequence() {
@@ -27,11 +37,11 @@ public final class SubmittedWrite {
 
   /** Completes when the site holds the write durably, with its prediction or verdict. */
   public CompletableFuture<WriteReply> getAcknowledgement() {
-    return acknowledgement.copy();
+    return acknowledgement.thenApply(reply -> reply);
   }
 
   public CompletableFuture<WriteReply> getVerdict() {
-    return verdict.copy();
+    return verdict.thenApply(reply -> reply);
   }
 
   /** After a timeout the write stays in the outbox, so do not submit it again. */
@@ -66,8 +76,13 @@ public final class SubmittedWrite {
       throw e.getCause() instanceof OxbowException failure ? failure : new IllegalStateException(e);
     } catch (TimeoutException e) {
       throw new UnavailableException(
-          "sequence %d has no %s after %d ms; it stays in the outbox"
-              .formatted(sequence, description, timeout.toMillis()));
+          "sequence "
+              + sequence
+              + " has no "
+              + description
+              + " after "
+              + timeout.toMillis()
+              + " ms; it stays in the outbox");
     } catch (InterruptedException e) {
       throw UnavailableException.fromInterrupt();
     }

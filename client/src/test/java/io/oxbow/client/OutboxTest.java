@@ -1,108 +1,241 @@
 package io.oxbow.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.oxbow.api.ApiJson;
+import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReply;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+/**
+ * Runs the client with real files, against a node that is unready or commits every write at once.
+ */
+@Timeout(60)
 class OutboxTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Freight FREIGHT = new Freight("site-001");
+
+  private final List<String> requestBodies = new CopyOnWriteArrayList<>();
+  private final List<String> events = new CopyOnWriteArrayList<>();
+  private volatile String resultJson;
+  private volatile Runnable verdictAction = () -> {};
+  private HttpServer node;
   private Path file;
 
   @BeforeEach
-  void chooseFile(@TempDir Path directory) {
+  void startNode(@TempDir Path directory) throws IOException {
     file = directory.resolve("scanner.outbox");
+    node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/v1/writes/batch", this::answerBatch);
+    node.start();
   }
 
-  @Test
-  void restoresUnfinishedWritesAndTokens() throws IOException {
-    try (Outbox outbox = Outbox.open(file, "s", () -> 7)) {
-      addWrite(outbox, "line\nbreak é");
-      addWrite(outbox, "second");
-      outbox.finishWrites(7, List.of("token"));
-    }
-    try (Outbox outbox = Outbox.open(file, "s", () -> 1)) {
-      assertThat(outbox.getWrites()).extracting(WriteBody::sequence).containsExactly(8L);
-      assertThat(outbox.getNextSequence()).isEqualTo(9);
-      assertThat(outbox.getSessionTokens()).containsExactly("token");
-    }
+  @AfterEach
+  void stopNode() {
+    node.stop(0);
   }
 
   @Test
   void dropsLastLineTornAtAnyByte() throws IOException {
-    long intactBytes;
-    try (Outbox outbox = openOutbox()) {
-      addWrite(outbox, "kept");
-      intactBytes = Files.size(file);
-      addWrite(outbox, "torn");
+    int intactBytes;
+    byte[] content;
+    try (Session session = openSession("ana")) {
+      session.submitWrite(FREIGHT.receiveStock("line\nbreak é", 1));
+      intactBytes = (int) Files.size(file);
+      session.submitWrite(FREIGHT.receiveStock("torn", 1));
+      content = Files.readAllBytes(file);
     }
-    byte[] content = Files.readAllBytes(file);
-    for (int length = (int) intactBytes; length < content.length; length++) {
+    for (int length = intactBytes; length < content.length; length++) {
       Files.write(file, Arrays.copyOf(content, length));
-      try (Outbox outbox = openOutbox()) {
-        assertThat(outbox.getNextSequence()).isEqualTo(2);
-        addWrite(outbox, "new");
-      }
-      try (Outbox outbox = openOutbox()) {
-        assertThat(outbox.getWrites())
-            .extracting(write -> write.args().path("sku").asText())
-            .containsExactly("kept", "new");
+      try (FileOutbox outbox = new FileOutbox(file, null)) {
+        outbox.appendRecord(outbox.readRecords().get(0));
+        assertThat(outbox.readRecords())
+            .extracting(record -> record.writes().get(0).toBody().args().path("sku").asText())
+            .containsExactly("line\nbreak é", "line\nbreak é");
       }
     }
   }
 
   @Test
-  void refusesDamageBeforeLastLine() throws IOException {
-    try (Outbox outbox = openOutbox()) {
-      addWrite(outbox, "first");
-      addWrite(outbox, "second");
+  void refusesDamageBeforeLastLineAndInCompactedFile() throws IOException {
+    try (Session session = openSession("ana")) {
+      session.submitWrite(FREIGHT.receiveStock("first", 1));
     }
+    String appended = Files.readString(file);
+    try (FileOutbox outbox = new FileOutbox(file, null)) {
+      outbox.replaceRecords(outbox.readRecords().subList(0, 1));
+    }
+
     Files.writeString(file, Files.readString(file).replace("first", "fyrst"));
-    assertThatThrownBy(this::openOutbox).hasMessageContaining("damaged at line 3");
+    assertThatThrownBy(() -> openSession("ana")).hasMessageContaining("damaged at line 2");
+    Files.writeString(file, appended.replace("first", "fyrst"));
+    assertThatThrownBy(() -> openSession("ana")).hasMessageContaining("damaged at line 3");
   }
 
   @Test
   void refusesSecondUserOtherSessionAndOtherFile() throws IOException {
-    try (Outbox outbox = openOutbox()) {
-      assertThatThrownBy(this::openOutbox).hasMessageContaining("in use");
-      assertThat(outbox.getNextSequence()).isEqualTo(1);
+    try (Session session = openSession("ana")) {
+      assertThatThrownBy(() -> openSession("ana")).hasMessageContaining("in use");
+      session.submitWrite(FREIGHT.receiveStock("A", 1));
     }
-    assertThatThrownBy(() -> Outbox.open(file, "other", () -> 1))
-        .hasMessageContaining("belongs to session s");
+    assertThatThrownBy(() -> createClient("ana").openSession("other", file, (write, verdict) -> {}))
+        .hasMessageContaining("belongs to session scanner-17");
+
     Files.writeString(file, "notes");
-    assertThatThrownBy(this::openOutbox).hasMessageContaining("not an outbox");
+    assertThatThrownBy(() -> openSession("ana")).hasMessageContaining("not an outbox");
     assertThat(file).hasContent("notes");
   }
 
+  /** The released client wrote it as "ana": one committed write, then four pending ones. */
   @Test
-  void compactionBoundsFileAndKeepsUnfinishedWrites() throws IOException {
-    try (Outbox outbox = openOutbox()) {
-      for (int sequence = 1; sequence <= 100; sequence++) {
-        addWrite(outbox, "x".repeat(20_000));
-        outbox.finishWrites(sequence - 1, List.of());
-        outbox.compactIfSparse();
-        assertThat(Files.size(file)).isLessThan(300_000);
-      }
+  void outboxOfFirstReleaseKeepsItsWritesAndTheirPrincipal() throws Exception {
+    Files.copy(Path.of("src/test/resources/release-0.1.0.outbox"), file);
+    commitWrites();
+    try (Session session = openSession("bob")) {
+      assertThat(session.listPendingWrites())
+          .extracting(entry -> entry.principal() + " " + entry.write().sequence())
+          .containsExactly("ana 2", "ana 3", "ana 4", "ana 5");
     }
-    try (Outbox outbox = openOutbox()) {
-      assertThat(outbox.getWrites()).extracting(WriteBody::sequence).containsExactly(100L);
+    assertThat(Files.readString(file)).startsWith("oxbow-outbox 2\n");
+
+    try (Session session = openSession("ana")) {
+      assertThat(session.awaitVerdicts(TIMEOUT)).isTrue();
+      session.submitWrite(FREIGHT.receiveStock("A", 1)).awaitVerdict(TIMEOUT);
+    }
+
+    assertThat(events)
+        .containsExactly("3 invalid", "2 COMMITTED", "4 COMMITTED", "5 COMMITTED", "6 COMMITTED");
+    assertThat(requestBodies.toString())
+        .contains(
+            "{\"session\":\"scanner-17\",\"sequence\":2,",
+            "{\"weight\":2E+1}",
+            "\"previous\":{\"session\":\"scanner-17\",\"sequence\":5}");
+  }
+
+  @Test
+  void pendingWriteKeepsItsNumbersAcrossRestart() throws Exception {
+    List<BigDecimal> numbers =
+        Stream.of("510", "20.00", "12345678901234567.89").map(BigDecimal::new).toList();
+    try (Session session = openSession("ana")) {
+      session.submitWrite(ProcedureCall.of("put", Map.of("numbers", numbers)));
+    }
+    commitWrites();
+    try (Session session = openSession("ana")) {
+      assertThat(session.awaitVerdicts(TIMEOUT)).isTrue();
+    }
+
+    assertThat(requestBodies)
+        .isNotEmpty()
+        .allMatch(body -> body.contains("[510,20.00,12345678901234567.89]"));
+  }
+
+  @Test
+  void throwingCallbackIsReportedAndRepeatedInOrder() throws Exception {
+    commitWrites();
+    AtomicInteger callCount = new AtomicInteger();
+    verdictAction =
+        () -> {
+          switch (callCount.incrementAndGet()) {
+            case 1 -> throw new IllegalStateException("database is locked");
+            case 2 -> throw new AssertionError("defect");
+            default -> {}
+          }
+        };
+    try (Session session = openSession("ana")) {
+      session.submitWrites(Collections.nCopies(2, FREIGHT.receiveStock("A", 1)));
+      assertThat(session.awaitVerdicts(TIMEOUT)).isTrue();
+    }
+
+    assertThat(events)
+        .containsExactly(
+            "database is locked",
+            "a SessionListener threw java.lang.AssertionError: defect",
+            "1 COMMITTED",
+            "2 COMMITTED");
+  }
+
+  @Test
+  void expiredVerdictIsNoRefusal() throws Exception {
+    resultJson = "{\"error\":{\"status\":410,\"code\":\"expired\",\"detail\":\"past retention\"}}";
+    try (Session session = openSession("ana")) {
+      SubmittedWrite write = session.submitWrite(FREIGHT.receiveStock("A", 1));
+      assertThatThrownBy(() -> write.awaitVerdict(TIMEOUT))
+          .isInstanceOf(OutcomeUnknownException.class);
+    }
+
+    assertThat(events).containsExactly("the outcome of sequence 1 is unknown: past retention");
+  }
+
+  private void commitWrites() {
+    resultJson = "{\"status\":\"committed\",\"outcome\":\"applied\"}";
+  }
+
+  private void answerBatch(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      requestBodies.add(body);
+      String result = resultJson;
+      int writeCount = ApiJson.MAPPER.readTree(body).path("writes").size();
+      exchange.sendResponseHeaders(result == null ? 503 : 200, 0);
+      exchange
+          .getResponseBody()
+          .write(("{\"results\":" + Collections.nCopies(writeCount, result) + "}").getBytes(UTF_8));
     }
   }
 
-  private Outbox openOutbox() throws IOException {
-    return Outbox.open(file, "s", () -> 1);
+  private OxbowClient createClient(String principal) {
+    String claims =
+        Base64.getUrlEncoder().encodeToString(("{\"sub\":\"" + principal + "\"}").getBytes(UTF_8));
+    URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+    return new OxbowClient(new ClientOptions(List.of(url), "header." + claims + ".signature"));
   }
 
-  private static void addWrite(Outbox outbox, String sku) throws IOException {
-    WriteBody body = new Freight("p").receiveStock(sku, 1).toBody("s", outbox.getNextSequence(), 0);
-    outbox.addWrites(List.of(body), Map.of(), List.of());
+  private Session openSession(String principal) throws IOException {
+    return createClient(principal)
+        .openSession(
+            "scanner-17",
+            file,
+            new SessionListener() {
+              @Override
+              public void onVerdict(WriteBody write, WriteReply verdict) {
+                verdictAction.run();
+                events.add(write.sequence() + " " + verdict.status());
+              }
+
+              @Override
+              public void onRefusal(WriteBody write, Problem problem) {
+                events.add(write.sequence() + " " + problem.code());
+              }
+
+              @Override
+              public void onError(RuntimeException failure) {
+                events.add(failure.getMessage());
+              }
+            });
   }
 }

@@ -28,7 +28,7 @@ class ArchitectureTest {
           List.of("cli"));
 
   private static final String[] PROTOCOL_PACKAGES =
-      toPackages(List.of("site", "commit", "consensus", "replication", "replay", "service"));
+      toPackages(List.of("site", "commit", "consensus", "replication", "replay", "service", "client.core"));
 
   private static final Pattern THREADS =
       Pattern.compile(
@@ -117,7 +117,7 @@ class ArchitectureTest {
   }
 
   @Test
-  void clientNeedsOnlyApiAndJackson() {
+  void clientNeedsOnlyApiJacksonAndOkHttp() {
     classes()
         .that()
         .resideInAnyPackage(toPackages(List.of("client", "api")))
@@ -129,7 +129,7 @@ class ArchitectureTest {
             "java..",
             "javax..",
             "com.fasterxml.jackson..",
-            "org.jspecify..",
+            "okhttp3..", "okio..", "org.jspecify..",
             "")
         .check(CLASSES);
   }

@@ -20,6 +20,7 @@ import io.oxbow.client.View;
 import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.LocalCluster;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,6 +151,47 @@ class JavaClientTest implements SessionListener {
         .isEqualTo(
             LongStream.rangeClosed(1, 2500).mapToObj(index -> index + " COMMITTED").toList());
     assertThat(readAvailable(restarted, View.COMMITTED)).isEqualTo(2500);
+  }
+
+  @Test
+  void restoredOutboxLosesNoWriteAndFindsEarlierOnes() throws Exception {
+    Path backup = directory.resolve(name + ".backup");
+    try (Session session = openSession()) {
+      session.submitWrite(
+          FREIGHT.receiveStock(name, 1).withArgument("quantity", new BigDecimal("510")));
+      assertThat(session.awaitVerdicts(TIMEOUT)).isTrue();
+      Files.copy(directory.resolve(name), backup);
+      session.submitWrite(FREIGHT.receiveStock(name, 1)).awaitVerdict(TIMEOUT);
+    }
+    try (Session session = client.openSession(name, backup, this)) {
+      session.submitWrite(FREIGHT.receiveStock(name, 1));
+      session.submitWrite(FREIGHT.receiveStock(name, 1).withDependency(1)).awaitVerdict(TIMEOUT);
+    }
+
+    assertThat(readAvailable(client, View.LATEST)).isEqualTo(513);
+    assertThat(client.getWrite(name, 1, Duration.ZERO)).get().matches(WriteReply::hasVerdict);
+    assertThat(client.getSessionState(name).nextSequence()).isEqualTo(4);
+  }
+
+  @Test
+  void outboxOpenedByAnotherPrincipalRunsEachWriteOnce() throws Exception {
+    cluster.cut(SITE);
+    try (Session session = openSession()) {
+      session.submitWrite(FREIGHT.receiveStock(name, 5)).awaitAcknowledgement(TIMEOUT);
+    }
+    OxbowClient otherClient =
+        new OxbowClient(cluster.createClientOptions(SITE, cluster.issueToken("bob", SITE)));
+    try (Session session = otherClient.openSession(name, directory.resolve(name), this)) {
+      session.submitWrite(FREIGHT.receiveStock(name, 1)).awaitAcknowledgement(TIMEOUT);
+      cluster.heal(SITE);
+      assertThat(session.awaitVerdicts(TIMEOUT)).isTrue();
+      assertThat(session.listPendingWrites()).hasSize(1);
+    }
+    try (Session session = openSession()) {
+      assertThat(session.awaitVerdicts(TIMEOUT)).isTrue();
+    }
+
+    assertThat(readAvailable(client, View.LATEST)).isEqualTo(6);
   }
 
   @Test

@@ -5,7 +5,8 @@ import io.oxbow.bench.http.HedgedRequest.Attempt;
 import io.oxbow.bench.http.HttpEndpoint;
 import io.oxbow.bench.http.HttpReply;
 import io.oxbow.bench.measure.LoadCounter;
-import io.oxbow.client.FailoverTimeout;
+import io.oxbow.client.core.FailoverTimeout;
+import io.oxbow.client.core.NodePool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,7 +19,7 @@ final class SessionRoute {
   private final SiteContext site;
   private final Runnable onNodeChange;
   private final FailoverTimeout failoverTimeout =
-      new FailoverTimeout(FailoverTimeout.DEFAULT_MINIMUM);
+      new FailoverTimeout(NodePool.DEFAULT_FAILOVER_TIMEOUT);
   private List<String> tokens = List.of();
   private int nodeIndex;
   private long coveredCsn;

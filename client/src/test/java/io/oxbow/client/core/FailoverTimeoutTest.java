@@ -1,4 +1,4 @@
-package io.oxbow.client;
+package io.oxbow.client.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

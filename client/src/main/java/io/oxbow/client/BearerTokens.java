@@ -1,0 +1,42 @@
+package io.oxbow.client;
+
+import io.oxbow.api.ApiJson;
+import io.oxbow.client.core.Credential;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the principal of the application's current token. Guarded by the {@link CoreLock}. */
+final class BearerTokens implements Supplier<Credential> {
+  private final Supplier<String> tokens;
+  private Credential latest = new Credential(null, "");
+
+  BearerTokens(Supplier<String> tokens) {
+    this.tokens = tokens;
+  }
+
+  @Override
+  public Credential get() {
+    String token = tokens.get().trim();
+    if (!token.equals(latest.bearerToken())) {
+      // The HTTP client's own error could print the token.
+      if (!token.chars().allMatch(character -> character > ' ' && character < 0x7f)) {
+        throw new IllegalArgumentException("the bearer token must be one line of printable ASCII");
+      }
+      latest = new Credential(findSubject(token), token);
+    }
+    return latest;
+  }
+
+  private static @Nullable String findSubject(String token) {
+    String[] parts = token.split("\\.", -1);
+    try {
+      return parts.length == 3
+          ? ApiJson.MAPPER.readTree(Base64.getUrlDecoder().decode(parts[1])).path("sub").textValue()
+          : null;
+    } catch (IOException | IllegalArgumentException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.oxbow.client.core;
+
+import static io.oxbow.client.core.ScriptedDevice.createCall;
+import static io.oxbow.client.core.ScriptedSite.createProblem;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Problem;
+import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReply;
+import io.oxbow.client.http.HttpCall;
+import io.oxbow.client.http.HttpCodec;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class DeliveryTest {
+  private static final long NANOS_PER_BYTE_AT_256_KBIT = 31_250;
+
+  private final ScriptedSite site = new ScriptedSite();
+  private final ScriptedDevice device = new ScriptedDevice(site, 1);
+
+  DeliveryTest() throws IOException {}
+
+  @Test
+  void unauthorizedAtOneNodeFailsOver() throws IOException {
+    site.requestRefusals =
+        (node, request) -> node == 0 ? createProblem(ErrorCode.UNAUTHORIZED, null) : null;
+    device.submitWrite("receive");
+    site.commitLog();
+
+    assertThat(device.events).containsExactly("1 COMMITTED");
+    assertThat(device.errors).isEmpty();
+  }
+
+  @Test
+  void unauthorizedAtAllNodesKeepsWrite() throws IOException {
+    site.requestRefusals = (node, request) -> createProblem(ErrorCode.UNAUTHORIZED, null);
+    device.submitWrite("receive");
+    assertThat(device.errors).containsExactly("unauthorized");
+
+    site.requestRefusals = (node, request) -> null;
+    site.runMillis(100);
+
+    assertThat(site.log).hasSize(1);
+  }
+
+  @Test
+  void fullDiskKeepsWrite() throws IOException {
+    site.writeRefusals = write -> createProblem(ErrorCode.DISK_FULL, null);
+    device.submitWrite("receive");
+    site.writeRefusals = write -> null;
+    site.runMillis(100);
+
+    assertThat(device.errors).containsExactly("disk_full");
+    assertThat(site.log).hasSize(1);
+  }
+
+  @Test
+  void proxyLimitSplitsBatchAndRefusesOnlyOversizedWrite() throws IOException {
+    Problem proxyRefusal =
+        HttpCodec.decodeResponse(
+                Object.class,
+                413,
+                Map.of("Content-Type", "text/html")::get,
+                "<html>".getBytes(UTF_8))
+            .problem();
+    site.requestRefusals =
+        (node, request) ->
+            HttpCodec.encodeRequest(request).body().length > 2000 ? proxyRefusal : null;
+    List<WriteBody> calls = new ArrayList<>(Collections.nCopies(100, createCall("receive")));
+    calls.set(49, createCall("x".repeat(3000)));
+    device.core.submitWrites(calls);
+    site.runMillis(1000);
+
+    assertThat(device.events).containsExactly("50 refused too_large");
+    assertThat(site.log).hasSize(99);
+  }
+
+  @Test
+  void slowLinkCarriesEachWriteOnce() throws IOException {
+    site.nanosPerByte = NANOS_PER_BYTE_AT_256_KBIT;
+    device.core.submitWrites(Collections.nCopies(1000, createCall("receive")));
+    site.runMillis(10_000);
+
+    assertThat(site.log).hasSize(1000);
+    assertThat(site.sentWriteCount).isEqualTo(1000);
+  }
+
+  @Test
+  void batchThatTimesOutShrinks() throws IOException {
+    site.nanosPerByte = 32 * NANOS_PER_BYTE_AT_256_KBIT;
+    device.core.submitWrites(Collections.nCopies(200, createCall("receive")));
+    site.runMillis(600_000);
+
+    assertThat(device.errors).isNotEmpty();
+    assertThat(site.log).hasSize(200);
+  }
+
+  @Test
+  void attemptThatTransfersBytesIsNeitherHedgedNorAborted() throws IOException {
+    site.nanosPerByte = NANOS_PER_BYTE_AT_256_KBIT;
+    site.reportsProgress = true;
+    device.submitWrite("x".repeat(2 << 20));
+    site.runMillis(70_000);
+
+    assertThat(site.log).hasSize(1);
+    assertThat(site.sentWriteCount).isEqualTo(1);
+  }
+
+  @Test
+  void lostWritesAreResentWithAndWithoutNewWrite() throws IOException {
+    device.submitWrite("receive");
+    site.log.clear();
+    device.submitWrite("receive");
+    site.runMillis(100);
+    assertThat(site.log).hasSize(2);
+
+    site.log.values().removeIf(write -> write.sequence() == 2);
+    site.runMillis(5000);
+
+    assertThat(site.log).hasSize(2);
+  }
+
+  @Test
+  void changedPredictionIsReportedOnceAndMissedOneIsFetched() throws IOException {
+    StoredWrite write = device.submitWrite("receive");
+    WriteReply conflict =
+        new WriteReply(
+            write.session(),
+            1,
+            WriteReply.Status.TENTATIVE,
+            null,
+            null,
+            WriteReply.Outcome.CONFLICT,
+            null,
+            null);
+    site.changePrediction(conflict);
+    site.changePrediction(conflict);
+    site.runMillis(5000);
+
+    assertThat(device.events).containsExactly("1 predicted CONFLICT", "1 predicted APPLIED");
+  }
+
+  @Test
+  void forkedTokenFailsOneReadAndThenRecovers() {
+    site.isTokenForked = true;
+    List<Boolean> failures = new ArrayList<>();
+    for (int index = 0; index < 2; index++) {
+      device.pool.sendRequest(
+          HttpCall.create(Object.class, "GET", "/v1/records/p/k"),
+          result -> failures.add(result.hasCode(ErrorCode.HISTORY_FORKED)));
+      site.runMillis(10);
+    }
+
+    assertThat(failures).containsExactly(true, false);
+  }
+}

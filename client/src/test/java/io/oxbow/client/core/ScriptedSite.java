@@ -1,0 +1,245 @@
+package io.oxbow.client.core;
+
+import io.oxbow.api.BatchReply;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Problem;
+import io.oxbow.api.Protocol;
+import io.oxbow.api.SessionReply;
+import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReference;
+import io.oxbow.api.WriteReply;
+import io.oxbow.client.http.HttpCodec;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Three nodes that share one log, behind one link, in virtual time. Tests script their answers. */
+final class ScriptedSite implements Transport, Scheduler {
+  private static final long LATENCY_NANOS = 1_000_000;
+
+  private record Task(long nanos, long order, Runnable action) {}
+
+  private record Subscription(String session, StreamHandler handler) {}
+
+  /** Accepted writes by principal, session and sequence. */
+  final Map<List<Object>, WriteBody> log = new LinkedHashMap<>();
+
+  final Set<Integer> pausedNodes = new HashSet<>();
+  BiFunction<Integer, Request<?>, Problem> requestRefusals = (node, request) -> null;
+  Function<WriteBody, Problem> writeRefusals = write -> null;
+  boolean isReachable = true;
+  boolean hasExpiredVerdicts;
+  boolean isTokenForked;
+  boolean reportsProgress;
+  long nanosPerByte;
+  long sentWriteCount;
+
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(Comparator.comparingLong(Task::nanos).thenComparingLong(Task::order));
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final Set<List<Object>> committedIds = new HashSet<>();
+  private long nowNanos;
+  private long taskCount;
+  private long linkFreeNanos;
+
+  static Problem createProblem(ErrorCode code, String field) {
+    return new Problem(code.getHttpStatus(), code.getCode(), "", field, code.isRetrySafe(), null);
+  }
+
+  void runMillis(long millis) {
+    long endNanos = nowNanos + millis * 1_000_000;
+    while (!tasks.isEmpty() && tasks.peek().nanos() <= endNanos) {
+      nowNanos = tasks.peek().nanos();
+      tasks.remove().action().run();
+    }
+    nowNanos = endNanos;
+  }
+
+  void commitLog() {
+    commitWrites(log);
+  }
+
+  void commitWrites(Map<List<Object>, WriteBody> writes) {
+    writes.forEach(
+        (id, write) -> {
+          committedIds.add(id);
+          for (Subscription subscription : List.copyOf(subscriptions)) {
+            if (subscription.session().equals(write.session()) && !hasExpiredVerdicts) {
+              subscription.handler().onVerdicts(List.of(lookUpWrite(id).write()), "token");
+            }
+          }
+        });
+  }
+
+  void changePrediction(WriteReply prediction) {
+    subscriptions.forEach(subscription -> subscription.handler().onPrediction(prediction));
+  }
+
+  @Override
+  public long getNanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public Cancellable scheduleTask(long delayNanos, Runnable action) {
+    Task task = new Task(nowNanos + delayNanos, taskCount++, action);
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T> Attempt sendRequest(
+      int nodeIndex,
+      Request<T> request,
+      Credential credential,
+      List<String> sessionTokens,
+      Consumer<Response<T>> onResponse) {
+    if (request instanceof Request.SubmitWrites submit) {
+      sentWriteCount += submit.writes().size();
+    }
+    linkFreeNanos =
+        Math.max(nowNanos, linkFreeNanos)
+            + nanosPerByte * HttpCodec.encodeRequest(request).body().length;
+    if (pausedNodes.contains(nodeIndex)) {
+      return () -> {};
+    }
+    Cancellable delivery =
+        scheduleTask(
+            linkFreeNanos - nowNanos + LATENCY_NANOS,
+            () ->
+                onResponse.accept(
+                    (Response<T>) answerRequest(nodeIndex, request, credential.principal())));
+    return new Attempt() {
+      @Override
+      public void cancel() {
+        delivery.cancel();
+      }
+
+      @Override
+      public long getIdleNanos() {
+        return reportsProgress ? Math.max(0, nowNanos - linkFreeNanos) : Long.MAX_VALUE;
+      }
+    };
+  }
+
+  @Override
+  public Cancellable openStream(
+      int nodeIndex,
+      String session,
+      long afterSequence,
+      Credential credential,
+      List<String> sessionTokens,
+      StreamHandler handler) {
+    Subscription subscription = new Subscription(session, handler);
+    subscriptions.add(subscription);
+    return () -> subscriptions.remove(subscription);
+  }
+
+  private Response<?> answerRequest(int nodeIndex, Request<?> request, String principal) {
+    if (!isReachable) {
+      return Response.ofFailure(Response.Kind.NOT_SENT, "cannot connect");
+    }
+    Problem problem = requestRefusals.apply(nodeIndex, request);
+    if (problem != null) {
+      return Response.ofProblem(problem, null);
+    }
+    if (request instanceof Request.SubmitWrites submit) {
+      List<BatchReply.Result> results = new ArrayList<>();
+      for (OutgoingWrite write : submit.writes()) {
+        results.add(
+            results.isEmpty() || results.get(results.size() - 1).error() == null
+                ? acceptWrite(principal, write.toBody())
+                : refuseWrite(ErrorCode.PREDECESSOR_REFUSED));
+      }
+      return Response.ofValue(new BatchReply(results), "token");
+    }
+    if (request instanceof Request.GetWrite lookup) {
+      BatchReply.Result result =
+          lookUpWrite(List.of(principal, lookup.session(), lookup.sequence()));
+      return result.error() == null
+          ? Response.ofValue(result.write(), "token")
+          : Response.ofProblem(result.error(), null);
+    }
+    if (request instanceof Request.GetSession lookup) {
+      List<WriteReply> pending =
+          log.keySet().stream()
+              .filter(id -> id.get(1).equals(lookup.session()) && !committedIds.contains(id))
+              .map(id -> lookUpWrite(id).write())
+              .toList();
+      return Response.ofValue(
+          new SessionReply(lookup.session(), 0, 0, pending.size(), pending), "token");
+    }
+    if (request instanceof Request.DropReadGuarantees) {
+      isTokenForked = false;
+    }
+    return isTokenForked
+        ? Response.ofProblem(
+            createProblem(ErrorCode.HISTORY_FORKED, Protocol.SESSION_TOKEN_HEADER), null)
+        : Response.ofValue("ready", "token");
+  }
+
+  private BatchReply.Result acceptWrite(String principal, WriteBody write) {
+    List<Object> id = List.of(principal, write.session(), write.sequence());
+    if (!log.containsKey(id)) {
+      if (!hasPredecessor(principal, write)) {
+        return refuseWrite(ErrorCode.SEQUENCE_GAP);
+      }
+      Problem problem = writeRefusals.apply(write);
+      if (problem != null) {
+        return new BatchReply.Result(null, problem);
+      }
+      log.put(id, write);
+    } else if (!log.get(id).procedure().equals(write.procedure())) {
+      return refuseWrite(ErrorCode.SEQUENCE_REUSED);
+    }
+    return lookUpWrite(id);
+  }
+
+  private boolean hasPredecessor(String principal, WriteBody write) {
+    WriteReference previous = write.previous();
+    if (previous == null) {
+      return write.first() != null
+          || log.containsKey(List.of(principal, write.session(), write.sequence() - 1));
+    }
+    return Objects.requireNonNullElse(write.acknowledgedSequence(), 0L) >= previous.sequence()
+        || log.containsKey(
+            List.of(
+                principal,
+                Objects.requireNonNullElse(previous.session(), write.session()),
+                previous.sequence()));
+  }
+
+  private BatchReply.Result lookUpWrite(List<Object> id) {
+    boolean isCommitted = committedIds.contains(id);
+    if (isCommitted ? hasExpiredVerdicts : !log.containsKey(id)) {
+      return refuseWrite(isCommitted ? ErrorCode.EXPIRED : ErrorCode.NOT_FOUND);
+    }
+    WriteReply.Status status =
+        isCommitted ? WriteReply.Status.COMMITTED : WriteReply.Status.TENTATIVE;
+    return new BatchReply.Result(
+        new WriteReply(
+            (String) id.get(1),
+            (Long) id.get(2),
+            status,
+            null,
+            null,
+            WriteReply.Outcome.APPLIED,
+            null,
+            null),
+        null);
+  }
+
+  private static BatchReply.Result refuseWrite(ErrorCode code) {
+    return new BatchReply.Result(null, createProblem(code, null));
+  }
+}

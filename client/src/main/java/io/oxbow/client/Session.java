@@ -77,7 +77,7 @@ public final class Session implements Closeable {
       try {
         for (StoredWrite write : core.submitWrites(bodies)) {
           SubmittedWrite handle = new SubmittedWrite(write.session(), write.sequence());
-          handles.put(getId(write), handle);
+          handles.put(write.toReference(), handle);
           submitted.add(handle);
         }
       } catch (IOException e) {
@@ -161,10 +161,6 @@ public final class Session implements Closeable {
     }
   }
 
-  private static WriteReference getId(StoredWrite write) {
-    return new WriteReference(write.session(), write.sequence());
-  }
-
   private void completeHandle(
       @Nullable SubmittedWrite handle, Consumer<SubmittedWrite> completion) {
     if (handle != null) {
@@ -175,7 +171,8 @@ public final class Session implements Closeable {
   private final class Observer implements SessionObserver {
     @Override
     public void onAcknowledged(StoredWrite write, WriteReply reply) {
-      completeHandle(handles.get(getId(write)), handle -> handle.completeAcknowledgement(reply));
+      completeHandle(
+          handles.get(write.toReference()), handle -> handle.completeAcknowledgement(reply));
     }
 
     @Override
@@ -195,7 +192,7 @@ public final class Session implements Closeable {
     public void onRefusal(StoredWrite write, Problem problem) {
       // A callback may be waiting for this write's acknowledgement.
       completeHandle(
-          handles.get(getId(write)),
+          handles.get(write.toReference()),
           handle -> handle.completeWithFailure(new RefusedException(problem)));
       queueOutcome(write, listener -> listener.onRefusal(write.toBody(), problem), handle -> {});
     }
@@ -224,7 +221,7 @@ public final class Session implements Closeable {
         Consumer<SessionListener> callback,
         Consumer<SubmittedWrite> completion) {
       callbacks.queueOutcome(
-          write, callback, () -> completeHandle(handles.remove(getId(write)), completion));
+          write, callback, () -> completeHandle(handles.remove(write.toReference()), completion));
     }
   }
 }

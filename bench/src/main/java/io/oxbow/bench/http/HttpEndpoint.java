@@ -22,7 +22,10 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
+import io.oxbow.client.core.Cancellable;
+import io.oxbow.client.http.EventStreamParser;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -39,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpEndpoint {
   private static final AsciiString SESSION_TOKEN = AsciiString.cached("oxbow-session-token");
-  private static final HttpReply TIMED_OUT = HttpReply.createFailure("the request timed out");
+  private static final HttpReply TIMED_OUT = HttpReply.createFailure("the request timed out", true);
   private static final int LATE_RESPONSE_SECONDS = 10;
   private static final int MAX_HEADER_BYTES = 64 << 10;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
@@ -64,30 +67,31 @@ public final class HttpEndpoint {
     this.failureHandler = failureHandler;
   }
 
-  /** Sends a POST, or a GET if {@code body} is null. Calls {@code onReply} exactly once. */
-  public void sendRequest(
+  /** Sends a POST, or a GET if {@code body} is null, without a timeout. */
+  public Cancellable startRequest(
       String path,
       byte @Nullable [] body,
       List<String> sessionTokens,
-      long timeoutMillis,
       Consumer<HttpReply> onReply) {
-    Connection connection = idleConnections.isEmpty() ? new Connection() : idleConnections.pop();
-    connection.onReply = onReply;
+    return takeConnection().writeRequest(createRequest(path, body, sessionTokens), onReply);
+  }
+
+  /** Sends a GET without session tokens. Calls {@code onReply} exactly once. */
+  public void sendRequest(String path, long timeoutMillis, Consumer<HttpReply> onReply) {
+    Connection connection = takeConnection();
+
     connection.timeout =
         bootstrap
             .config()
             .group()
             .schedule(connection::abandonRequest, timeoutMillis, TimeUnit.MILLISECONDS);
-    connection.writeRequest(createRequest(path, body, sessionTokens));
+    connection.writeRequest(createRequest(path, null, List.of()), onReply);
   }
 
   /** Sends a GET and waits for its reply. Unlike the other methods, it is for other threads. */
   public HttpReply fetchPath(String path, long timeoutMillis) {
     CompletableFuture<HttpReply> reply = new CompletableFuture<>();
-    bootstrap
-        .config()
-        .group()
-        .execute(() -> sendRequest(path, null, List.of(), timeoutMillis, reply::complete));
+    bootstrap.config().group().execute(() -> sendRequest(path, timeoutMillis, reply::complete));
     // The second timeout covers a loop that shuts down with the request in progress.
     return reply
         .completeOnTimeout(TIMED_OUT, 2 * timeoutMillis + 1_000, TimeUnit.MILLISECONDS)
@@ -103,21 +107,21 @@ public final class HttpEndpoint {
    * Opens a stream of server-sent events, and returns the action that closes it silently. {@code
    * onEnd} runs if it ends for any other reason.
    */
-  public Runnable openStream(
+  public Cancellable openStream(
       String path,
       List<String> sessionTokens,
       EventStreamParser parser,
       Consumer<HttpReply> onEnd) {
     Connection connection = new Connection();
-    connection.onReply = onEnd;
+
     connection.streamParser = parser;
     FullHttpRequest request = createRequest(path, null, sessionTokens);
     request.headers().set(HttpHeaderNames.ACCEPT, HttpHeaderValues.TEXT_EVENT_STREAM);
-    connection.writeRequest(request);
-    return () -> {
-      connection.onReply = null;
-      connection.abort("the stream was closed");
-    };
+    return connection.writeRequest(request, onEnd);
+  }
+
+  private Connection takeConnection() {
+    return idleConnections.isEmpty() ? new Connection() : idleConnections.pop();
   }
 
   private FullHttpRequest createRequest(
@@ -151,7 +155,8 @@ public final class HttpEndpoint {
     private @Nullable HttpResponse response;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
-    void writeRequest(FullHttpRequest request) {
+    Cancellable writeRequest(FullHttpRequest request, Consumer<HttpReply> callback) {
+      onReply = callback;
       if (connect == null) {
         connect = bootstrap.clone().handler(createInitializer()).connect();
       }
@@ -165,6 +170,12 @@ public final class HttpEndpoint {
               bootstrap.config().group().execute(() -> abort(String.valueOf(result.cause())));
             }
           });
+      return () -> {
+        if (callback.equals(onReply)) {
+          onReply = null;
+          abort("the request was cancelled");
+        }
+      };
     }
 
     /**
@@ -186,7 +197,7 @@ public final class HttpEndpoint {
       if (connect != null && connect.channel().isRegistered()) {
         var _ = connect.channel().close();
       }
-      deliverReply(HttpReply.createFailure(failure));
+      deliverReply(HttpReply.createFailure(failure, connect != null && connect.isSuccess()));
     }
 
     @Override
@@ -197,7 +208,7 @@ public final class HttpEndpoint {
       }
       try {
         readMessage(message);
-      } catch (RuntimeException exception) {
+      } catch (IOException | RuntimeException exception) {
         failureHandler.accept(exception);
       }
     }
@@ -212,7 +223,7 @@ public final class HttpEndpoint {
       abort(cause.toString());
     }
 
-    private void readMessage(HttpObject message) {
+    private void readMessage(HttpObject message) throws IOException {
       if (message instanceof HttpResponse head) {
         response = head;
       }
@@ -223,14 +234,12 @@ public final class HttpEndpoint {
       content.content().readBytes(bytes);
       int status = response.status().code();
       if (streamParser != null && status == 200) {
-        streamParser.parseChunk(bytes);
+        streamParser.parseChunk(bytes, bytes.length);
       } else {
         body.writeBytes(bytes);
       }
       if (content instanceof LastHttpContent) {
-        HttpReply reply =
-            new HttpReply(
-                status, response.headers().get(SESSION_TOKEN, ""), body.toByteArray(), "");
+        HttpReply reply = new HttpReply(status, response.headers(), body.toByteArray(), "", true);
         body.reset();
         boolean isReusable = streamParser == null && HttpUtil.isKeepAlive(response);
         if (isReusable) {

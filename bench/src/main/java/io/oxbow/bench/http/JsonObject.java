@@ -24,14 +24,6 @@ public record JsonObject(Map<String, Object> fields) {
     }
   }
 
-  public byte[] toBytes() {
-    try {
-      return MAPPER.writeValueAsBytes(fields);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-  }
-
   public boolean hasField(String name) {
     return fields.get(name) != null;
   }

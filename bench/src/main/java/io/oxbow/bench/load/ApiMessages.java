@@ -1,5 +1,14 @@
 package io.oxbow.bench.load;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.POJONode;
+import io.oxbow.api.ApiJson;
+import io.oxbow.api.BatchReply;
+import io.oxbow.api.Reason;
+import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReply;
 import io.oxbow.bench.http.HttpReply;
 import io.oxbow.bench.http.JsonObject;
 import io.oxbow.bench.workload.WorkloadWrite;
@@ -7,101 +16,67 @@ import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.Outcome;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import io.oxbow.client.core.Response;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Converts between the HTTP API's JSON, the workload's writes and the history's events. */
+/** Converts between the HTTP API's messages, the workload's writes and the history's events. */
 final class ApiMessages {
+  private static final ObjectReader MAP_READER =
+      ApiJson.MAPPER.readerFor(Map.class).with(DeserializationFeature.USE_LONG_FOR_INTS);
+
   private ApiMessages() {}
 
-  static String getWritePath(int writeCount) {
-    return writeCount == 1 ? "/v1/writes" : "/v1/writes/batch";
-  }
-
-  static String getVerdictsPath(String session, long afterSequence) {
-    return "/v1/sessions/" + session + "/verdicts?after=" + afterSequence;
-  }
-
-  /** Returns the body for {@link #getWritePath}. */
-  static byte[] encodeWrites(
-      List<WorkloadWrite> writes, ToLongFunction<WorkloadWrite> verdictSequences) {
-    List<Map<String, Object>> bodies = new ArrayList<>(writes.size());
-    for (WorkloadWrite write : writes) {
-      Map<String, Object> body = new LinkedHashMap<>();
-      body.put("session", write.session());
-      body.put("sequence", write.sequence());
-      body.put("procedure", write.operation().procedure());
-      body.put("args", write.operation().arguments());
-      if (write.requiredSequence() > 0) {
-        body.put("requires", getRequires(write));
-      }
-      long verdictSequence = Math.min(verdictSequences.applyAsLong(write), write.sequence() - 1);
-      if (verdictSequence > 0) {
-        body.put("acknowledged_sequence", verdictSequence);
-      }
-      bodies.add(body);
-    }
-    return new JsonObject(bodies.size() == 1 ? bodies.getFirst() : Map.of("writes", bodies))
-        .toBytes();
-  }
-
-  /**
-   * Returns each write's status, or an object with an {@code error}, which is empty for silence.
-   */
-  static List<JsonObject> decodeResults(HttpReply reply, int writeCount) {
-    JsonObject body = reply.parseBody();
-    if (!reply.isSuccess()) {
-      return Collections.nCopies(writeCount, new JsonObject(Map.of("error", body.fields())));
-    }
-    List<JsonObject> results = writeCount == 1 ? List.of(body) : body.getObjects("results");
-    if (results.size() != writeCount) {
-      throw new LoadException(writeCount + " writes got " + results.size() + " results");
-    }
-    return results;
-  }
-
-  static HistoryEvent.Write toEvent(WorkloadWrite write) {
-    return new HistoryEvent.Write(
-        write.session(),
+  static WriteBody toBody(WorkloadWrite write, String session, long acknowledgedSequence) {
+    return new WriteBody(
+        session,
         write.sequence(),
-        write.operation(),
-        getRequires(write),
-        write.isExclusive());
+        write.operation().procedure(),
+        new POJONode(write.operation().arguments()),
+        write.requiredSequence() > 0 ? getRequires(write) : null,
+        null,
+        null,
+        acknowledgedSequence > 0 ? acknowledgedSequence : null,
+        null);
   }
 
-  static boolean isVerdict(JsonObject status) {
-    return status.getText("status").equals("committed")
-        || status.getText("status").equals("rejected");
+  /** Returns each write's result, or only the first one's if the whole request was refused. */
+  static List<BatchReply.Result> decodeResults(HttpReply reply, int writeCount) {
+    if (writeCount == 1 || !reply.isSuccess()) {
+      Response<WriteReply> response = reply.toResponse(WriteReply.class);
+      return List.of(new BatchReply.Result(response.value(), response.problem()));
+    }
+    return Objects.requireNonNull(reply.toResponse(BatchReply.class).value()).results();
   }
 
-  static Verdict toVerdict(JsonObject status, boolean isRetryResponse) {
-    boolean isCommitted = status.getText("status").equals("committed");
-    Map<String, Object> detail = status.getObject(isCommitted ? "result" : "reason").fields();
-    if (!isCommitted && !detail.isEmpty()) {
-      detail.remove("message");
+  static HistoryEvent.Write toEvent(WorkloadWrite write, String session) {
+    return new HistoryEvent.Write(
+        session, write.sequence(), write.operation(), getRequires(write), write.isExclusive());
+  }
+
+  static Verdict toVerdict(WriteReply reply, boolean isRetryResponse) {
+    boolean isCommitted = reply.status() == WriteReply.Status.COMMITTED;
+    Reason reason = reply.reason();
+    Map<String, Object> detail;
+    if (isCommitted || reason == null) {
+      detail = toMap(reply.result());
+    } else if (reason.details() == null) {
+      detail = Map.of("code", reason.code());
+    } else {
+      detail = Map.of("code", reason.code(), "details", toMap(reason.details()));
     }
     return new Verdict(
-        status.getText("session"),
-        status.getInteger("sequence"),
-        status.getInteger("csn"),
+        reply.session(),
+        reply.sequence(),
+        Objects.requireNonNull(reply.csn()),
         isCommitted,
-        getOutcome(status),
+        Outcome.valueOf(reply.outcome().name()),
         detail,
         isRetryResponse);
-  }
-
-  static Outcome getOutcome(JsonObject status) {
-    return switch (status.getText("outcome")) {
-      case "applied" -> Outcome.APPLIED;
-      case "merged" -> Outcome.MERGED;
-      case "conflict" -> Outcome.CONFLICT;
-      case "deferred" -> Outcome.DEFERRED;
-      default -> throw new LoadException("a write's status has no valid outcome: " + status);
-    };
   }
 
   static ReadRecord toRecord(JsonObject record) {
@@ -114,5 +89,13 @@ final class ApiMessages {
 
   private static List<Long> getRequires(WorkloadWrite write) {
     return write.requiredSequence() > 0 ? List.of(write.requiredSequence()) : List.of();
+  }
+
+  private static Map<String, Object> toMap(@Nullable JsonNode object) {
+    try {
+      return object == null || object.isNull() ? Map.of() : MAP_READER.readValue(object);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

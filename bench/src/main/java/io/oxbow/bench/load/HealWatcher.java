@@ -1,5 +1,6 @@
 package io.oxbow.bench.load;
 
+import io.oxbow.api.WriteReply;
 import io.oxbow.bench.http.HttpReply;
 import io.oxbow.bench.measure.WallClock;
 import java.util.List;
@@ -54,7 +55,8 @@ public final class HealWatcher {
     }
     String path = "/v1/writes/" + session + "/" + sequence + "?wait_ms=" + LOOKUP_WAIT_MILLIS;
     HttpReply reply = client.fetchPath(nodeIndex, path, 2 * LOOKUP_WAIT_MILLIS);
-    return reply.isSuccess() && ApiMessages.isVerdict(reply.parseBody());
+    WriteReply status = reply.toResponse(WriteReply.class).value();
+    return status != null && status.hasVerdict();
   }
 
   private void waitUntil(BooleanSupplier condition, long deadlineMicros) {

@@ -84,16 +84,12 @@ public final class LoadDriver implements AutoCloseable {
     int threadCount = workers.size() / 2;
     LoadWorker worker =
         workers.get(clients.size() % threadCount + (kind.isBulkLoading() ? threadCount : 0));
-    List<Fleet.Node> nodes =
-        kind == ClientKind.ROAMING ? fleet.getSiteNodes() : fleet.getNodes(site);
-    var endpoints =
-        nodes.stream()
-            .map(node -> transport.createEndpoint(worker.loop(), node.url(), getToken(site, node)))
-            .toList();
     SiteClient client =
-        new SiteClient(new SiteContext(site, kind, nodes, endpoints, worker), workload);
+        new SiteClient(createContext(site, "scanners-" + site, kind, worker), workload);
     clients.add(client);
-    worker.runTask(client::startChecks);
+    if (kind == ClientKind.ROAMING) {
+      worker.runTask(client::moveScanners);
+    }
     return client;
   }
 
@@ -164,8 +160,24 @@ public final class LoadDriver implements AutoCloseable {
     history.close();
   }
 
-  private String getToken(String clientSite, Fleet.Node node) {
-    String principal = "scanners-" + clientSite;
+  LoadWorker getFirstWorker() {
+    return workers.getFirst();
+  }
+
+  synchronized SiteContext createContext(
+      String site, String principal, ClientKind kind, LoadWorker worker) {
+    List<Fleet.Node> nodes =
+        kind == ClientKind.ROAMING ? fleet.getSiteNodes() : fleet.getNodes(site);
+    var endpoints =
+        nodes.stream()
+            .map(
+                node ->
+                    transport.createEndpoint(worker.loop(), node.url(), getToken(principal, node)))
+            .toList();
+    return new SiteContext(site, principal, kind, nodes, endpoints, worker);
+  }
+
+  private String getToken(String principal, Fleet.Node node) {
     return bearerTokens.computeIfAbsent(
         List.of(principal, node.site()), _ -> fleet.scannerTokens().apply(principal, node.site()));
   }

@@ -5,8 +5,11 @@ import io.oxbow.bench.measure.LatencyRecorder;
 import io.oxbow.bench.measure.LoadCounter;
 import io.oxbow.bench.measure.Measurements;
 import io.oxbow.checker.history.HistoryWriter;
+import io.oxbow.client.core.Cancellable;
+import io.oxbow.client.core.Scheduler;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -18,13 +21,24 @@ record LoadWorker(
     Measurements measurements,
     LatencyRecorder latency,
     SplittableRandom random,
-    Consumer<Throwable> failureHandler) {
+    Consumer<Throwable> failureHandler)
+    implements Scheduler {
   void incrementCount(LoadCounter counter) {
     measurements.addCount(counter, 1);
   }
 
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  void runAfterMicros(long delayMicros, Runnable task) {
+    scheduleTask(delayMicros * 1_000, task);
+  }
+
   /** Runs {@code task} on the loop after a delay. An exception ends the run. */
-  void scheduleTask(long delayMicros, Runnable task) {
+  @Override
+  public Cancellable scheduleTask(long delayNanos, Runnable task) {
     Runnable guardedTask =
         () -> {
           try {
@@ -33,9 +47,11 @@ record LoadWorker(
             failureHandler.accept(exception);
           }
         };
-    if (!loop.isShuttingDown()) {
-      var _ = loop.schedule(guardedTask, delayMicros, TimeUnit.MICROSECONDS);
+    if (loop.isShuttingDown()) {
+      return Cancellable.NONE;
     }
+    Future<?> timer = loop.schedule(guardedTask, delayNanos, TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
   }
 
   /** Runs {@code task} on the loop, from another thread, and waits for its result. */

@@ -10,10 +10,11 @@ import io.oxbow.checker.history.HistoryEvent.Extent;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.SessionContext;
+import io.oxbow.client.core.NodePool;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.BiConsumer;
+import java.util.concurrent.TimeUnit;
 
 /** Sends one session's reads, and records what they return. Owned by the site's loop. */
 final class ReadSender {
@@ -33,27 +34,35 @@ final class ReadSender {
     }
   }
 
-  /** Each concurrent response adds a token, and a request may carry at most 64. */
+  /** Leaves most of the concurrent requests of the pool to writes and look-ups. */
   private static final int MAX_CONCURRENT_READS = 8;
 
   private static final int MAX_QUEUED_READS = 1_000;
-  private static final int MAX_TENTATIVE_ATTEMPTS = 6;
+
   private static final long COMMITTED_TIMEOUT_MILLIS = 2_000;
 
   private record Request(WorkloadRead read, Mode mode, long scheduledMicros) {}
 
-  private final String session;
   private final SiteContext site;
-  private final SessionRoute route;
-  private final Outbox outbox;
+  private final ScannerTransport transport;
+  private final NodePool pool;
+  private final SessionRecorder recorder;
   private final Queue<Request> queue = new ArrayDeque<>();
   private int activeCount;
 
-  ReadSender(String session, SiteContext site, SessionRoute route, Outbox outbox) {
-    this.session = session;
+  /** The highest CSN that the session tokens are known to cover. */
+  private long coveredCsn;
+
+  ReadSender(
+      SiteContext site, ScannerTransport transport, NodePool pool, SessionRecorder recorder) {
     this.site = site;
-    this.route = route;
-    this.outbox = outbox;
+    this.transport = transport;
+    this.pool = pool;
+    this.recorder = recorder;
+  }
+
+  void raiseCoveredCsn(long csn) {
+    coveredCsn = Math.max(coveredCsn, csn);
   }
 
   boolean isIdle() {
@@ -64,7 +73,7 @@ final class ReadSender {
     Request request = new Request(read, mode, scheduledMicros);
     if (activeCount < MAX_CONCURRENT_READS) {
       activeCount++;
-      sendRequest(request, 0);
+      sendRequest(request);
     } else if (queue.size() < MAX_QUEUED_READS) {
       queue.add(request);
     } else {
@@ -72,63 +81,41 @@ final class ReadSender {
     }
   }
 
-  private void sendRequest(Request request, int failureCount) {
-    int nodeIndex = route.getNodeIndex();
+  private void sendRequest(Request request) {
     String path = getPath(request);
     if (request.mode() == Mode.COMMITTED) {
-      route
-          .getEndpoint()
+      int nodeIndex = transport.mapNodeIndex(pool.getCurrentIndex());
+      site.endpoints()
+          .get(nodeIndex)
           .sendRequest(
               path,
-              null,
-              List.of(),
               COMMITTED_TIMEOUT_MILLIS,
               reply ->
                   finishRequest(
                       request, recordReply(request, nodeIndex, reply, SessionContext.NONE)));
       return;
     }
-    boolean isTentative = request.mode() == Mode.TENTATIVE;
-    long minimumCsn = route.getCoveredCsn();
-    long writtenSequence = outbox.getAcknowledgedSequence();
+    long minimumCsn = coveredCsn;
+    long writtenSequence = recorder.getAcknowledgedSequence();
     long startMicros = WallClock.getMicros();
-    BiConsumer<Integer, HttpReply> onReply =
-        (answeringIndex, reply) -> {
+    long serviceMillis = request.mode() == Mode.TENTATIVE ? 0 : COMMITTED_TIMEOUT_MILLIS;
+    pool.sendRequest(
+        new ScannerTransport.RawRequest(path, null, TimeUnit.MILLISECONDS.toNanos(serviceMillis)),
+        result -> {
           SessionContext context =
               new SessionContext(
-                  session,
+                  recorder.getSession(),
                   minimumCsn,
                   writtenSequence,
-                  outbox.getIssuedSequence(),
+                  recorder.getIssuedSequence(),
                   request.read().isExclusive(),
                   startMicros,
                   WallClock.getMicros());
-          boolean isAnswered = recordReply(request, answeringIndex, reply, context);
-          if (isAnswered || !isTentative || failureCount + 1 == MAX_TENTATIVE_ATTEMPTS) {
-            finishRequest(request, isAnswered);
-          } else {
-            route.reportFailure(answeringIndex);
-            route.scheduleRetry(failureCount + 1, () -> sendRequest(request, failureCount + 1));
-          }
-        };
-    if (isTentative) {
-      route.sendHedgedRequest(
-          path,
-          null,
-          failure -> checkFailure(request, failure.nodeIndex(), failure.reply()),
-          attempt -> onReply.accept(attempt.nodeIndex(), attempt.reply()));
-    } else {
-      route.sendRequest(
-          path, null, COMMITTED_TIMEOUT_MILLIS, reply -> onReply.accept(nodeIndex, reply));
-    }
-  }
-
-  /** Ends the run unless {@code reply} is a failure that a healthy fleet may have. */
-  private void checkFailure(Request request, int nodeIndex, HttpReply reply) {
-    if (reply.status() != 0 && reply.status() != 429 && reply.status() != 503) {
-      String node = site.nodes().get(nodeIndex).name();
-      throw new LoadException(node + " answered " + request + " with " + reply.getBodyText());
-    }
+          ScannerTransport.RawReply answer = result.value();
+          finishRequest(
+              request,
+              answer != null && recordReply(request, answer.nodeIndex(), answer.reply(), context));
+        });
   }
 
   /** Returns whether {@code reply} answers the read. */
@@ -144,13 +131,13 @@ final class ReadSender {
       List<JsonObject> objects = read.isScan() ? body.getObjects("records") : List.of(body);
       records = objects.stream().map(ApiMessages::toRecord).toList();
     } else {
-      checkFailure(request, nodeIndex, reply);
+      site.checkReadFailure(nodeIndex, getPath(request), reply);
       return false;
     }
     Extent scanExtent = body.hasField("next") ? Extent.PAGE : Extent.PREFIX;
     long csn = body.getInteger("csn");
     if (request.mode() != Mode.COMMITTED) {
-      route.raiseCoveredCsn(csn);
+      raiseCoveredCsn(csn);
     }
     site.worker()
         .history()
@@ -178,7 +165,7 @@ final class ReadSender {
     if (queue.isEmpty()) {
       activeCount--;
     } else {
-      sendRequest(queue.remove(), 0);
+      sendRequest(queue.remove());
     }
   }
 

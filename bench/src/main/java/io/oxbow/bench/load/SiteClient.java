@@ -11,7 +11,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,11 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SiteClient {
   public static final int MAX_BATCH_WRITES = 1_000;
-  static final int NODES_PER_SITE = 3;
 
   private static final double WRITE_RATIO = 1 / (1 + SiteWorkload.READS_PER_WRITE);
-  private static final long CHECK_INTERVAL_MICROS = 1_000_000;
-  private static final long PROBE_TIMEOUT_MILLIS = 200;
+
   private static final double SITE_CHANGES_PER_SECOND = 0.2;
 
   /** Totals over the sessions. */
@@ -37,7 +34,7 @@ public final class SiteClient {
   private final SiteContext site;
   private final LoadWorker worker;
   private final SiteWorkload workload;
-  private final List<ScannerSession> sessions;
+  private final List<WorkloadScanner> sessions;
   private @Nullable BulkLoader bulkLoader;
 
   /** Changes whenever the foreground starts or stops, which ends the previous chain of timers. */
@@ -49,7 +46,7 @@ public final class SiteClient {
     this.workload = workload;
     this.sessions =
         IntStream.range(0, workload.getSessionCount())
-            .mapToObj(index -> new ScannerSession(workload.getSessionName(index), site))
+            .mapToObj(index -> new WorkloadScanner(workload.getSessionName(index), site))
             .toList();
   }
 
@@ -95,8 +92,7 @@ public final class SiteClient {
 
   /** Opens or closes the sessions' verdict streams. They start closed. */
   public void setVerdictsFollowed(boolean isFollowed) {
-    worker.runTask(
-        () -> sessions.forEach(session -> session.verdictReceiver.setEnabled(isFollowed)));
+    worker.runTask(() -> sessions.forEach(session -> session.setVerdictsFollowed(isFollowed)));
   }
 
   public Progress getProgress() {
@@ -106,23 +102,25 @@ public final class SiteClient {
           long acknowledgedCount = 0;
           long verdictCount = 0;
           boolean isBusy = bulkLoader != null && !bulkLoader.isFinished();
-          for (ScannerSession session : sessions) {
-            issuedCount += session.outbox.getIssuedSequence();
-            acknowledgedCount += session.outbox.getAcknowledgedSequence();
-            verdictCount += session.outbox.getVerdictSequence();
+          for (WorkloadScanner session : sessions) {
+            issuedCount += session.recorder.getIssuedSequence();
+            acknowledgedCount += session.recorder.getAcknowledgedSequence();
+            verdictCount += session.recorder.getVerdictCount();
             isBusy |= !session.readSender.isIdle();
           }
           return new Progress(issuedCount, acknowledgedCount, verdictCount, isBusy);
         });
   }
 
-  /** Returns each session's last acknowledged sequence, by its name. */
+  /** Returns each session's last acknowledged sequence, by its server-side name. */
   public Map<String, Long> getAcknowledgedSequences() {
     return worker.callTask(
         () -> {
           Map<String, Long> sequences = new LinkedHashMap<>();
           sessions.forEach(
-              session -> sequences.put(session.name, session.outbox.getAcknowledgedSequence()));
+              session ->
+                  sequences.put(
+                      session.recorder.getSession(), session.recorder.getAcknowledgedSequence()));
           return sequences;
         });
   }
@@ -140,17 +138,24 @@ public final class SiteClient {
     worker.runTask(site.endpoints().get(nodeIndex)::closeIdleConnections);
   }
 
-  void startChecks() {
-    worker.scheduleTask(worker.random().nextLong(CHECK_INTERVAL_MICROS), this::checkSessions);
+  /** Moves some scanners to a random node of any site, now and once a second. */
+  void moveScanners() {
+    worker.runAfterMicros(WallClock.MICROS_PER_SECOND, this::moveScanners);
+    for (WorkloadScanner session : sessions) {
+      if (worker.random().nextDouble() < SITE_CHANGES_PER_SECOND) {
+        worker.incrementCount(LoadCounter.SITE_CHANGES);
+        session.transport.moveToNode(worker.random().nextInt(site.nodes().size()));
+      }
+    }
   }
 
   void recordUnfinishedWrites(long nowMicros) {
     worker.runTask(
-        () -> sessions.forEach(session -> session.outbox.recordUnfinishedWrites(nowMicros)));
+        () -> sessions.forEach(session -> session.recorder.recordUnfinishedWrites(nowMicros)));
   }
 
   void recordStalls() {
-    worker.runTask(() -> sessions.forEach(session -> session.writeSender.recordStall()));
+    worker.runTask(() -> sessions.forEach(session -> session.recorder.recordStall()));
   }
 
   private void startBulkLoad(Iterator<WorkloadWrite> source, int batchSize) {
@@ -170,7 +175,7 @@ public final class SiteClient {
       dueMicros += (long) Math.ceil(worker.random().nextExponential() * meanGapMicros);
     }
     long nextDueMicros = dueMicros;
-    worker.scheduleTask(
+    worker.runAfterMicros(
         nextDueMicros - WallClock.getMicros(),
         () -> issueDueOperations(epoch, nextDueMicros, meanGapMicros));
   }
@@ -179,12 +184,7 @@ public final class SiteClient {
     site.recordLatency(LatencyKind.DRIVER_LAG, scheduledMicros);
     if (worker.random().nextDouble() < WRITE_RATIO) {
       WorkloadWrite write = workload.nextWrite();
-      ScannerSession session = sessions.get(write.sessionIndex());
-      session.outbox.addForegroundWrite(write, scheduledMicros);
-      session.writeSender.startSending();
-      if (site.kind().isRepeatingWrites()) {
-        WriteRepeater.sampleWrite(site, session, write);
-      }
+      sessions.get(write.sessionIndex()).submitWrite(write, scheduledMicros);
     } else {
       WorkloadRead read = workload.nextRead();
       sessions
@@ -203,37 +203,5 @@ public final class SiteClient {
       return percentile < 2 ? ReadSender.Mode.LATEST : ReadSender.Mode.COMMITTED_IN_SESSION;
     }
     return percentile < 10 ? ReadSender.Mode.COMMITTED : ReadSender.Mode.TENTATIVE;
-  }
-
-  private void checkSessions() {
-    worker.scheduleTask(CHECK_INTERVAL_MICROS, this::checkSessions);
-    sessions.forEach(session -> session.verdictReceiver.checkProgress());
-    if (site.kind() == ClientKind.ROAMING) {
-      SplittableRandom random = worker.random();
-      for (ScannerSession session : sessions) {
-        if (random.nextDouble() < SITE_CHANGES_PER_SECOND) {
-          worker.incrementCount(LoadCounter.SITE_CHANGES);
-          session.route.selectNode(random.nextInt(site.nodes().size()));
-        }
-      }
-    } else if (sessions.stream().anyMatch(session -> session.route.getNodeIndex() != 0)) {
-      probePreferredNode();
-    }
-  }
-
-  /** Scanners on one node do not race one another, so they return to the first once it is ready. */
-  private void probePreferredNode() {
-    site.endpoints()
-        .getFirst()
-        .sendRequest(
-            "/health/ready",
-            null,
-            List.of(),
-            PROBE_TIMEOUT_MILLIS,
-            reply -> {
-              if (reply.isSuccess()) {
-                sessions.forEach(session -> session.route.selectNode(0));
-              }
-            });
   }
 }

@@ -72,6 +72,11 @@ public final class NodePool {
     return getTokens(fetchCredential().principal()).getSnapshot().tokens();
   }
 
+  /** Adds the guarantees of a token that another client of the current principal received. */
+  public void addSessionToken(String token) {
+    getTokens(fetchCredential().principal()).addToken(token);
+  }
+
   /** Returns the current token. An unreadable one gets the last readable one's principal. */
   public Credential fetchCredential() {
     Credential credential = credentials.get();
@@ -120,7 +125,8 @@ public final class NodePool {
     }
   }
 
-  void switchToNextNode(int failedIndex) {
+  /** Prefers the node after {@code failedIndex}, unless another request has already moved on. */
+  public void switchToNextNode(int failedIndex) {
     switchNode(failedIndex, (failedIndex + 1) % nodeNames.size());
   }
 

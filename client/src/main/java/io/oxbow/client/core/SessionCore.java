@@ -35,6 +35,7 @@ public final class SessionCore {
   private final OutboxStorage storage;
   private final LongSupplier random;
   private final Map<String, WriteQueue> queues = new LinkedHashMap<>();
+  private boolean areVerdictsFollowed = true;
   private boolean isClosed;
 
   private SessionCore(
@@ -95,6 +96,20 @@ public final class SessionCore {
     getCurrentQueue().abandonWrite(sequence);
   }
 
+  /**
+   * Leaves the next sequence to a write that the caller sends and follows itself, and returns its
+   * server-side session. The next write is ordered after it.
+   */
+  public String reserveSequence() throws IOException {
+    return getCurrentQueue().reserveSequence();
+  }
+
+  /** Suspends or resumes the verdict streams and look-ups. Writes are sent either way. */
+  public void setVerdictsFollowed(boolean isFollowed) {
+    areVerdictsFollowed = isFollowed;
+    queues.values().forEach(WriteQueue::restartFollowers);
+  }
+
   public long getNextSequence() {
     return getCurrentQueue().state.getNextSequence();
   }
@@ -137,6 +152,10 @@ public final class SessionCore {
     for (WriteQueue queue : queues.values()) {
       queue.removeConfirmedWrites();
     }
+  }
+
+  boolean areVerdictsFollowed() {
+    return areVerdictsFollowed;
   }
 
   String createSessionName() {

@@ -2,6 +2,7 @@ package io.oxbow.client.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
@@ -47,13 +48,18 @@ public record StoredWrite(
         noopCause);
   }
 
+  public WriteReference toReference() {
+    return new WriteReference(session, sequence);
+  }
+
   public WriteBody toBody() {
     return Json.decodeWrite(body);
   }
 
   /** Returns the link of the write that follows this one. */
+  @JsonIgnore
   public WriteLink getNextLink() {
-    return new WriteLink(link.chain(), new WriteReference(session, sequence), List.of());
+    return new WriteLink(link.chain(), toReference(), List.of());
   }
 
   public StoredWrite withRefusal(Problem problem) {

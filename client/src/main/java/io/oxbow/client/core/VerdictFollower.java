@@ -46,7 +46,7 @@ final class VerdictFollower {
   /** Opens the streams that the acknowledged or blocked writes need. */
   void followWrites() {
     PendingWrite first = chain.findFirstUnresolved();
-    if (first != null && first.awaitsVerdict()) {
+    if (first != null && first.awaitsVerdict() && queue.core.areVerdictsFollowed()) {
       PendingWrite acknowledged = chain.findLastAcknowledged();
       PendingWrite last = acknowledged == null ? first : acknowledged;
       closeStreams(

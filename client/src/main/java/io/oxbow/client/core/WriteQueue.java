@@ -72,6 +72,24 @@ final class WriteQueue {
     return writes;
   }
 
+  String reserveSequence() throws IOException {
+    long sequence = state.getNextSequence();
+    WriteLink link =
+        new WriteLink(
+            state.getNextLink().chain(),
+            new WriteReference(getOrCreateSession(), sequence),
+            List.of());
+    storeChange(sequence + 1, link, 0, List.of(), List.of());
+    return getOrCreateSession();
+  }
+
+  void restartFollowers() {
+    for (WriteChain chain : chains.values()) {
+      chain.follower.stop();
+      chain.follower.followWrites();
+    }
+  }
+
   boolean acceptsCredential(Credential credential) {
     // No node accepts an unreadable token, and its refusal tells the application why.
     return credential.principal() == null || credential.principal().equals(principal);
@@ -205,10 +223,14 @@ final class WriteQueue {
     }
   }
 
-  private StoredWrite createWrite(WriteBody call, long sequence, WriteLink link) {
+  private String getOrCreateSession() {
     if (session == null) {
       session = core.createSessionName();
     }
+    return session;
+  }
+
+  private StoredWrite createWrite(WriteBody call, long sequence, WriteLink link) {
     List<WriteReference> dependencies = null;
     if (call.dependencies() != null) {
       dependencies = new ArrayList<>();
@@ -218,7 +240,7 @@ final class WriteQueue {
     }
     WriteBody body =
         new WriteBody(
-            session,
+            getOrCreateSession(),
             sequence,
             call.procedure(),
             call.args(),

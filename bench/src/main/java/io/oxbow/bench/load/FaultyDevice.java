@@ -1,0 +1,208 @@
+package io.oxbow.bench.load;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Problem;
+import io.oxbow.api.WriteReference;
+import io.oxbow.api.WriteReply;
+import io.oxbow.bench.measure.LoadCounter;
+import io.oxbow.bench.workload.WorkloadShape;
+import io.oxbow.bench.workload.WorkloadWrite;
+import io.oxbow.checker.history.HistoryEvent;
+import io.oxbow.checker.history.Operation;
+import io.oxbow.client.core.BlockedDependencyException;
+import io.oxbow.client.core.Failure;
+import io.oxbow.client.core.MemoryOutbox;
+import io.oxbow.client.core.SessionCore;
+import io.oxbow.client.core.SessionObserver;
+import io.oxbow.client.core.StoredWrite;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * A scanner whose device fails. It runs the Java client's core, and receives stock into the shared
+ * partition and into that of the site where it is, which other sites refuse. Owned by one loop.
+ */
+final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
+  private static final double DEPENDENCY_RATIO = 0.2;
+
+  /**
+   * An outbox, and the writes whose acknowledgement it or the one that it was copied from has seen.
+   */
+  record Disk(MemoryOutbox outbox, Set<WriteReference> acknowledgedIds) {
+    Disk() {
+      this(new MemoryOutbox(), new HashSet<>());
+    }
+
+    Disk copy() {
+      return new Disk(outbox.copy(), new HashSet<>(acknowledgedIds));
+    }
+  }
+
+  /** A write without a known verdict, and where its principal can look it up. */
+  record OpenWrite(SiteContext site, boolean wasReplicated) {}
+
+  final String name;
+
+  private final Map<WriteReference, OpenWrite> openWrites;
+  private final SiteContext site;
+  private final Disk disk;
+  private final SessionCore core;
+
+  /** Opens {@code disk} with the principal and at the site of {@code site}. */
+  FaultyDevice(String name, SiteContext site, Disk disk, Map<WriteReference, OpenWrite> openWrites)
+      throws IOException {
+    this.name = name;
+    this.site = site;
+    this.disk = disk;
+    this.openWrites = openWrites;
+    this.core =
+        SessionCore.open(
+            name,
+            disk.outbox(),
+            new ScannerTransport(site, this).createPool(),
+            site.worker().random()::nextLong,
+            this);
+  }
+
+  SiteContext getSite() {
+    return site;
+  }
+
+  Disk copyDisk() {
+    return disk.copy();
+  }
+
+  /** Stops the device, and returns its disk as a power loss would leave it. */
+  Disk crash() throws IOException {
+    Disk remaining = disk.copy();
+    core.close();
+    return remaining;
+  }
+
+  List<SessionCore.Entry> listPendingWrites() {
+    return core.listPendingWrites();
+  }
+
+  void submitReceipt() throws IOException {
+    SplittableRandom random = site.worker().random();
+    String partition = random.nextBoolean() ? site.name() : WorkloadShape.GLOBAL_PARTITION;
+    Operation operation =
+        new Operation(
+            "receive_stock",
+            Map.of("partition", partition, "sku", name, "quantity", random.nextLong(1, 100)));
+    long sequence = core.getNextSequence();
+    long required = random.nextDouble() < DEPENDENCY_RATIO ? sequence - 1 : 0;
+    StoredWrite write;
+    try {
+      write =
+          core.submitWrites(
+                  List.of(
+                      ApiMessages.toBody(
+                          new WorkloadWrite(0, name, sequence, operation, required, false),
+                          name,
+                          0)))
+              .getFirst();
+    } catch (BlockedDependencyException _) {
+      return;
+    }
+    String requiredSession = core.resolveSession(required);
+    boolean isOwnDependency = requiredSession.equals(write.session());
+    site.recordEvent(
+        new HistoryEvent.Write(
+            write.session(),
+            sequence,
+            operation,
+            isOwnDependency ? List.of(required) : List.of(),
+            false));
+    if (required > 0 && !isOwnDependency) {
+      site.recordEvent(
+          new HistoryEvent.Requirement(write.session(), sequence, requiredSession, required));
+    }
+    recordLink(write);
+    openWrites.put(write.toReference(), new OpenWrite(site, false));
+    site.worker().incrementCount(LoadCounter.DEVICE_WRITES);
+  }
+
+  @Override
+  public void recordAcceptance(StoredWrite write, WriteReply reply) {
+    // A skip may have changed the link.
+    recordLink(write);
+    // The only other copy of a single_disk write is in an outbox that may be lost.
+    if (reply.durability() != WriteReply.Durability.SINGLE_DISK) {
+      openWrites.replace(write.toReference(), new OpenWrite(site, true));
+    }
+  }
+
+  @Override
+  public void recordRefusal(int nodeIndex, StoredWrite write, Problem problem) {
+    String partition = getPartition(write);
+    boolean isWritable =
+        partition.equals(site.name()) || partition.equals(WorkloadShape.GLOBAL_PARTITION);
+    if (isWritable || !problem.hasCode(ErrorCode.FORBIDDEN)) {
+      site.recordRefusal(nodeIndex, write.session(), write.sequence(), problem);
+    }
+  }
+
+  @Override
+  public void onAcknowledged(StoredWrite write, WriteReply reply) {
+    disk.acknowledgedIds().add(write.toReference());
+  }
+
+  @Override
+  public void onPredictionChanged(StoredWrite write, WriteReply prediction) {}
+
+  @Override
+  public void onVerdict(StoredWrite write, WriteReply verdict) {
+    if (!write.toReference().equals(new WriteReference(verdict.session(), verdict.sequence()))) {
+      throw new LoadException(write.body() + " was reported with " + verdict);
+    }
+    openWrites.remove(write.toReference());
+    disk.acknowledgedIds().remove(write.toReference());
+    core.confirmDelivery(write);
+  }
+
+  @Override
+  public void onRefusal(StoredWrite write, Problem problem) {
+    if (disk.acknowledgedIds().contains(write.toReference())) {
+      throw new LoadException("the acknowledged " + write.body() + " was reported with " + problem);
+    }
+    site.recordEvent(new HistoryEvent.Skip(write.session(), write.sequence()));
+    site.worker().incrementCount(LoadCounter.SKIPPED_WRITES);
+    core.confirmDelivery(write);
+  }
+
+  @Override
+  public void onOutcomeUnknown(StoredWrite write, Problem problem) {
+    throw new LoadException(write.body() + " has an unknown outcome: " + problem);
+  }
+
+  @Override
+  public void onError(Failure failure) {
+    if (failure.problem() != null && failure.problem().hasCode(ErrorCode.FORBIDDEN)) {
+      site.worker().incrementCount(LoadCounter.BLOCKED_WRITES);
+    }
+  }
+
+  static String getPartition(StoredWrite write) {
+    return Objects.requireNonNull(write.toBody().args()).path("partition").asText();
+  }
+
+  private void recordLink(StoredWrite write) {
+    WriteReference previous = write.link().previous();
+    if (previous == null) {
+      site.recordEvent(HistoryEvent.Link.createFirst(write.session(), write.sequence()));
+    } else if (!previous.equals(new WriteReference(write.session(), write.sequence() - 1))) {
+      site.recordEvent(
+          new HistoryEvent.Link(
+              write.session(),
+              write.sequence(),
+              Objects.requireNonNull(previous.session()),
+              previous.sequence()));
+    }
+  }
+}

@@ -114,6 +114,7 @@ public final class OxbowClient {
             .withParameter("prefix", prefix.isEmpty() ? null : prefix)
             .withParameter("after", afterKey)
             .withParameter("limit", limit)
+            .withUplinkWait()
             .withParameter("view", formatView(view)));
   }
 

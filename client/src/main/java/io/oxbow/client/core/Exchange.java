@@ -20,6 +20,11 @@ final class Exchange<T> implements Cancellable {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A node is also ready if only the connection of the attempt is broken. */
+  private static final long MAX_UPLINK_WAIT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   /** An exchange holds a permit of the pool only while it is running. Any state can end. */
   private enum State {
     WAITING,
@@ -34,7 +39,7 @@ final class Exchange<T> implements Cancellable {
   private final SessionTokens tokens;
   private final int firstIndex;
   private final Consumer<Result<T>> onResult;
-  private final long deadlineNanos;
+
   private final List<OpenAttempt> openAttempts = new ArrayList<>(1);
   private final BitSet unansweredNodes = new BitSet(0);
 
@@ -44,6 +49,8 @@ final class Exchange<T> implements Cancellable {
   private State state = State.WAITING;
   private SessionTokens.Snapshot sentTokens;
   private Cancellable nextStep = Cancellable.NONE;
+  private long deadlineNanos;
+  private boolean isProbing;
   private int attemptCount;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private @Nullable Problem lastProblem;
@@ -126,10 +133,14 @@ final class Exchange<T> implements Cancellable {
     for (OpenAttempt attempt : openAttempts) {
       idleNanos = Math.min(idleNanos, attempt.handle.getIdleNanos());
     }
+    boolean wasProbing = isProbing;
+    isProbing = false;
     if (getRemainingNanos() > 0) {
       long hedgeDelayNanos = getHedgeDelayNanos();
       if (idleNanos < hedgeDelayNanos) {
         scheduleTimer(hedgeDelayNanos - idleNanos);
+      } else if (request.mayAwaitUplink() && !wasProbing && !openAttempts.isEmpty()) {
+        probeNode(openAttempts.get(openAttempts.size() - 1));
       } else {
         startAttempt();
       }
@@ -138,6 +149,33 @@ final class Exchange<T> implements Cancellable {
     } else {
       failRequest();
     }
+  }
+
+  /** Postpones the hedge and the deadline for as long as the silent node says that it is ready. */
+  private void probeNode(OpenAttempt silent) {
+    isProbing = true;
+    scheduleTimer(getHedgeDelayNanos());
+    Cancellable timer = nextStep;
+    Cancellable probe =
+        pool.transport.sendRequest(
+            silent.nodeIndex,
+            new Request.CheckReady(),
+            credential,
+            List.of(),
+            response -> {
+              long nowNanos = scheduler.getNanos();
+              if (response.value() != null
+                  && nowNanos - silent.startNanos < MAX_UPLINK_WAIT_NANOS) {
+                isProbing = false;
+                deadlineNanos = nowNanos + PROBE_INTERVAL_NANOS + pool.requestTimeoutNanos;
+                scheduleTimer(PROBE_INTERVAL_NANOS);
+              }
+            });
+    nextStep =
+        () -> {
+          timer.cancel();
+          probe.cancel();
+        };
   }
 
   private void handleResponse(OpenAttempt attempt, Response<T> response) {

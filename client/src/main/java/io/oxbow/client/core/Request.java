@@ -16,6 +16,11 @@ public interface Request<T> {
     return 0;
   }
 
+  /** Returns whether a ready node may be silent for long, while the answer crosses its uplink. */
+  default boolean mayAwaitUplink() {
+    return false;
+  }
+
   default Effect getEffect() {
     return Effect.NONE;
   }

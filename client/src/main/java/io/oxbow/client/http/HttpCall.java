@@ -19,7 +19,8 @@ public record HttpCall<T>(
     byte[] body,
     Class<T> replyType,
     Duration serviceTime,
-    Effect effect)
+    Effect effect,
+    boolean mayAwaitUplink)
     implements Request<T> {
   /** Each {@code %s} of {@code pathFormat} takes one of {@code segments}, percent-encoded. */
   public static <T> HttpCall<T> create(
@@ -34,7 +35,7 @@ public record HttpCall<T>(
     String path =
         segments.length == 0 ? pathFormat : String.format(Locale.ROOT, pathFormat, encoded);
     Effect effect = method.equals("GET") ? Effect.NONE : Effect.IDEMPOTENT;
-    return new HttpCall<>(method, path, new byte[0], replyType, Duration.ZERO, effect);
+    return new HttpCall<>(method, path, new byte[0], replyType, Duration.ZERO, effect, false);
   }
 
   /** URL parsers remove such a segment from a path, even if it is percent-encoded. */
@@ -58,11 +59,12 @@ public record HttpCall<T>(
       return this;
     }
     String parameter = (target.contains("?") ? "&" : "?") + name + "=" + encodeComponent(value);
-    return new HttpCall<>(method, target + parameter, body, replyType, serviceTime, effect);
+    return new HttpCall<>(
+        method, target + parameter, body, replyType, serviceTime, effect, mayAwaitUplink);
   }
 
   public HttpCall<T> withBody(byte[] json) {
-    return new HttpCall<>(method, target, json, replyType, serviceTime, effect);
+    return new HttpCall<>(method, target, json, replyType, serviceTime, effect, mayAwaitUplink);
   }
 
   public HttpCall<T> withWait(Duration wait) {
@@ -70,11 +72,17 @@ public record HttpCall<T>(
   }
 
   public HttpCall<T> withServiceTime(Duration added) {
-    return new HttpCall<>(method, target, body, replyType, serviceTime.plus(added), effect);
+    return new HttpCall<>(
+        method, target, body, replyType, serviceTime.plus(added), effect, mayAwaitUplink);
   }
 
   public HttpCall<T> withoutRetries() {
-    return new HttpCall<>(method, target, body, replyType, serviceTime, Effect.NOT_IDEMPOTENT);
+    return new HttpCall<>(
+        method, target, body, replyType, serviceTime, Effect.NOT_IDEMPOTENT, mayAwaitUplink);
+  }
+
+  public HttpCall<T> withUplinkWait() {
+    return new HttpCall<>(method, target, body, replyType, serviceTime, effect, true);
   }
 
   @SuppressWarnings("JdkObsolete") // Android 8 lacks the overload that takes a Charset.

@@ -50,6 +50,64 @@ class DeliveryTest {
   }
 
   @Test
+  void answerThatArrivesAfterEveryNodeWasAskedCounts() throws IOException {
+    site.nanosPerByte = 10_000_000;
+    device.submitWrite("receive");
+    site.runMillis(3000);
+    site.commitLog();
+
+    assertThat(site.sentWriteCount).isEqualTo(3);
+    assertThat(device.events).containsExactly("1 COMMITTED");
+  }
+
+  @Test
+  void refusingNodeIsAskedAgainWhileOthersAreSilent() throws IOException {
+    site.pausedNodes.addAll(List.of(0, 1));
+    site.requestRefusals = (node, request) -> createProblem(ErrorCode.NOT_READY, null);
+    device.submitWrite("receive");
+    site.runMillis(500);
+    site.requestRefusals = (node, request) -> null;
+    site.runMillis(500);
+
+    assertThat(site.log).hasSize(1);
+    assertThat(device.errors).isEmpty();
+  }
+
+  @Test
+  void clientReturnsToFirstNodeOnceItIsReady() throws IOException {
+    site.pausedNodes.add(0);
+    device.submitWrite("receive");
+    site.runMillis(300);
+    assertThat(device.pool.getCurrentIndex()).isEqualTo(1);
+
+    site.pausedNodes.clear();
+    site.runMillis(10_000);
+
+    assertThat(device.pool.getCurrentIndex()).isZero();
+  }
+
+  @Test
+  void slowScanLeavesPausedNodeAndWaitsAtReadyOne() {
+    site.pausedNodes.add(0);
+    List<Integer> scanningNodes = new ArrayList<>();
+    site.requestRefusals =
+        (node, request) -> {
+          if (request.mayAwaitUplink()) {
+            scanningNodes.add(node);
+          }
+          return null;
+        };
+    List<Object> values = new ArrayList<>();
+    device.pool.sendRequest(
+        HttpCall.create(Object.class, "GET", "/v1/records/p").withUplinkWait(),
+        result -> values.add(result.value()));
+    site.runMillis(60_000);
+
+    assertThat(values).singleElement().isNotNull();
+    assertThat(scanningNodes).containsExactly(1);
+  }
+
+  @Test
   void fullDiskKeepsWrite() throws IOException {
     site.writeRefusals = write -> createProblem(ErrorCode.DISK_FULL, null);
     device.submitWrite("receive");

@@ -25,6 +25,7 @@ import java.util.function.Function;
 /** Three nodes that share one log, behind one link, in virtual time. Tests script their answers. */
 final class ScriptedSite implements Transport, Scheduler {
   private static final long LATENCY_NANOS = 1_000_000;
+  private static final long SCAN_NANOS = 20_000_000_000L;
 
   private record Task(long nanos, long order, Runnable action) {}
 
@@ -115,7 +116,7 @@ final class ScriptedSite implements Transport, Scheduler {
     }
     Cancellable delivery =
         scheduleTask(
-            linkFreeNanos - nowNanos + LATENCY_NANOS,
+            linkFreeNanos - nowNanos + (request.mayAwaitUplink() ? SCAN_NANOS : LATENCY_NANOS),
             () ->
                 onResponse.accept(
                     (Response<T>) answerRequest(nodeIndex, request, credential.principal())));

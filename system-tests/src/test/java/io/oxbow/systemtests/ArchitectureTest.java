@@ -28,7 +28,9 @@ class ArchitectureTest {
           List.of("cli"));
 
   private static final String[] PROTOCOL_PACKAGES =
-      toPackages(List.of("site", "commit", "consensus", "replication", "replay", "service", "client.core"));
+      toPackages(
+          List.of(
+              "site", "commit", "consensus", "replication", "replay", "service", "client.core"));
 
   private static final Pattern THREADS =
       Pattern.compile(
@@ -129,7 +131,9 @@ class ArchitectureTest {
             "java..",
             "javax..",
             "com.fasterxml.jackson..",
-            "okhttp3..", "okio..", "org.jspecify..",
+            "okhttp3..",
+            "okio..",
+            "org.jspecify..",
             "")
         .check(CLASSES);
   }

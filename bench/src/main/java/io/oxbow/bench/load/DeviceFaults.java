@@ -78,7 +78,7 @@ public final class DeviceFaults {
     return worker.callTask(
         () -> {
           isStopped = true;
-          return Map.copyOf(faultCounts);
+          return new TreeMap<>(faultCounts);
         });
   }
 

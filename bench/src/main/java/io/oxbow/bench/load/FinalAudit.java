@@ -1,5 +1,7 @@
 package io.oxbow.bench.load;
 
+import io.oxbow.api.VerdictsReply;
+import io.oxbow.api.WriteReply;
 import io.oxbow.bench.http.HttpReply;
 import io.oxbow.bench.http.JsonObject;
 import io.oxbow.bench.measure.WallClock;
@@ -13,6 +15,7 @@ import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
 import io.oxbow.checker.history.HistoryEvent.SessionContext;
 import io.oxbow.checker.history.RecordDigest;
+import io.oxbow.client.http.HttpCodec;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -77,6 +80,11 @@ public final class FinalAudit {
                 partition -> recordDigest(node, partition)));
   }
 
+  /** Waits until no site node has a tentative write, or the tails stop shrinking. */
+  public void awaitEmptyTails() {
+    pollStatuses(observer.getFleet().getSiteNodes(), status -> status.tentativeCount() == 0);
+  }
+
   private Map<Fleet.Node, Set<String>> listPartitions(List<Integer> siteIndexes) {
     Map<Fleet.Node, Set<String>> partitionsByNode = new LinkedHashMap<>();
     for (int siteIndex : siteIndexes) {
@@ -98,7 +106,7 @@ public final class FinalAudit {
    * The last CSN is known only when the whole fleet has drained, other processes' sites included.
    */
   private List<FleetObserver.Status> awaitConvergence(List<Fleet.Node> nodes) {
-    pollStatuses(observer.getFleet().getSiteNodes(), status -> status.tentativeCount() == 0);
+    awaitEmptyTails();
     long commitCsn = observer.fetchCommitCsn();
     return pollStatuses(
         nodes,
@@ -133,8 +141,9 @@ public final class FinalAudit {
       long sequence = Math.max(0, session.getValue() - refetchedCount);
       while (sequence < session.getValue()) {
         HttpReply reply = fetchVerdictPage(client, nodeIndex, session.getKey(), sequence);
-        List<JsonObject> page = reply.parseBody().getObjects("verdicts");
-        if (page.isEmpty() || page.getLast().getInteger("sequence") != sequence + page.size()) {
+        VerdictsReply decoded = reply.toResponse(VerdictsReply.class).value();
+        List<WriteReply> page = decoded == null ? List.of() : decoded.verdicts();
+        if (page.isEmpty() || page.getLast().sequence() != sequence + page.size()) {
           String node = client.getNodes().get(nodeIndex).name();
           driver.recordEvent(
               new MissingVerdict(node, session.getKey(), sequence + 1, reply.describeOutcome()));
@@ -154,7 +163,7 @@ public final class FinalAudit {
   private HttpReply fetchVerdictPage(
       SiteClient client, int nodeIndex, String session, long afterSequence) {
     String node = client.getNodes().get(nodeIndex).name();
-    String path = ApiMessages.getVerdictsPath(session, afterSequence);
+    String path = HttpCodec.createVerdictsCall(session, afterSequence).target();
     long deadlineMicros = WallClock.getMicros() + REQUEST_TIMEOUT_MILLIS * 1_000;
     for (int attempt = 1; ; attempt++) {
       HttpReply reply = client.fetchPath(nodeIndex, path, REQUEST_TIMEOUT_MILLIS);

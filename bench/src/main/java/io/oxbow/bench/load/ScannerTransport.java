@@ -51,6 +51,8 @@ final class ScannerTransport implements Transport {
 
   /** Sees what the nodes say about one scanner's writes, before its core does. */
   interface Recorder {
+    default void recordSubmission(StoredWrite write) {}
+
     default void recordAcceptance(StoredWrite write, WriteReply reply) {}
 
     default void recordRefusal(int nodeIndex, StoredWrite write, Problem problem) {}
@@ -112,6 +114,9 @@ final class ScannerTransport implements Transport {
       Consumer<Response<T>> onResponse) {
     OpenAttempt<T> attempt = new OpenAttempt<>(mapNodeIndex(coreIndex), request, onResponse);
     HttpEndpoint endpoint = site.endpoints().get(attempt.nodeIndex);
+    if (request instanceof Request.SubmitWrites submit) {
+      submit.writes().forEach(outgoing -> recorder.recordSubmission(outgoing.write()));
+    }
     if (request instanceof RawRequest raw) {
       attempt.connection =
           endpoint.startRequest(

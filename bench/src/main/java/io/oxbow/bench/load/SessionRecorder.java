@@ -102,8 +102,9 @@ final class SessionRecorder implements ScannerTransport.Recorder {
     if (sequence <= acknowledgedSequence) {
       return;
     }
-    acknowledgedSequence = sequence;
     recordStall();
+    acknowledgedSequence = sequence;
+    waitingMicros = sequence < issuedSequence ? waitingMicros : 0;
     site.recordEvent(new HistoryEvent.Acknowledgement(session, sequence));
     site.worker().incrementCount(LoadCounter.ACKNOWLEDGED_WRITES);
     if (reply.durability() == WriteReply.Durability.SINGLE_DISK) {
@@ -162,13 +163,13 @@ final class SessionRecorder implements ScannerTransport.Recorder {
         && site.kind() != ClientKind.ROAMING) {
       site.recordEvent(
           new HistoryEvent.Stall(
-              site.name(), session, acknowledgedSequence, waitingMicros, nowMicros));
+              site.name(), session, acknowledgedSequence + 1, waitingMicros, nowMicros));
     }
-    waitingMicros = acknowledgedSequence < issuedSequence ? nowMicros : 0;
+    waitingMicros = nowMicros;
   }
 
   @Override
-  public void recordAcceptance(StoredWrite write, WriteReply reply) {
+  public void recordSubmission(StoredWrite write) {
     if (write.sequence() <= acknowledgedSequence) {
       site.worker().incrementCount(LoadCounter.RESENT_WRITES);
     }

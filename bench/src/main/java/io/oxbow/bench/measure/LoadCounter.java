@@ -12,6 +12,12 @@ public enum LoadCounter {
   RESENT_WRITES,
   REPEATED_WRITES,
   SITE_CHANGES,
+  /** Writes of the devices that torture fails. */
+  DEVICE_WRITES,
+  /** Device writes that were refused for good. */
+  SKIPPED_WRITES,
+  /** Device writes that a site refused while another might hold them. */
+  BLOCKED_WRITES,
   /** Writes that cut sites acknowledged between the cut and their reconnection. */
   BACKLOG_WRITES,
   /** Writes that cut sites acknowledged from the cut to the end of the measurement. */

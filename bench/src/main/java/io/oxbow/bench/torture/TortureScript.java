@@ -2,6 +2,8 @@ package io.oxbow.bench.torture;
 
 import io.oxbow.bench.load.BacklogSampler;
 import io.oxbow.bench.load.ClientKind;
+import io.oxbow.bench.load.DeviceFaults;
+import io.oxbow.bench.load.FinalAudit;
 import io.oxbow.bench.load.LoadDriver;
 import io.oxbow.bench.load.ParallelTasks;
 import io.oxbow.bench.load.SiteClient;
@@ -24,8 +26,8 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * Runs retrying and roaming scanners while every site's uplink, every site's nodes and the commit
- * group fail independently. The seed fixes each injector's faults, not how they interleave.
+ * Runs retrying and roaming scanners while devices, every site's uplink, every site's nodes and the
+ * commit group fail independently. The seed fixes each injector's faults, not how they interleave.
  */
 public record TortureScript(LoadPlan load, Duration duration) implements LocalRun.Script {
   private static final double ROAMING_WRITES_PER_SECOND = 30;
@@ -47,6 +49,8 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     roamers.setVerdictsFollowed(true);
     roamers.startForeground(ROAMING_WRITES_PER_SECOND);
 
+    DeviceFaults devices = new DeviceFaults(driver, run.getCluster().getSiteNames());
+    devices.start();
     run.beginMeasurement();
     CoverageSampler coverage = new CoverageSampler(driver.getObserver());
     Map<String, Long> faultCounts;
@@ -54,9 +58,16 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
         var _ = new BacklogSampler(driver, residents)) {
       faultCounts = injectFaults(run);
     }
+    Map<String, Long> deviceFaultCounts = devices.stop();
     Measurements measurements = run.endMeasurement();
+    driver.getClients().forEach(SiteClient::stopForeground);
+    devices.drainOutboxes();
+    new FinalAudit(driver).awaitEmptyTails();
+    devices.auditOpenWrites();
+
     BenchmarkReport report = run.getReport();
     report.putField("faults", faultCounts);
+    report.putField("device_faults", deviceFaultCounts);
     report.putField("snapshots", coverage.getSnapshotCount());
     report.putField("duplicates", coverage.getDuplicateCount());
     report.putField("lone_node_writes", measurements.getCount(LoadCounter.SINGLE_DISK_WRITES));

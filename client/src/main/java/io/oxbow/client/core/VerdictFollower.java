@@ -120,7 +120,10 @@ final class VerdictFollower {
       chain.sender.resendFrom(write.sequence);
       return;
     } else {
-      queue.core.observer.onError(Objects.requireNonNull(result.failure()));
+      // A verdict that is beyond a cut uplink is pending like any other.
+      if (!result.hasCode(ErrorCode.COMMIT_UNREACHABLE)) {
+        queue.core.observer.onError(Objects.requireNonNull(result.failure()));
+      }
       return;
     }
     PendingWrite next =

@@ -27,7 +27,19 @@ whose feed comes from the paused leader, so announcements have a link of their o
 
 ## Measurements
 
-@@
+`bench steady --parts peak --sites 5 --rate 1000` ran with each fault applied by `oxbow fault` for 12 s. There was one run of each build, on a
+32-core machine that other work kept busy. The figures are the longest verdict of any write.
+
+| Fault | 0.1.0 | Now | Reaction now |
+| --- | --- | --- | --- |
+| Leader throttled to 5 Mbit/s | 16.0 s | 1.7 s | A new leader after 1.6 s |
+| Follower throttled to 2 Mbit/s | 8.0 s | 1.9 s | Not ready after 2.5 s |
+| Leader paused | 3.4 s | 1.4 s | A new leader after 1.1 s |
+
+With 0.1.0, both throttled members stayed ready, and the delay grew until the fault ended.
+
+Two runs looked for false alarms, with every process pinned to the same two cores: `bench storm` with 14 nodes and two backlogs of 100,000 writes, and
+`bench commit` with 2,000,000 reservations. Neither had an election or a change of health after its start.
 
 ## Left open
 

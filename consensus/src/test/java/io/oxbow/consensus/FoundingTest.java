@@ -1,5 +1,8 @@
 package io.oxbow.consensus;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.oxbow.consensus.wire.Metadata;
+import io.oxbow.storage.Disk;
 import static io.oxbow.consensus.TestGroup.HISTORY_ID;
 import static io.oxbow.consensus.TestGroup.SMALL_LIMITS;
 import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
@@ -78,6 +81,36 @@ class FoundingTest {
     group.commitEverywhere(1);
 
     assertThat(group.founders).allMatch(name -> group.getStatus(name).historyId() == HISTORY_ID);
+  }
+
+  @Test
+  void directoriesOfFormatVersion1OpenWithoutTheFlag() {
+    TestGroup group = TestGroup.startFive(1, SMALL_LIMITS);
+    group.founders.forEach(name -> group.getNode(name).crash());
+    group.founders.forEach(name -> convertToFormatVersion1(group.getNode(name).getDisk()));
+
+    group.founders.subList(0, 4).forEach(group::startMember);
+
+    group.commitEverywhere(1);
+    assertThatThrownBy(
+            () -> group.getNode(FOUNDER).getDisk().readSmallFile(DiskLayout.METADATA_FILE, 1))
+        .hasMessageContaining("has format version 2");
+  }
+
+  @Test
+  void groupOfFormatVersion1ThatNeverStartedIsFounded() {
+    TestGroup group = createOnOneDisk();
+    convertToFormatVersion1(group.getNode(FOUNDER).getDisk());
+
+    group.founders.forEach(group::startMember);
+
+    group.commitEverywhere(1);
+  }
+
+  private static void convertToFormatVersion1(Disk disk) {
+    Metadata.Builder content = MetadataFile.load(disk).getContent().toBuilder();
+    content.clearHasJoined().clearLastForbiddenTerm();
+    disk.replaceSmallFile(DiskLayout.METADATA_FILE, 1, content.build().toByteArray());
   }
 
   private static TestGroup createOnOneDisk() {

@@ -1,13 +1,13 @@
 package io.oxbow.consensus;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.oxbow.consensus.wire.Metadata;
-import io.oxbow.storage.Disk;
 import static io.oxbow.consensus.TestGroup.HISTORY_ID;
 import static io.oxbow.consensus.TestGroup.SMALL_LIMITS;
 import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oxbow.consensus.wire.Metadata;
+import io.oxbow.storage.Disk;
 import org.junit.jupiter.api.Test;
 
 /** Groups that are created on one disk, and the history that an empty member joins. */

@@ -3,100 +3,158 @@ import {
   Freight,
   IndexedDbStore,
   OxbowClient,
-  formatJson,
+  type Session,
   type Stock,
   type SubmittedWrite,
-  type WriteBody,
-  type WriteReply,
 } from "../src/index.js";
+import { NoticeStore } from "./notice-store.js";
+import { WriteList } from "./write-list.js";
 
-const MAX_DISPLAYED_WRITES = 200;
+const DEVICE_SETTINGS = ["nodes", "partition", "session"];
+/** The token lasts as long as the tab, so the next user of a shared device does not inherit it. */
+const TAB_SETTINGS = [...DEVICE_SETTINGS, "token"];
 
 const connectForm = getElement("connect") as HTMLFormElement;
 const scanForm = getElement("scan") as HTMLFormElement;
 
-handleSubmit(connectForm, async () => {
+// The second click of a double click would repeat an action, or dismiss the next notice.
+document.addEventListener(
+  "click",
+  (event) => {
+    if (event.detail > 1 && event.target instanceof HTMLButtonElement) {
+      event.preventDefault();
+      event.stopPropagation();
+    }
+  },
+  { capture: true },
+);
+handleSubmit(connectForm, connectScanner);
+getElement("disconnect").onclick = () => {
+  sessionStorage.clear();
+  location.reload();
+};
+for (const name of TAB_SETTINGS) {
+  const input = getInput(name);
+  input.value = sessionStorage.getItem(name) ?? localStorage.getItem(name) ?? input.value;
+}
+if (connectForm.checkValidity()) {
+  connectForm.requestSubmit();
+}
+
+async function connectScanner(): Promise<void> {
   const client = new OxbowClient({
-    nodeUrls: getField(connectForm, "nodes").split(/[\s,]+/),
-    bearerToken: getField(connectForm, "token"),
+    nodeUrls: getValue("nodes").split(/[\s,]+/),
+    bearerToken: getValue("token"),
   });
-  const freight = new Freight(getField(connectForm, "partition"));
+  const freight = new Freight(getValue("partition"));
+  const notices = new NoticeStore(`${await client.getPrincipal()}/${getValue("session")}`);
+  const list = new WriteList(getElement("writes"), getElement("notices"), notices, showError);
   // Asks the browser not to evict the outbox when the disk is nearly full.
   void navigator.storage?.persist();
-  const session = await client.openSession(getField(connectForm, "session"), new IndexedDbStore(), {
-    onVerdict: showReply,
-    onPredictionChanged: showReply,
-    onRefusal: (write, problem) => showWrite(write, "rejected", `refused: ${problem.detail}`),
-    onError: showError,
+  const session: Session = await client.openSession(getValue("session"), new IndexedDbStore(), {
+    onVerdict: (write, verdict) => list.showReply(write, verdict),
+    onPredictionChanged: (write, prediction) => list.showReply(write, prediction),
+    onRefusal: (write, problem) => list.addNotice(write, "rejected", `refused: ${problem.detail}`),
+    onOutcomeUnknown: (write, problem) =>
+      list.addNotice(write, "unknown", `outcome unknown, check the stock: ${problem.detail}`),
+    onError: (error) => {
+      showError(error);
+      showWaitingWrites(session, list);
+    },
   });
-  session.getPendingWrites().forEach(trackWrite);
+  session.getPendingWrites().forEach((write) => trackWrite(list, write));
+  showWaitingWrites(session, list);
+  await list.showStoredNotices();
+  DEVICE_SETTINGS.forEach((name) => localStorage.setItem(name, getValue(name)));
+  TAB_SETTINGS.forEach((name) => sessionStorage.setItem(name, getValue(name)));
+  handleSubmit(scanForm, (action) =>
+    action === "read" ? showStock(client, freight) : submitScan(session, freight, list, action),
+  );
   connectForm.hidden = true;
   scanForm.hidden = false;
+  getInput("sku").focus();
+}
 
-  handleSubmit(scanForm, async (action) => {
-    const sku = getField(scanForm, "sku");
-    const quantity = BigInt(getField(scanForm, "quantity"));
-    if (action === "read") {
-      const stock = await client.getRecord<Stock>(freight.partition, `stock/${sku}`);
-      getElement("stock").textContent =
-        `${sku}: ${stock?.value.available ?? 0} available${stock?.tentative ? " (tentative)" : ""}`;
-      return;
-    }
-    const call =
-      action === "receive"
-        ? freight.receiveStock({ sku, quantity })
-        : freight.reserveStock({
-            sku,
-            quantity,
-            min_quantity: 1,
-            reservation_id: crypto.randomUUID(),
-          });
-    trackWrite(await session.submitWrite(call));
-  });
-});
+async function showStock(client: OxbowClient, freight: Freight): Promise<void> {
+  const sku = getValue("sku");
+  // The next scan replaces the selected text.
+  getInput("sku").select();
+  const stock = await client.getRecord<Stock>(freight.partition, `stock/${sku}`);
+  getElement("stock").textContent =
+    `${sku}: ${stock?.value.available ?? 0} available${stock?.tentative ? " (tentative)" : ""}`;
+}
 
-function trackWrite(write: SubmittedWrite): void {
-  showWrite(write.body, "saved", "saved on this device");
-  // The listener shows a refusal.
+async function submitScan(
+  session: Session,
+  freight: Freight,
+  list: WriteList,
+  action: string | undefined,
+): Promise<void> {
+  const args = { sku: getValue("sku"), quantity: BigInt(getValue("quantity")) };
+  const call =
+    action === "receive"
+      ? freight.receiveStock(args)
+      : freight.reserveStock({ ...args, min_quantity: 1, reservation_id: crypto.randomUUID() });
+  // A write consumes its scan. The field is required, so a second click cannot submit the form.
+  const skuInput = getInput("sku");
+  skuInput.value = "";
+  skuInput.focus();
+  try {
+    trackWrite(list, await session.submitWrite(call));
+  } catch (error) {
+    skuInput.value ||= args.sku;
+    throw error;
+  }
+}
+
+function trackWrite(list: WriteList, write: SubmittedWrite): void {
+  list.showProgress(write.body, "saved", "saved on this device");
+  // The listener shows verdicts and refusals.
   write.acknowledgement.then(
-    (reply) => showReply(write.body, reply),
+    (reply) => {
+      getElement("error").textContent = "";
+      return reply.status === "tentative" ? list.showReply(write.body, reply) : undefined;
+    },
     () => {},
   );
 }
 
-function showReply(write: WriteBody, reply: WriteReply): void {
-  const detail = reply.reason?.message ?? formatJson(reply.result ?? {});
-  showWrite(write, reply.status, `${reply.status}: ${reply.outcome} ${detail}`);
-  getElement("error").textContent = "";
-}
-
-function showWrite(write: WriteBody, state: string, description: string): void {
-  const list = getElement("writes");
-  const id = `write-${write.sequence}`;
-  let item = document.getElementById(id);
-  if (!item) {
-    list.prepend((item = Object.assign(document.createElement("li"), { id })));
-    list.children[MAX_DISPLAYED_WRITES]?.remove();
+/** Shows the writes that wait for another user or another site. */
+function showWaitingWrites(session: Session, list: WriteList): void {
+  const entries = session.listPendingWrites();
+  const ownWrites = new Set(session.getPendingWrites().map((write) => write.body));
+  const principals = entries.flatMap((entry) =>
+    ownWrites.has(entry.write) ? [] : entry.principal,
+  );
+  getElement("waiting").textContent =
+    principals.length > 0
+      ? `Writes that wait for ${[...new Set(principals)].join(", ")} to connect: ${principals.length}`
+      : "";
+  for (const { write, blockingProblem } of entries) {
+    if (blockingProblem && ownWrites.has(write)) {
+      list.showBlock(write, blockingProblem, () => session.abandonWrite(write.sequence));
+    }
   }
-  const { sku, quantity } = write.args as { sku: string; quantity: number };
-  item.className = state;
-  item.textContent = `#${write.sequence} ${write.procedure} ${quantity} × ${sku}\n${description}`;
 }
 
 function showError(error: Error): void {
   getElement("error").textContent = error.message;
 }
 
-function handleSubmit(form: HTMLFormElement, handler: (action: string) => Promise<void>): void {
+function handleSubmit(form: HTMLFormElement, handler: (action?: string) => Promise<void>): void {
   form.onsubmit = (event) => {
     event.preventDefault();
     getElement("error").textContent = "";
-    handler((event.submitter as HTMLButtonElement).value).catch(showError);
+    handler((event.submitter as HTMLButtonElement | null)?.value).catch(showError);
   };
 }
 
-function getField(form: HTMLFormElement, name: string): string {
-  return String(new FormData(form).get(name)).trim();
+function getValue(name: string): string {
+  return getInput(name).value.trim();
+}
+
+function getInput(name: string): HTMLInputElement {
+  return document.querySelector(`input[name=${name}]`) as HTMLInputElement;
 }
 
 function getElement(id: string): HTMLElement {

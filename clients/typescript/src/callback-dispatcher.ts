@@ -1,8 +1,12 @@
-import { Notifier, sleep } from "./concurrency.js";
+import { Backoff, Notifier } from "./concurrency.js";
+import { OutcomeUnknownError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
+import type { Outcome, PendingWrite } from "./pending-write.js";
 import type { SessionListener } from "./session.js";
+import type { WriteQueue } from "./write-queue.js";
 
-const FINISH_RETRY_MILLIS = 1000;
+const MIN_RETRY_MILLIS = 100;
+const MAX_RETRY_MILLIS = 30_000;
 
 type ListenerCall = (listener: SessionListener) => unknown;
 
@@ -11,89 +15,141 @@ export class CallbackDispatcher {
   readonly #work = new Notifier();
   readonly #events: ListenerCall[] = [];
   #latestError: Error | undefined;
-  #deliveredSequence: number;
 
   constructor(
     private readonly listener: SessionListener,
     private readonly outbox: Outbox,
     private readonly signal: AbortSignal,
-  ) {
-    this.#deliveredSequence = outbox.finishedSequence;
-  }
+  ) {}
 
+  /** `event` is not repeated if it throws. */
   queueEvent(event: ListenerCall): void {
     this.#events.push(event);
     this.#work.notify();
   }
 
-  /** Replaces an error that was not delivered yet. */
+  queueError(error: Error): void {
+    this.queueEvent(() => this.#callOnError(error));
+  }
+
+  /** Replaces an error that was reported this way and was not delivered yet. */
   reportError(error: unknown): void {
-    this.#latestError = error instanceof Error ? error : new Error(String(error));
+    this.#latestError = convertToError(error);
     this.#work.notify();
   }
 
-  deliverVerdicts(): void {
+  deliverOutcomes(): void {
     this.#work.notify();
   }
 
-  /** Runs until `signal` aborts. Calls `onFinished` after writes have left the outbox. */
+  /** Runs until `signal` aborts. Calls `onFinished` after writes may have left the outbox. */
   async runCallbacks(onFinished: () => void): Promise<void> {
+    let backoff: Backoff | undefined;
+    let retryMillis = 0;
     while (!this.signal.aborted) {
-      await this.#work.wait(this.signal);
-      await this.#deliverOutcomes();
-      if (this.#deliveredSequence > this.outbox.finishedSequence && !this.signal.aborted) {
+      await this.#work.wait(this.signal, backoff && Math.max(0, retryMillis - performance.now()));
+      await this.#deliverEvents();
+      const queue = this.outbox.currentQueue;
+      if (!queue) {
+        backoff = undefined;
+      } else if (performance.now() >= retryMillis || !backoff) {
         try {
-          await this.outbox.finishWrites(this.#deliveredSequence);
-          onFinished();
+          await this.#finishWrites(queue);
+          backoff = undefined;
         } catch (error) {
-          this.reportError(error);
-          await sleep(this.signal, FINISH_RETRY_MILLIS);
+          await this.#callOnError(error);
+          backoff ??= new Backoff(MIN_RETRY_MILLIS, MAX_RETRY_MILLIS);
+          retryMillis = performance.now() + backoff.getNextDelayMillis();
         }
+      }
+      onFinished();
+    }
+  }
+
+  /** Stops at the first callback that throws. Its write and the later ones stay in the outbox. */
+  async #finishWrites(queue: WriteQueue): Promise<void> {
+    const delivered: PendingWrite[] = [];
+    try {
+      for (const write of listDeliverableWrites(queue)) {
+        await this.#deliverEvents();
+        if (this.signal.aborted || queue !== this.outbox.currentQueue) {
+          break;
+        }
+        if (!write.delivered) {
+          await this.#deliverOutcome(write, write.outcome!);
+          write.delivered = true;
+        }
+        delivered.push(write);
+      }
+    } finally {
+      if (delivered.length > 0 && !this.signal.aborted) {
+        await queue.removeWrites(delivered);
       }
     }
   }
 
-  async #deliverOutcomes(): Promise<void> {
-    while (!this.signal.aborted) {
-      const write = this.outbox.writes.get(this.#deliveredSequence + 1);
-      // A resolved write's refusal is already queued, and so is delivered before it is finished.
-      const resolved = write?.resolved;
-      await this.#deliverEvents();
-      if (!resolved) {
-        return;
-      }
-      const { body, verdict } = write;
-      if (verdict && !write.finalProblem) {
-        await this.#callListener((listener) => listener.onVerdict(body, verdict));
-        write.acknowledgementResult.resolve(verdict);
-        write.verdictResult.resolve(verdict);
-      }
-      this.#deliveredSequence++;
+  async #deliverOutcome(write: PendingWrite, outcome: Outcome): Promise<void> {
+    if (outcome.kind === "verdict") {
+      write.acknowledgementResult.resolve(outcome.verdict);
+      await this.listener.onVerdict(write.body, outcome.verdict);
+      write.verdictResult.resolve(outcome.verdict);
+    } else if (outcome.kind === "refusal") {
+      await this.listener.onRefusal?.(write.body, outcome.problem);
+    } else if (this.listener.onOutcomeUnknown) {
+      await this.listener.onOutcomeUnknown(write.body, outcome.problem);
+    } else {
+      await this.#callOnError(new OutcomeUnknownError(write.body, outcome.problem));
     }
   }
 
   async #deliverEvents(): Promise<void> {
     const error = this.#latestError;
     this.#latestError = undefined;
-    if (error) {
-      this.#events.push((listener) =>
-        listener.onError
-          ? listener.onError(error)
-          : console.warn(`Oxbow session will retry: ${error.message}`),
-      );
-    }
     for (const event of this.#events.splice(0)) {
-      await this.#callListener(event);
+      try {
+        await (this.signal.aborted || event(this.listener));
+      } catch (thrown) {
+        await this.#callOnError(thrown);
+      }
+    }
+    if (error) {
+      await this.#callOnError(error);
     }
   }
 
-  async #callListener(event: ListenerCall): Promise<void> {
+  async #callOnError(thrown: unknown): Promise<void> {
+    if (this.signal.aborted) {
+      return;
+    }
+    const error = convertToError(thrown);
     try {
-      if (!this.signal.aborted) {
-        await event(this.listener);
-      }
-    } catch (error) {
-      console.error("a SessionListener threw an exception", error);
+      await (this.listener.onError
+        ? this.listener.onError(error)
+        : console.warn(`Oxbow session ${this.outbox.name}: ${error.message}`));
+    } catch (secondError) {
+      console.error("SessionListener.onError threw an exception", secondError);
     }
   }
+}
+
+/** Returns each chain's leading writes that have an outcome, and all refused writes, in order. */
+function listDeliverableWrites({ state, writes }: WriteQueue): PendingWrite[] {
+  const deliverable = new Set(
+    Object.keys(state.refusals).flatMap((sequence) => writes.get(Number(sequence)) ?? []),
+  );
+  for (const chain of state.chains) {
+    for (let sequence = chain.finishedSequence + 1; sequence <= chain.lastSequence; sequence++) {
+      const write = writes.get(sequence);
+      if (write?.outcome) {
+        deliverable.add(write);
+      } else if (write) {
+        break;
+      }
+    }
+  }
+  return [...deliverable].sort((first, second) => first.sequence - second.sequence);
+}
+
+function convertToError(thrown: unknown): Error {
+  return thrown instanceof Error ? thrown : new Error(String(thrown));
 }

@@ -1,17 +1,18 @@
 import { Semaphore } from "./concurrency.js";
-import { hasErrorCode } from "./errors.js";
-import { Exchange } from "./exchange.js";
+import { OxbowError, hasErrorCode } from "./errors.js";
+import { Exchange, dropReadGuarantees } from "./exchange.js";
 import type { Json } from "./json.js";
 import { NodePool, type ClientOptions } from "./node-pool.js";
 import type { OutboxStore } from "./outbox-store.js";
 import { Outbox } from "./outbox.js";
 import type { RecordReply, ScanReply, SessionReply, View, WriteReply } from "./protocol.js";
-import { formatTarget, isDotSegment } from "./request.js";
+import { formatTarget, isDotSegment, type NodeRequest } from "./request.js";
 import { Session, type SessionListener } from "./session.js";
+import type { WriteQueue } from "./write-queue.js";
 
 /**
- * A browser opens 6 connections to a node, and a session needs 3 of them. A request that waited in
- * the browser's queue would look like a silent node.
+ * A browser opens 6 connections to a node, and sessions need 3 of them. A request that waited in the
+ * browser's queue would look like a silent node.
  */
 const MAX_CONCURRENT_READS = 3;
 
@@ -25,24 +26,23 @@ export interface ScanOptions {
 }
 
 /**
- * A client of one site's nodes. All its calls share a session token, so its reads include its
+ * A client of one site's nodes. A principal's calls share a session token, so its reads include its
  * earlier writes and reads on whichever node serves them.
  */
 export class OxbowClient {
   readonly #pool: NodePool;
+  /** The outboxes that this client has opened, by name. */
+  readonly #outboxes = new Map<string, Outbox>();
   readonly #readPermits = new Semaphore(MAX_CONCURRENT_READS);
 
   constructor(options: ClientOptions) {
     this.#pool = new NodePool(options);
   }
 
-  /**
-   * Opens the write session `name`, and resumes the writes left in its outbox. A new outbox needs a
-   * node, which tells where the session's sequence stands.
-   */
+  /** Opens the outbox `name`, and resumes the writes left in it. It needs no node. */
   async openSession(name: string, store: OutboxStore, listener: SessionListener): Promise<Session> {
-    const fetchFirstSequence = async () => (await this.getSessionState(name)).next_sequence;
-    const outbox = await Outbox.open(name, store, this.#pool.sessionTokens, fetchFirstSequence);
+    const outbox = await Outbox.open(name, store, this.#pool);
+    this.#outboxes.set(name, outbox);
     return new Session(outbox, this.#pool, listener);
   }
 
@@ -64,7 +64,8 @@ export class OxbowClient {
     partition: string,
     { prefix, after, limit, view }: ScanOptions = {},
   ): Promise<ScanReply<Value>> {
-    return this.#fetchReply(formatTarget(["records", partition], { prefix, after, limit, view }));
+    const target = formatTarget(["records", partition], { prefix, after, limit, view });
+    return this.#fetchReply(target, { mayAwaitUplink: true });
   }
 
   /** Yields the records in key order, and fetches pages on demand. Pages may differ in CSN. */
@@ -80,13 +81,43 @@ export class OxbowClient {
     } while (after !== undefined);
   }
 
-  /** Returns a write's prediction or verdict, or undefined if the node does not hold the write. */
+  /**
+   * Returns a write's prediction or verdict, or undefined if the node does not hold the write.
+   * `session` is a server session, or the name of an outbox that this client has opened.
+   */
   async getWrite(session: string, sequence: number): Promise<WriteReply | undefined> {
-    return this.#findReply(formatTarget(["writes", session, sequence]));
+    const queue = await this.#findQueue(session);
+    const serverSession = queue ? queue.findSession(sequence) : session;
+    if (serverSession === undefined) {
+      throw new OxbowError(
+        `outbox ${session} no longer knows the server session of sequence ${sequence}`,
+      );
+    }
+    return this.#findReply(formatTarget(["writes", serverSession, sequence]));
   }
 
+  /** For the name of an opened outbox, combines the server sessions that have pending writes. */
   async getSessionState(session: string): Promise<SessionReply> {
-    return this.#fetchReply(formatTarget(["sessions", session]));
+    const queue = await this.#findQueue(session);
+    const lastSequence = queue?.lastChain.lastSequence ?? 0;
+    const [oldestSequence = lastSequence] = queue?.writes.keys() ?? [];
+    const states = await Promise.all(
+      (queue?.listSessions(oldestSequence, lastSequence) ?? [session]).map((name) =>
+        this.#fetchReply<SessionReply>(formatTarget(["sessions", name])),
+      ),
+    );
+    return states.reduce((earlier, later) => ({
+      session: later.session,
+      next_sequence: Math.max(earlier.next_sequence, later.next_sequence),
+      verdict_sequence: Math.max(earlier.verdict_sequence, later.verdict_sequence),
+      pending_count: earlier.pending_count + later.pending_count,
+      pending: earlier.pending.concat(later.pending),
+    }));
+  }
+
+  /** Returns the `sub` claim of the bearer token, or of the last one that had any. */
+  getPrincipal(): Promise<string | undefined> {
+    return this.#pool.credentials.refreshPrincipal();
   }
 
   /**
@@ -94,13 +125,20 @@ export class OxbowClient {
    * only disk that held another client's tentative write was lost.
    */
   async dropReadGuarantees(): Promise<void> {
-    this.#pool.sessionTokens.startGeneration();
-    await this.#fetchReply(formatTarget(["status"], { drop_read_guarantees: true }));
-    this.#pool.sessionTokens.startGeneration();
+    await dropReadGuarantees(this.#pool, await this.getPrincipal());
   }
 
-  #fetchReply<Reply>(target: string): Promise<Reply> {
-    return this.#readPermits.runTask(() => new Exchange(this.#pool, { target }).fetchReply());
+  /** Returns the current principal's queue in the outbox `name`, if it has had a write. */
+  async #findQueue(name: string): Promise<WriteQueue | undefined> {
+    await this.getPrincipal();
+    const queue = this.#outboxes.get(name)?.currentQueue;
+    return queue?.lastChain.lastSequence ? queue : undefined;
+  }
+
+  #fetchReply<Reply>(target: string, options?: Partial<NodeRequest>): Promise<Reply> {
+    return this.#readPermits.runTask(() =>
+      new Exchange(this.#pool, { ...options, target }).fetchReply(),
+    );
   }
 
   #findReply<Reply>(target: string): Promise<Reply | undefined> {

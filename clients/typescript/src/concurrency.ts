@@ -60,11 +60,16 @@ export function createDeferred<T>(): Deferred<T> {
   return deferred;
 }
 
-/** Delays that double from 25 ms to 1 s. */
+/** Delays that double from `delayMillis` to `maxDelayMillis`. */
 export class Backoff {
-  #delayMillis = 12.5;
+  constructor(
+    private delayMillis = 25,
+    private readonly maxDelayMillis = 1000,
+  ) {}
 
   getNextDelayMillis(): number {
-    return (this.#delayMillis = Math.min(2 * this.#delayMillis, 1000));
+    const { delayMillis } = this;
+    this.delayMillis = Math.min(2 * delayMillis, this.maxDelayMillis);
+    return delayMillis;
   }
 }

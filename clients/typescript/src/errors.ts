@@ -1,4 +1,4 @@
-import type { Problem } from "./protocol.js";
+import type { Problem, WriteBody } from "./protocol.js";
 
 export class OxbowError extends Error {}
 
@@ -8,6 +8,18 @@ export class RefusedError extends OxbowError {
 
   constructor(readonly problem: Problem) {
     super(`${problem.code}${problem.field ? ` (${problem.field})` : ""}: ${problem.detail}`);
+  }
+}
+
+/** The write may have taken effect, and no verdict will say so. It is not sent again. */
+export class OutcomeUnknownError extends OxbowError {
+  override readonly name = "OutcomeUnknownError";
+
+  constructor(
+    readonly write: WriteBody,
+    readonly problem: Problem,
+  ) {
+    super(`the outcome of sequence ${write.sequence} is unknown: ${problem.detail}`);
   }
 }
 

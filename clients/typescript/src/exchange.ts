@@ -1,38 +1,45 @@
+import { readAnswer, type Answer } from "./answer.js";
 import { Backoff, Notifier } from "./concurrency.js";
 import { RefusedError, UnavailableError } from "./errors.js";
-import { parseJson } from "./json.js";
-import type { NodePool, OpenAttempt } from "./node-pool.js";
+import type { Authorization, NodePool, OpenAttempt } from "./node-pool.js";
 import type { Problem } from "./protocol.js";
-import type { NodeRequest } from "./request.js";
-import { SESSION_TOKEN_HEADER, type TokenSnapshot } from "./session-tokens.js";
+import { formatTarget, type NodeRequest } from "./request.js";
+import { SESSION_TOKEN_HEADER } from "./session-tokens.js";
 
-/** A node that refuses with one of these codes is not asked again. */
-const LASTING_CODES = ["commit_unreachable", "disk_full", "internal"];
-
-interface Answer {
-  nodeIndex: number;
-  response: Response;
-  text: string;
-  problem: Problem | undefined;
-}
+/**
+ * A node that refuses with one of these codes is not asked again. Its peers are: `unauthorized` may
+ * come from one node's wrong clock.
+ */
+const LASTING_CODES = ["commit_unreachable", "disk_full", "internal", "unauthorized"];
+/** A readiness probe cannot show whether a node accepts the token again. */
+const UNAUTHORIZED_PROBE_DELAY_MILLIS = 60_000;
+/** A late attempt with a longer body would compete with the next request for the link. */
+const MAX_LATE_BODY_LENGTH = 4096;
 
 /**
  * One request's attempts at a site's nodes.
  *
  * A node that fails is followed by the next at once. A silent one may be paused or merely slow, so
- * its attempt stays open while the next node is asked too, and the first answer counts.
+ * its attempt stays open while the next node is asked too (hedging), and the first answer counts.
+ *
+ * On a slow link a hedged copy only takes bandwidth from the first. So a request is not hedged, and
+ * does not time out, during its `serviceTimeMillis` or while its response is arriving.
  */
 export class Exchange {
   readonly #openAttempts = new Map<number, OpenAttempt>();
+  /** For each open attempt whose response is arriving, when its next chunk is overdue. */
+  readonly #responseDeadlines = new Map<number, number>();
   readonly #exhaustedNodes = new Set<number>();
+  readonly #unansweredNodes = new Set<number>();
   readonly #completions = new Notifier();
   readonly #backoff = new Backoff();
   readonly #firstIndex: number;
   #attemptCount = 0;
+  /** Whether readiness probes were sent since the last attempt, and none has succeeded. */
+  #isProbing = false;
   #nextAttemptMillis = 0;
   #deadlineMillis = 0;
-  #unansweredAttempt = false;
-  #answer: Answer | undefined;
+  #answer: (Answer & { nodeIndex: number }) | undefined;
   #lastProblem: Problem | undefined;
   #lastFailure = "timeout";
 
@@ -40,51 +47,73 @@ export class Exchange {
     private readonly pool: NodePool,
     private readonly request: NodeRequest,
   ) {
-    this.#firstIndex = pool.currentIndex;
+    this.#firstIndex = request.firstNodeIndex ?? pool.currentIndex;
+  }
+
+  /** The node whose answer `fetchReply` returned or threw, or -1. */
+  get answeringNodeIndex(): number {
+    return this.#answer?.nodeIndex ?? -1;
   }
 
   async fetchReply<Reply>(): Promise<Reply> {
     this.pool.probePreferredNodes();
-    const sent = this.pool.sessionTokens.takeSnapshot();
-    try {
-      return this.#acceptAnswer(await this.#runAttempts(await this.pool.createHeaders(sent)), sent);
-    } finally {
-      this.#unansweredAttempt = this.hasUnansweredAttempt();
-      const remainingMillis = this.#answer ? this.#deadlineMillis - performance.now() : 0;
-      this.#openAttempts.forEach((attempt) => this.pool.addLateAttempt(attempt, remainingMillis));
+    const authorization = await this.pool.authorizeRequest(this.request);
+    await this.#runAttempts(authorization.headers);
+    const mayContinue = this.#answer && (this.request.body?.length ?? 0) <= MAX_LATE_BODY_LENGTH;
+    for (const attempt of this.#openAttempts.values()) {
+      this.#unansweredNodes.add(attempt.nodeIndex);
+      this.pool.addLateAttempt(attempt, mayContinue ? this.#deadlineMillis - performance.now() : 0);
     }
+    return (await this.#acceptAnswer(authorization)) as Reply;
   }
 
-  /** Returns whether a node other than the answering one may have accepted the request. */
-  hasUnansweredAttempt(): boolean {
-    return this.#unansweredAttempt || this.#openAttempts.size > 0;
+  /** Returns the nodes that may have accepted the request without `fetchReply` saying so. */
+  listUnansweredNodes(): number[] {
+    return [...this.#unansweredNodes];
   }
 
-  async #runAttempts(headers: Record<string, string>): Promise<Answer> {
-    const { body, signal, serviceTimeMillis = 0 } = this.request;
+  async #runAttempts(headers: Record<string, string>): Promise<void> {
+    const { signal, serviceTimeMillis = 0 } = this.request;
     let nowMillis = performance.now();
     this.#deadlineMillis = nowMillis + this.pool.requestTimeoutMillis + serviceTimeMillis;
     while (
+      !this.#answer &&
       this.#exhaustedNodes.size < this.pool.origins.length &&
-      nowMillis < this.#deadlineMillis &&
+      nowMillis < this.#getDeadlineMillis() &&
       !signal?.aborted
     ) {
       if (this.#nextAttemptMillis <= nowMillis) {
-        this.#nextAttemptMillis =
-          nowMillis + this.pool.failoverTimeout.getTimeoutMillis(nowMillis) + serviceTimeMillis;
-        this.#startAttempt(headers);
+        const timeoutMillis = this.pool.failoverTimeout.getTimeoutMillis(nowMillis);
+        this.#scheduleAttempt(timeoutMillis + serviceTimeMillis);
+        if (this.request.mayAwaitUplink && this.#openAttempts.size > 0 && !this.#isProbing) {
+          this.#probeSilentNodes(timeoutMillis);
+        } else {
+          this.#isProbing = false;
+          this.#startAttempt(headers);
+        }
       }
-      const waitMillis = Math.min(this.#nextAttemptMillis, this.#deadlineMillis) - nowMillis;
+      const waitMillis = Math.min(this.#nextAttemptMillis, this.#getDeadlineMillis()) - nowMillis;
       await this.#completions.wait(signal, Math.ceil(waitMillis));
-      if (this.#answer) {
-        return this.#answer;
-      }
       nowMillis = performance.now();
     }
-    if (this.#lastProblem && (body === undefined || !this.hasUnansweredAttempt())) {
-      throw new RefusedError(this.#lastProblem);
-    }
-    throw new UnavailableError(`no node answered; last failure: ${this.#lastFailure}`);
+  }
+
+  /** A node ends its own wait when its uplink stalls, so a ready one counts as making progress. */
+  #probeSilentNodes(timeoutMillis: number): void {
+    this.#isProbing = true;
+    this.#openAttempts.forEach(async ({ nodeIndex }) => {
+      if (
+        (await this.pool.probeReadiness(nodeIndex, timeoutMillis)) &&
+        this.#openAttempts.has(nodeIndex)
+      ) {
+        this.#isProbing = false;
+        this.#recordProgress(nodeIndex);
+      }
+    });
+  }
+
+  #scheduleAttempt(delayMillis: number): void {
+    this.#nextAttemptMillis = performance.now() + delayMillis;
   }
 
   #startAttempt(headers: Record<string, string>): void {
@@ -108,24 +137,36 @@ export class Exchange {
     const startMillis = performance.now();
     try {
       const response = await this.pool.sendRequest(nodeIndex, this.request, headers, signal);
-      const text = await response.text();
-      const answer = { nodeIndex, response, text, problem: parseProblem(response, text) };
-      if (response.status >= 500 || response.status === 429) {
-        this.#recordNodeRefusal(answer);
+      const answer = await readAnswer(response, () => this.#recordProgress(nodeIndex));
+      if (isNodeFailure(answer)) {
+        this.#recordNodeFailure(nodeIndex, answer);
       } else if (this.#answer) {
-        this.#unansweredAttempt = true;
+        this.#unansweredNodes.add(nodeIndex);
       } else {
-        this.#answer = answer;
+        this.#answer = { ...answer, nodeIndex };
         this.#recordLatency(startMillis);
       }
     } catch (error) {
       // A browser gives no cause, so there a refused connection counts as unanswered too.
       const code = (error as { cause?: { code?: string } }).cause?.code;
-      this.#unansweredAttempt ||= code !== "ECONNREFUSED";
+      if (code !== "ECONNREFUSED") {
+        this.#unansweredNodes.add(nodeIndex);
+      }
       this.#scheduleRetry(nodeIndex, code ?? String(error), 0);
     }
     this.#openAttempts.delete(nodeIndex);
+    this.#responseDeadlines.delete(nodeIndex);
     this.#completions.notify();
+  }
+
+  #recordProgress(nodeIndex: number): void {
+    const { failoverTimeout, requestTimeoutMillis } = this.pool;
+    this.#scheduleAttempt(Math.min(failoverTimeout.maximumMillis, requestTimeoutMillis / 2));
+    this.#responseDeadlines.set(nodeIndex, performance.now() + requestTimeoutMillis);
+  }
+
+  #getDeadlineMillis(): number {
+    return Math.max(this.#deadlineMillis, ...this.#responseDeadlines.values());
   }
 
   /** A read may wait for the commit group, so only a write shows how slow the site is. */
@@ -140,27 +181,49 @@ export class Exchange {
     }
   }
 
-  #acceptAnswer<Reply>({ nodeIndex, response, text, problem }: Answer, sent: TokenSnapshot): Reply {
+  async #acceptAnswer({ principal, sessionTokens, sent }: Authorization): Promise<unknown> {
+    if (!this.#answer) {
+      if (
+        this.#lastProblem &&
+        (this.request.body === undefined || this.#unansweredNodes.size === 0)
+      ) {
+        throw new RefusedError(this.#lastProblem);
+      }
+      throw new UnavailableError(`no node answered; last failure: ${this.#lastFailure}`);
+    }
+    const { nodeIndex, response, problem, reply } = this.#answer;
     this.pool.switchNode(this.#firstIndex, nodeIndex);
     const token = response.headers.get(SESSION_TOKEN_HEADER);
     // An absent record is a read too.
     if (token && (response.ok || response.status === 404)) {
-      this.pool.sessionTokens.replaceTokens(sent, token);
+      sessionTokens.replaceTokens(sent, token);
+    }
+    if (
+      problem?.code === "history_forked" &&
+      problem.field === SESSION_TOKEN_HEADER &&
+      sessionTokens.isCurrent(sent)
+    ) {
+      // A restore has lost commits that the token names. The caller learns of that once. If the drop
+      // fails, the next request gets the same refusal and repeats it.
+      await dropReadGuarantees(this.pool, principal).catch(() => {});
     }
     if (problem) {
       throw new RefusedError(problem);
     }
-    if (!response.ok || !response.headers.get("Content-Type")?.startsWith("application/json")) {
-      throw new UnavailableError(`${response.url} answered HTTP ${response.status} without JSON`);
-    }
-    return parseJson<Reply>(text);
+    return reply;
   }
 
-  #recordNodeRefusal({ nodeIndex, response, problem }: Answer): void {
+  #recordNodeFailure(nodeIndex: number, { response, problem }: Answer): void {
     if (!problem || problem.code === "outcome_unknown") {
-      this.#unansweredAttempt = true;
+      this.#unansweredNodes.add(nodeIndex);
     } else {
-      this.#lastProblem = problem;
+      // A node that accepted the token has given the more useful refusal.
+      if (problem.code !== "unauthorized" || !this.#lastProblem) {
+        this.#lastProblem = problem;
+      }
+      if (problem.code === "unauthorized") {
+        this.pool.postponeProbes(UNAUTHORIZED_PROBE_DELAY_MILLIS);
+      }
       if (LASTING_CODES.includes(problem.code)) {
         this.#exhaustedNodes.add(nodeIndex);
       }
@@ -172,15 +235,22 @@ export class Exchange {
   /** Waits only after every node has been tried. */
   #scheduleRetry(nodeIndex: number, failure: string, retryAfterMillis: number): void {
     this.#lastFailure = `${this.pool.origins[nodeIndex]}: ${failure}`;
-    this.#nextAttemptMillis = performance.now();
-    if (this.#attemptCount >= this.pool.origins.length) {
-      this.#nextAttemptMillis += Math.max(this.#backoff.getNextDelayMillis(), retryAfterMillis);
-    }
+    this.#scheduleAttempt(
+      this.#attemptCount < this.pool.origins.length
+        ? 0
+        : Math.max(this.#backoff.getNextDelayMillis(), retryAfterMillis),
+    );
   }
 }
 
-function parseProblem(response: Response, text: string): Problem | undefined {
-  return response.headers.get("Content-Type")?.startsWith("application/problem+json")
-    ? parseJson<Problem>(text)
-    : undefined;
+/** Replaces the session tokens of `principal` by one that every node covers. */
+export function dropReadGuarantees(pool: NodePool, principal: string | undefined): Promise<void> {
+  const target = formatTarget(["status"], { drop_read_guarantees: true });
+  const exchange = new Exchange(pool, { target, principal, dropsReadGuarantees: true });
+  return pool.getSessionTokens(principal).dropReadGuarantees(() => exchange.fetchReply());
+}
+
+/** Returns whether another node may serve the same request. */
+function isNodeFailure({ response: { status }, problem, reply }: Answer): boolean {
+  return problem ? status >= 500 || status === 429 || status === 401 : reply === undefined;
 }

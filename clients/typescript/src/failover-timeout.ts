@@ -15,6 +15,10 @@ export class FailoverTimeout {
 
   constructor(readonly minimumMillis: number) {}
 
+  get maximumMillis(): number {
+    return MAX_GROWTH_FACTOR * this.minimumMillis;
+  }
+
   /** Returns the timeout at `nowMillis`, from one to ten times the minimum. */
   getTimeoutMillis(nowMillis: number): number {
     const halfLifeCount = Math.max(0, nowMillis - this.#peakTimeMillis) / HALF_LIFE_MILLIS;
@@ -23,10 +27,7 @@ export class FailoverTimeout {
 
   /** Takes the latency of the attempt that answered a write, from that attempt's own start. */
   recordLatency(latencyMillis: number, nowMillis: number): void {
-    const timeoutMillis = Math.min(
-      LATENCY_FACTOR * latencyMillis,
-      MAX_GROWTH_FACTOR * this.minimumMillis,
-    );
+    const timeoutMillis = Math.min(LATENCY_FACTOR * latencyMillis, this.maximumMillis);
     if (timeoutMillis > this.getTimeoutMillis(nowMillis)) {
       this.#peakMillis = timeoutMillis;
       this.#peakTimeMillis = nowMillis;

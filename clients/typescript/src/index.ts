@@ -1,10 +1,16 @@
 export { OxbowClient, type ScanOptions } from "./client.js";
-export { OutboxInUseError, OxbowError, RefusedError, UnavailableError } from "./errors.js";
+export {
+  OutboxInUseError,
+  OutcomeUnknownError,
+  OxbowError,
+  RefusedError,
+  UnavailableError,
+} from "./errors.js";
 export * from "./freight.js";
 export { IndexedDbStore } from "./indexed-db-store.js";
-export { formatJson, parseJson, type Integer, type Json } from "./json.js";
+export { Decimal, formatJson, parseJson, type Integer, type Json } from "./json.js";
 export type { ClientOptions } from "./node-pool.js";
 export type * from "./outbox-store.js";
 export type { SubmittedWrite } from "./pending-write.js";
 export type * from "./protocol.js";
-export type { Session, SessionListener } from "./session.js";
+export type { OutboxEntry, Session, SessionListener } from "./session.js";

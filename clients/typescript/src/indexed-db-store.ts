@@ -1,5 +1,6 @@
 import { createDeferred } from "./concurrency.js";
 import { OutboxInUseError, OxbowError } from "./errors.js";
+import { OutboxContent } from "./outbox-content.js";
 import type { OutboxChange, OutboxStore, StoredOutbox } from "./outbox-store.js";
 
 const DATABASE_VERSION = 1;
@@ -18,26 +19,81 @@ export class IndexedDbStore implements OutboxStore {
   async openOutbox(session: string): Promise<StoredOutbox> {
     const name = `oxbow-outbox/${session}`;
     const releaseLock = await acquireLock(name, this.lockTimeoutMillis);
+    const outbox = new OutboxDatabase(name, releaseLock);
     try {
-      const opening = indexedDB.open(name, DATABASE_VERSION);
-      opening.onupgradeneeded = () => opening.result.createObjectStore(OBJECT_STORE);
-      const database = await getResult(opening);
-      const reading = database.transaction(OBJECT_STORE).objectStore(OBJECT_STORE).getAll();
-      const values: string[] = await getResult(reading);
-      return {
-        initialState: values.shift(),
-        initialWrites: values,
-        commitChange: (change) => commitChange(database, change),
-        close: () => {
-          database.close();
-          return releaseLock();
-        },
-      };
+      await outbox.loadContent();
+      return outbox;
     } catch (error) {
-      await releaseLock();
+      await outbox.close();
       throw error;
     }
   }
+}
+
+/**
+ * A browser can close the connection at any time, for example when its storage process restarts or
+ * the user clears the site's data. The next change then opens another, and restores the content.
+ */
+class OutboxDatabase implements StoredOutbox {
+  initialState: string | undefined;
+  initialWrites: string[] = [];
+  readonly #content = new OutboxContent();
+  #database: IDBDatabase | undefined;
+
+  constructor(
+    private readonly name: string,
+    private readonly releaseLock: () => Promise<void>,
+  ) {}
+
+  async loadContent(): Promise<void> {
+    this.#database = await openDatabase(this.name);
+    const store = this.#database.transaction(OBJECT_STORE).objectStore(OBJECT_STORE);
+    const [keys, values] = await Promise.all([
+      getResult(store.getAllKeys()),
+      getResult<string[]>(store.getAll()),
+    ]);
+    this.initialState = this.#content.state = values[0];
+    this.initialWrites = values.slice(1);
+    this.initialWrites.forEach((write, index) =>
+      this.#content.writes.set(Number(keys[index + 1]), write),
+    );
+  }
+
+  async commitChange(change: OutboxChange): Promise<void> {
+    try {
+      await commitChanges(this.#database!, [change]);
+    } catch (error) {
+      if ((error as DOMException | null)?.name === "QuotaExceededError") {
+        throw error;
+      }
+      await this.#reopenDatabase(change);
+    }
+    this.#content.applyChange(change);
+  }
+
+  close(): Promise<void> {
+    this.#database?.close();
+    return this.releaseLock();
+  }
+
+  /** If this fails, the connection stays closed, so that the next change repeats it. */
+  async #reopenDatabase(change: OutboxChange): Promise<void> {
+    this.#database?.close();
+    this.#database = await openDatabase(this.name);
+    const snapshot = this.#content.createSnapshot();
+    try {
+      await commitChanges(this.#database, snapshot ? [snapshot, change] : [change]);
+    } catch (error) {
+      this.#database.close();
+      throw error;
+    }
+  }
+}
+
+function openDatabase(name: string): Promise<IDBDatabase> {
+  const opening = indexedDB.open(name, DATABASE_VERSION);
+  opening.onupgradeneeded = () => opening.result.createObjectStore(OBJECT_STORE);
+  return getResult(opening);
 }
 
 /** Returns the function that releases the lock. */
@@ -61,21 +117,24 @@ function acquireLock(name: string, timeoutMillis: number): Promise<() => Promise
   });
 }
 
-function commitChange(database: IDBDatabase, change: OutboxChange): Promise<void> {
+function commitChanges(database: IDBDatabase, changes: OutboxChange[]): Promise<void> {
   return new Promise((resolve, reject) => {
     // The default durability completes a transaction before it is synced.
     const transaction = database.transaction(OBJECT_STORE, "readwrite", { durability: "strict" });
     transaction.oncomplete = () => resolve();
     transaction.onabort = () => reject(transaction.error);
     const store = transaction.objectStore(OBJECT_STORE);
-    store.delete(IDBKeyRange.upperBound(change.finishedSequence));
-    store.put(change.state, STATE_KEY);
-    change.addedWrites.forEach(([sequence, write]) => store.put(write, sequence));
+    for (const change of changes) {
+      change.removedSequences?.forEach((sequence) => store.delete(sequence));
+      store.delete(IDBKeyRange.upperBound(change.finishedSequence));
+      store.put(change.state, STATE_KEY);
+      change.addedWrites.forEach(([sequence, write]) => store.put(write, sequence));
+    }
     transaction.commit();
   });
 }
 
-function getResult<T>(request: IDBRequest<T>): Promise<T> {
+export function getResult<T>(request: IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
     request.onerror = () => reject(request.error);

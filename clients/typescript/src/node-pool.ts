@@ -1,3 +1,5 @@
+import { CredentialSource, type BearerTokenSource } from "./credential.js";
+import { UnavailableError } from "./errors.js";
 import { FailoverTimeout } from "./failover-timeout.js";
 import type { NodeRequest } from "./request.js";
 import { SESSION_TOKEN_HEADER, SessionTokens, type TokenSnapshot } from "./session-tokens.js";
@@ -8,8 +10,8 @@ const MAX_LATE_ATTEMPTS_PER_NODE = 2;
 export interface ClientOptions {
   /** Give all clients of a site the same order: they prefer the first node. */
   nodeUrls: string[];
-  /** A function is called for each request, so that the token can be renewed. */
-  bearerToken: string | (() => string | Promise<string>);
+  /** A function is called for each request and submission, so that the token can change. */
+  bearerToken: BearerTokenSource;
   /**
    * How long a node may stay silent before the next one is asked too. Default 200. It grows up to
    * tenfold while acknowledgements are slow.
@@ -17,6 +19,14 @@ export interface ClientOptions {
   failoverTimeoutMillis?: number;
   /** How long a call tries all nodes before it fails. Default 10,000. */
   requestTimeoutMillis?: number;
+}
+
+/** The credentials and session tokens of one request. */
+export interface Authorization {
+  principal: string | undefined;
+  headers: Record<string, string>;
+  sessionTokens: SessionTokens;
+  sent: TokenSnapshot;
 }
 
 export interface OpenAttempt {
@@ -34,13 +44,13 @@ export class NodePool {
   readonly origins: string[];
   readonly failoverTimeout: FailoverTimeout;
   readonly requestTimeoutMillis: number;
-  readonly sessionTokens = new SessionTokens();
+  readonly credentials: CredentialSource;
   /** Called when `currentIndex` has changed. */
   readonly switchListeners = new Set<() => void>();
-  readonly #bearerToken: ClientOptions["bearerToken"];
+  readonly #sessionTokens = new Map<string | undefined, SessionTokens>();
   readonly #lateAttempts = new Set<OpenAttempt>();
   #currentIndex = 0;
-  #lastProbeMillis = 0;
+  #nextProbeMillis = 0;
 
   constructor(options: ClientOptions) {
     if (options.nodeUrls.length === 0) {
@@ -49,7 +59,7 @@ export class NodePool {
     this.origins = options.nodeUrls.map(parseOrigin);
     this.failoverTimeout = new FailoverTimeout(getTimeout(options, "failoverTimeoutMillis", 200));
     this.requestTimeoutMillis = getTimeout(options, "requestTimeoutMillis", 10_000);
-    this.#bearerToken = options.bearerToken;
+    this.credentials = new CredentialSource(options.bearerToken);
   }
 
   get currentIndex(): number {
@@ -60,22 +70,33 @@ export class NodePool {
   switchNode(previousIndex: number, nextIndex: number): void {
     if (this.#currentIndex === previousIndex && previousIndex !== nextIndex) {
       this.#currentIndex = nextIndex;
-      this.#lastProbeMillis = performance.now();
+      this.postponeProbes(PROBE_INTERVAL_MILLIS);
       this.switchListeners.forEach((listener) => listener());
     }
   }
 
-  async createHeaders(sent: TokenSnapshot): Promise<Record<string, string>> {
-    const source = this.#bearerToken;
-    const token = (typeof source === "string" ? source : await source()).trim();
-    // The error of `fetch` would print the token.
-    if (!/^[!-~]+$/.test(token)) {
-      throw new TypeError("bearerToken must be one line of printable ASCII");
+  getSessionTokens(principal: string | undefined): SessionTokens {
+    const tokens = this.#sessionTokens.get(principal) ?? new SessionTokens();
+    this.#sessionTokens.set(principal, tokens);
+    return tokens;
+  }
+
+  /** Rejects if the bearer token is not of `request.principal`. */
+  async authorizeRequest(request: NodeRequest): Promise<Authorization> {
+    const { bearerToken, principal } = await this.credentials.readCredential();
+    if (principal !== (request.principal ?? principal)) {
+      throw new UnavailableError(`bearerToken is of ${principal}, expected ${request.principal}`);
     }
-    return {
-      Authorization: `Bearer ${token}`,
+    const sessionTokens = this.getSessionTokens(principal);
+    if (!request.dropsReadGuarantees) {
+      await sessionTokens.pendingDrop?.catch(() => {});
+    }
+    const sent = sessionTokens.takeSnapshot();
+    const headers = {
+      Authorization: `Bearer ${bearerToken}`,
       ...(sent.tokens.length > 0 && { [SESSION_TOKEN_HEADER]: sent.tokens.join(",") }),
     };
+    return { principal, headers, sessionTokens, sent };
   }
 
   async sendRequest(
@@ -117,21 +138,34 @@ export class NodePool {
     });
   }
 
+  /** Stays away from the preferred nodes for at least `delayMillis`. */
+  postponeProbes(delayMillis: number): void {
+    this.#nextProbeMillis = Math.max(this.#nextProbeMillis, performance.now() + delayMillis);
+  }
+
   probePreferredNodes(): void {
-    if (performance.now() - this.#lastProbeMillis >= PROBE_INTERVAL_MILLIS) {
-      this.#lastProbeMillis = performance.now();
+    if (performance.now() >= this.#nextProbeMillis) {
+      this.postponeProbes(PROBE_INTERVAL_MILLIS);
       for (let nodeIndex = 0; nodeIndex < this.#currentIndex; nodeIndex++) {
-        // A node that is down is probed again after the next interval.
-        this.#probeNode(nodeIndex).catch(() => {});
+        void this.#returnToNode(nodeIndex);
       }
     }
   }
 
-  async #probeNode(nodeIndex: number): Promise<void> {
-    const signal = AbortSignal.timeout(this.failoverTimeout.minimumMillis);
-    const response = await this.sendRequest(nodeIndex, { target: "/health/ready" }, {}, signal);
-    await response.text();
-    if (response.ok) {
+  /** Returns whether the node says within `timeoutMillis` that it is ready. */
+  async probeReadiness(nodeIndex: number, timeoutMillis: number): Promise<boolean> {
+    try {
+      const signal = AbortSignal.timeout(Math.ceil(timeoutMillis));
+      const response = await this.sendRequest(nodeIndex, { target: "/health/ready" }, {}, signal);
+      await response.text();
+      return response.ok;
+    } catch {
+      return false;
+    }
+  }
+
+  async #returnToNode(nodeIndex: number): Promise<void> {
+    if (await this.probeReadiness(nodeIndex, this.failoverTimeout.minimumMillis)) {
       this.switchNode(this.#currentIndex, Math.min(this.#currentIndex, nodeIndex));
     }
   }

@@ -18,10 +18,13 @@ export interface StoredOutbox {
   close(): Promise<void>;
 }
 
+/** A `sequence` here numbers the writes of all principals, so it can differ from a write's own. */
 export interface OutboxChange {
   /** Replaces the previous state. */
   state: string;
   addedWrites: [sequence: number, write: string][];
   /** Deletes the writes through this sequence. */
   finishedSequence: number;
+  /** Later writes to delete. A store that keeps them only wastes space. */
+  removedSequences?: number[];
 }

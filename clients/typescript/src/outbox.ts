@@ -1,62 +1,57 @@
 import { Semaphore } from "./concurrency.js";
+import { requirePrincipal } from "./credential.js";
 import { OxbowError, UnavailableError } from "./errors.js";
 import { formatJson, parseJson } from "./json.js";
+import type { NodePool } from "./node-pool.js";
+import { migrateState, type OutboxStateVersion1 } from "./outbox-migration.js";
+import {
+  FORMAT_VERSION,
+  createChainState,
+  type OutboxState,
+  type QueueState,
+} from "./outbox-state.js";
 import type { OutboxStore, StoredOutbox } from "./outbox-store.js";
 import { PendingWrite } from "./pending-write.js";
-import type { Problem, ProcedureCall } from "./protocol.js";
-import type { SessionTokens } from "./session-tokens.js";
+import { ORDERING_FIELDS, type ProcedureCall } from "./protocol.js";
+import { WriteQueue } from "./write-queue.js";
 
-const FORMAT_VERSION = 1;
-/** How far back `requires` may reach, and so how long a refusal is remembered. */
-const DEPENDENCY_WINDOW = 1024;
 /** Pending writes are also in memory. */
 const MAX_PENDING_WRITES = 500_000;
+const MAX_NAME_BYTES = 128;
+const ASSIGNED_FIELDS = ["session", "sequence", ...ORDERING_FIELDS];
 
-/** A node refused a write, and a `noop` takes its sequence. */
-export interface Refusal {
-  problem: Problem;
-  /** False if an earlier attempt may have been accepted, and may still commit. */
-  certain: boolean;
-}
-
-interface OutboxState {
-  version: number;
-  /** The application has seen all outcomes through this sequence. */
-  finishedSequence: number;
-  refusals: [sequence: number, refusal: Refusal][];
-  sessionTokens: string[];
-}
-
-/** A session's durable state. Changes run one at a time, and are durable before they are visible. */
+/**
+ * A device's durable writes, in one queue for each principal. Changes run one at a time, and are
+ * durable before they are visible.
+ */
 export class Outbox {
-  /** The unfinished writes, with consecutive sequences. */
-  readonly writes = new Map<number, PendingWrite>();
-  refusals: ReadonlyMap<number, Refusal> = new Map();
-  finishedSequence = 0;
+  readonly queues = new Map<string, WriteQueue>();
+  nextKey = 1;
+  /** The keys of all pending writes, in ascending order. */
+  readonly #keys = new Set<number>();
   readonly #mutex = new Semaphore(1);
   #closed = false;
 
   private constructor(
-    readonly session: string,
+    readonly name: string,
     private readonly stored: StoredOutbox,
-    private readonly tokens: SessionTokens,
+    private readonly pool: NodePool,
   ) {}
 
-  /** Calls `fetchFirstSequence` only if the outbox is new. */
-  static async open(
-    session: string,
-    store: OutboxStore,
-    tokens: SessionTokens,
-    fetchFirstSequence: () => Promise<number>,
-  ): Promise<Outbox> {
-    const stored = await store.openOutbox(session);
-    const outbox = new Outbox(session, stored, tokens);
+  static async open(name: string, store: OutboxStore, pool: NodePool): Promise<Outbox> {
+    if (
+      !/^[^\p{Cc}\p{Cs}]+$/u.test(name) ||
+      new TextEncoder().encode(name).length > MAX_NAME_BYTES
+    ) {
+      throw new RangeError(
+        `name ${JSON.stringify(name)} must be 1 to ${MAX_NAME_BYTES} bytes without control characters`,
+      );
+    }
+    await pool.credentials.refreshPrincipal();
+    const stored = await store.openOutbox(name);
+    const outbox = new Outbox(name, stored, pool);
     try {
-      if (stored.initialState === undefined) {
-        await outbox.#commitChange([], new Map(), (await fetchFirstSequence()) - 1);
-      } else {
-        outbox.#restoreState(parseJson<OutboxState>(stored.initialState));
-      }
+      await outbox.#restoreState();
       return outbox;
     } catch (error) {
       await stored.close();
@@ -64,128 +59,131 @@ export class Outbox {
     }
   }
 
-  get nextSequence(): number {
-    return this.finishedSequence + this.writes.size + 1;
+  /** The queue of the bearer token's principal, unless that has never written. */
+  get currentQueue(): WriteQueue | undefined {
+    const { principal } = this.pool.credentials;
+    return principal === undefined ? undefined : this.queues.get(principal);
   }
 
   addCalls(calls: readonly ProcedureCall<unknown>[]): Promise<PendingWrite[]> {
-    // The caller may change its objects while the change waits for the mutex.
-    const callTexts = calls.map(({ procedure, args, ...options }) => {
-      if ("session" in options || "sequence" in options || "acknowledged_sequence" in options) {
-        throw new TypeError(`the call of ${procedure} sets a field that the session assigns`);
+    // The caller may change its objects, or the token, while the change waits for the mutex.
+    const copies = calls.map(({ procedure, args, requires, ...options }) => {
+      const field = ASSIGNED_FIELDS.find((name) => name in options);
+      if (field) {
+        throw new TypeError(`the call of ${procedure} sets ${field}, which the session assigns`);
       }
-      return formatJson({ ...options, procedure, args: args ?? {} });
+      const text = formatJson({ ...options, procedure, args: args ?? {} });
+      return { text, requires: requires && [...requires] };
     });
-    return this.#runExclusively(async () => {
-      if (this.writes.size + callTexts.length > MAX_PENDING_WRITES) {
+    const principal = this.pool.credentials.refreshPrincipal();
+    return this.runExclusively(async () => {
+      if (this.#keys.size + copies.length > MAX_PENDING_WRITES) {
         throw new OxbowError(`an outbox holds at most ${MAX_PENDING_WRITES} pending writes`);
       }
-      const added = callTexts.map((callText, index) => {
-        const idText = formatJson({
-          session: this.session,
-          sequence: this.nextSequence + index,
-          acknowledged_sequence: this.finishedSequence || undefined,
-        });
-        return new PendingWrite(`${idText.slice(0, -1)},${callText.slice(1)}`, false);
-      });
-      await this.#commitChange(added, addDependencyRefusals(added, new Map(this.refusals)));
-      return added;
+      return this.#getQueue(requirePrincipal(await principal)).appendCalls(copies);
     });
   }
 
-  /** Also refuses the pending writes that require `sequence`. */
-  addRefusal(sequence: number, refusal: Refusal): Promise<void> {
-    return this.#runExclusively(() => {
-      const refusals = new Map(this.refusals).set(sequence, refusal);
-      return this.#commitChange([], addDependencyRefusals(this.writes.values(), refusals));
-    });
-  }
-
-  /** Removes the writes through `sequence`. */
-  finishWrites(sequence: number): Promise<void> {
-    return this.#runExclusively(() => this.#commitChange([], this.refusals, sequence));
-  }
-
-  /** Saves the session token, and releases the outbox. */
+  /** Saves the session tokens, and releases the outbox. */
   close(): Promise<void> {
-    return this.#runExclusively(() => {
+    return this.runExclusively(() => {
       this.#closed = true;
-      return this.#commitChange([], this.refusals).finally(() => this.stored.close());
+      return this.commitChange().finally(() => this.stored.close());
     });
   }
 
-  #restoreState(state: OutboxState): void {
-    if (state.version !== FORMAT_VERSION) {
-      throw new OxbowError(
-        `outbox ${this.session} has format version ${state.version}, expected ${FORMAT_VERSION}`,
-      );
-    }
-    this.finishedSequence = state.finishedSequence;
-    this.refusals = new Map(state.refusals);
-    for (const text of this.stored.initialWrites) {
-      const write = new PendingWrite(text, true);
-      if (write.sequence !== this.nextSequence) {
-        throw new OxbowError(`outbox ${this.session} lacks sequence ${this.nextSequence}`);
-      }
-      this.writes.set(write.sequence, write);
-    }
-    this.tokens.addTokens(state.sessionTokens);
-  }
-
-  #runExclusively<T>(task: () => Promise<T>): Promise<T> {
+  runExclusively<T>(task: () => Promise<T>): Promise<T> {
     return this.#mutex.runTask(() => {
       if (this.#closed) {
-        throw new UnavailableError(`session ${this.session} is closed`);
+        throw new UnavailableError(`session ${this.name} is closed`);
       }
       return task();
     });
   }
 
-  async #commitChange(
-    added: PendingWrite[],
-    refusals: ReadonlyMap<number, Refusal>,
-    finishedSequence = this.finishedSequence,
+  /** Stores one queue's next state and writes. The caller is inside `runExclusively`. */
+  async commitChange(
+    changed?: QueueState,
+    added: readonly PendingWrite[] = [],
+    removed: readonly PendingWrite[] = [],
   ): Promise<void> {
     const state: OutboxState = {
       version: FORMAT_VERSION,
-      finishedSequence,
-      refusals: [...refusals].filter(([key]) => key > finishedSequence - DEPENDENCY_WINDOW),
-      sessionTokens: this.tokens.takeSnapshot().tokens,
+      nextKey: this.nextKey + added.length,
+      queues: Array.from(this.queues, ([principal, queue]) => ({
+        ...(principal === changed?.principal ? changed : queue.state),
+        sessionTokens: this.pool.getSessionTokens(principal).takeSnapshot().tokens,
+      })),
     };
+    const removedKeys = new Set(removed.map((write) => write.key));
+    const finishedKey = this.#findOldestKey(removedKeys) - 1;
     await this.stored.commitChange({
       state: formatJson(state),
-      addedWrites: added.map((write) => [write.sequence, write.text]),
-      finishedSequence,
+      addedWrites: added.map((write) => [write.key, write.formatRecord()]),
+      finishedSequence: finishedKey,
+      removedSequences: [...removedKeys].filter((key) => key > finishedKey),
     });
-    for (let sequence = this.finishedSequence + 1; this.writes.has(sequence); sequence++) {
-      if (sequence > finishedSequence) {
-        break;
-      }
-      this.writes.delete(sequence);
-    }
-    added.forEach((write) => this.writes.set(write.sequence, write));
-    this.refusals = new Map(state.refusals);
-    this.finishedSequence = finishedSequence;
+    removedKeys.forEach((key) => this.#keys.delete(key));
+    added.forEach((write) => this.#keys.add(write.key));
+    this.nextKey = state.nextKey;
   }
-}
 
-/** The store cannot reject a write that requires a refused one, because it sees a `noop`. */
-function addDependencyRefusals(
-  writes: Iterable<PendingWrite>,
-  refusals: Map<number, Refusal>,
-): Map<number, Refusal> {
-  for (const write of writes) {
-    const required = write.body.requires?.find((sequence) => refusals.has(sequence));
-    if (required !== undefined && !refusals.has(write.sequence)) {
-      const problem: Problem = {
-        status: 409,
-        code: "dependency_rejected",
-        detail: `required sequence ${required} was refused`,
-        field: "requires",
-        retry_safe: false,
-      };
-      refusals.set(write.sequence, { problem, certain: !write.possiblyAccepted });
+  #findOldestKey(excludedKeys: ReadonlySet<number>): number {
+    for (const key of this.#keys) {
+      if (!excludedKeys.has(key)) {
+        return key;
+      }
+    }
+    return this.nextKey;
+  }
+
+  #getQueue(principal: string): WriteQueue {
+    let queue = this.queues.get(principal);
+    if (!queue) {
+      const chains = [createChainState(1)];
+      queue = new WriteQueue(this, {
+        principal,
+        sessions: [],
+        chains,
+        refusals: {},
+        sessionTokens: [],
+      });
+      this.queues.set(principal, queue);
+    }
+    return queue;
+  }
+
+  async #restoreState(): Promise<void> {
+    const { initialState, initialWrites } = this.stored;
+    if (initialState === undefined) {
+      return;
+    }
+    const stored = parseJson<OutboxState | OutboxStateVersion1>(initialState);
+    const state =
+      stored.version === 1
+        ? migrateState(stored, this.name, initialWrites.length, this.pool.credentials.principal)
+        : stored;
+    if (state.version !== FORMAT_VERSION) {
+      throw new OxbowError(
+        `outbox ${this.name} has format version ${stored.version}, expected at most ${FORMAT_VERSION}`,
+      );
+    }
+    this.nextKey = state.nextKey;
+    const queues = state.queues.map((queueState) => new WriteQueue(this, queueState));
+    for (const record of initialWrites) {
+      const write = PendingWrite.parseRecord(record);
+      if (queues.some((queue) => queue.restoreWrite(write))) {
+        this.#keys.add(write.key);
+      }
+    }
+    for (const queue of queues) {
+      queue.checkCompleteness();
+      this.queues.set(queue.principal, queue);
+      this.pool.getSessionTokens(queue.principal).addTokens(queue.state.sessionTokens);
+    }
+    if (state !== stored) {
+      // The principal is durable before any write is sent with its token.
+      await this.commitChange();
     }
   }
-  return refusals;
 }

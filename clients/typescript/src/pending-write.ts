@@ -1,12 +1,17 @@
 import { createDeferred } from "./concurrency.js";
+import { OutcomeUnknownError, RefusedError } from "./errors.js";
 import { formatJson, parseJson, type Json } from "./json.js";
+import type { Refusal } from "./outbox-state.js";
 import type { Problem, WriteBody, WriteReply } from "./protocol.js";
 
 /**
- * A write that is in the outbox. Both promises reject with `RefusedError` if it is refused, and with
- * `UnavailableError` if the session is closed first. Neither needs to be awaited.
+ * A write that is in the outbox. Both promises reject with `RefusedError` if it is refused, with
+ * `OutcomeUnknownError` if its verdict has expired, and with `UnavailableError` if the session is
+ * closed first. Neither needs to be awaited.
  */
 export interface SubmittedWrite<Result = Json> {
+  /** The server session. With `sequence`, it is the write's id. */
+  readonly session: string;
   readonly sequence: number;
   readonly body: Readonly<WriteBody>;
   /** Resolves when the site holds the write durably, with its prediction or verdict. */
@@ -14,30 +19,45 @@ export interface SubmittedWrite<Result = Json> {
   readonly verdict: Promise<WriteReply<Result>>;
 }
 
-/** The volatile state of a write in the outbox. */
+/** How a write ends. */
+export type Outcome =
+  { kind: "verdict"; verdict: WriteReply } | { kind: "refusal" | "unknown"; problem: Problem };
+
+/** A write in the outbox, with its volatile state. */
 export class PendingWrite {
   readonly body: WriteBody;
+  readonly session: string;
   readonly sequence: number;
   readonly handle: SubmittedWrite;
   readonly acknowledgementResult = createDeferred<WriteReply>();
   readonly verdictResult = createDeferred<WriteReply>();
-  /** Whether a node has confirmed that this sequence is this write's, or its `noop`'s. */
+  /** Whether a node has confirmed that this id is this write's. */
   acknowledged = false;
-  /** Whether nothing more is needed from the store. */
-  resolved = false;
+  /** Whether some node may hold the write, whatever the nodes answer from now on. */
+  possiblyAccepted = false;
+  /** The indexes of the nodes that got the write and did not answer. */
+  unansweredNodes: readonly number[] = [];
+  /** When the first of those attempts ended. */
+  firstUnansweredMillis: number | undefined;
   prediction: WriteReply | undefined;
+  /** The verdict of this id. It becomes the outcome once the id is known to be this write's. */
   verdict: WriteReply | undefined;
-  /** Set once it is known that the write ends with `onRefusal`. */
-  finalProblem: Problem | undefined;
+  /** Whether the last batch carried a `noop` with this id. Only a migrated outbox sends one. */
+  sentAsNoop = false;
+  outcome: Outcome | undefined;
+  /** Whether the listener has handled `outcome`. */
+  delivered = false;
 
-  /** `possiblyAccepted` says whether some node may hold the write as it was submitted. */
+  /** `key` is its position in the store. `text` is its JSON, which never changes. */
   constructor(
+    readonly key: number,
     readonly text: string,
-    public possiblyAccepted: boolean,
   ) {
     this.body = parseJson<WriteBody>(text);
+    this.session = this.body.session;
     this.sequence = this.body.sequence;
     this.handle = {
+      session: this.session,
       sequence: this.sequence,
       body: this.body,
       acknowledgement: this.acknowledgementResult.promise,
@@ -45,13 +65,49 @@ export class PendingWrite {
     };
   }
 
-  formatNoop(): string {
-    const { session, sequence } = this.body;
-    return formatJson({ session, sequence, procedure: "noop", args: {} });
+  static parseRecord(record: string): PendingWrite {
+    const textIndex = record.indexOf("{");
+    if (textIndex > 0) {
+      return new PendingWrite(Number(record.slice(0, textIndex)), record.slice(textIndex));
+    }
+    // Format version 1 used the sequence as key, and stored a field that is now added at each send.
+    const { acknowledged_sequence: _, ...body } = parseJson<Record<string, Json>>(record);
+    return new PendingWrite(Number(body.sequence), formatJson(body));
+  }
+
+  formatRecord(): string {
+    return `${this.key} ${this.text}`;
+  }
+
+  /** Returns whether the write may take effect even if this outbox never sends it again. */
+  mayBeHeld(): boolean {
+    return this.possiblyAccepted || this.unansweredNodes.length > 0 || this.verdict !== undefined;
+  }
+
+  /** The first outcome counts. */
+  setOutcome(outcome: Outcome): void {
+    this.outcome ??= outcome;
+    if (this.outcome.kind === "refusal") {
+      this.rejectPromises(new RefusedError(this.outcome.problem));
+    } else if (this.outcome.kind === "unknown") {
+      this.rejectPromises(new OutcomeUnknownError(this.body, this.outcome.problem));
+    }
+  }
+
+  applyRefusal(refusal: Refusal | undefined): void {
+    if (refusal?.problem && !this.outcome) {
+      const kind = refusal.kind === "abandoned" ? "unknown" : "refusal";
+      this.setOutcome({ kind, problem: refusal.problem });
+    }
   }
 
   rejectPromises(error: Error): void {
     this.acknowledgementResult.reject(error);
     this.verdictResult.reject(error);
   }
+}
+
+/** Returns one JSON object with the members of both. `secondText` must have a member. */
+export function joinObjects(firstText: string, secondText: string): string {
+  return firstText === "{}" ? secondText : `${firstText.slice(0, -1)},${secondText.slice(1)}`;
 }

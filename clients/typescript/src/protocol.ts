@@ -19,10 +19,18 @@ export interface ProcedureCall<Result = Json> {
   readonly resultType?: Result;
 }
 
-export interface WriteBody extends ProcedureCall {
+/** The fields that order a write. They are outside its content, and may differ between sends. */
+export const ORDERING_FIELDS = ["first", "previous", "skip", "acknowledged_sequence"];
+
+export interface WriteId {
+  /** The server session: the outbox's name, a dot and a random suffix. */
   session: string;
   sequence: number;
-  acknowledged_sequence?: number;
+}
+
+export interface WriteBody extends WriteId, Omit<ProcedureCall, "requires"> {
+  /** A plain sequence is one of `session`. */
+  requires?: (number | WriteId)[];
 }
 
 /** A prediction while `status` is `tentative`, and otherwise the verdict. */
@@ -44,6 +52,8 @@ export interface Problem {
   field?: string;
   retry_safe: boolean;
   expected_sequence?: number;
+  /** With `history_forked`: the last CSN that a restore has kept. */
+  fork_csn?: number;
 }
 
 export type BatchResult = WriteReply | { error: Problem };

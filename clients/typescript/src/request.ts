@@ -3,8 +3,16 @@ export interface NodeRequest {
   /** The encoded path and query. */
   target: string;
   body?: string;
-  /** How long a healthy node may take, beyond the failover timeout. */
+  /** If set, the request is sent only with a bearer token of this principal. */
+  principal?: string;
+  /** The node to ask first. Default: the current one. */
+  firstNodeIndex?: number;
+  /** Whether this is the request that drops the read guarantees, for which all others wait. */
+  dropsReadGuarantees?: boolean;
+  /** How long the transfer and a healthy node may take, beyond the failover timeout. */
   serviceTimeMillis?: number;
+  /** Whether the node may be silent for long, while the reply crosses its uplink. */
+  mayAwaitUplink?: boolean;
   signal?: AbortSignal;
 }
 

@@ -10,6 +10,8 @@ export interface TokenSnapshot {
 export class SessionTokens {
   readonly #tokens = new Set<string>();
   #generation = 0;
+  /** Set while the read guarantees are being dropped. */
+  pendingDrop: Promise<unknown> | undefined;
 
   takeSnapshot(): TokenSnapshot {
     return { tokens: [...this.#tokens], generation: this.#generation };
@@ -17,7 +19,7 @@ export class SessionTokens {
 
   /** Replaces `sent` by `received`, which covers it, and returns the snapshot of `received`. */
   replaceTokens(sent: TokenSnapshot, received: string): TokenSnapshot {
-    if (sent.generation === this.#generation) {
+    if (this.isCurrent(sent)) {
       sent.tokens.forEach((token) => this.#tokens.delete(token));
       this.#tokens.add(received);
     }
@@ -28,8 +30,20 @@ export class SessionTokens {
     restored.forEach((token) => this.#tokens.add(token));
   }
 
-  /** Ignores the responses of requests in flight, which would bring dropped guarantees back. */
-  startGeneration(): void {
-    this.#generation++;
+  /** Returns false if the read guarantees were dropped after `sent` was taken. */
+  isCurrent(sent: TokenSnapshot): boolean {
+    return sent.generation === this.#generation;
+  }
+
+  /**
+   * Runs `sendRequest`, or joins the call that is running it. The tokens of requests in flight are
+   * ignored, since they would bring the dropped guarantees back.
+   */
+  async dropReadGuarantees(sendRequest: () => Promise<unknown>): Promise<void> {
+    if (!this.pendingDrop) {
+      this.#generation++;
+      this.pendingDrop = sendRequest().finally(() => (this.pendingDrop = undefined));
+    }
+    await this.pendingDrop;
   }
 }

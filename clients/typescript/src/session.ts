@@ -1,60 +1,72 @@
 import { CallbackDispatcher } from "./callback-dispatcher.js";
-import { Notifier } from "./concurrency.js";
-import { UnavailableError } from "./errors.js";
+import { ChainRunner } from "./chain-runner.js";
+import { Notifier, sleep } from "./concurrency.js";
+import { OxbowError, UnavailableError } from "./errors.js";
 import type { NodePool } from "./node-pool.js";
 import type { Outbox } from "./outbox.js";
 import type { SubmittedWrite } from "./pending-write.js";
 import type { Problem, ProcedureCall, WriteBody, WriteReply } from "./protocol.js";
-import { VerdictFollower } from "./verdict-follower.js";
-import { WriteSender } from "./write-sender.js";
+import type { WriteQueue } from "./write-queue.js";
 import { WriteWindow } from "./write-window.js";
+
+const PRINCIPAL_CHECK_INTERVAL_MILLIS = 1000;
 
 /**
  * Receives the events of a session, one at a time; a returned promise is awaited.
  *
- * Each write ends with `onVerdict` or `onRefusal`. It leaves the outbox only after that call has
- * completed, so the call can be repeated after a restart, but is never missed.
+ * Each write ends with `onVerdict`, `onRefusal` or `onOutcomeUnknown`. It leaves the outbox only after
+ * that call has completed, so the call can be repeated after a restart, but is never missed. If the
+ * call throws, `onError` gets the exception and the call is repeated; later outcomes wait for it.
  */
 export interface SessionListener {
-  /** The write was committed or rejected. Verdicts arrive in sequence order. */
+  /** The write was committed or rejected. Only a blocked write's verdict is out of sequence order. */
   onVerdict(write: WriteBody, verdict: WriteReply): unknown;
-  /**
-   * The write was invalid or forbidden, and had no effect. The code `expired` is the one exception:
-   * that write got a verdict, which the store no longer keeps.
-   */
+  /** The write was invalid or forbidden, and had no effect. */
   onRefusal?(write: WriteBody, problem: Problem): unknown;
+  /**
+   * The write may have taken effect: its verdict has expired, or it was abandoned. Without this
+   * method, `onError` gets an `OutcomeUnknownError`.
+   */
+  onOutcomeUnknown?(write: WriteBody, problem: Problem): unknown;
   /** A pending write's outcome or result now differs from what was last reported. */
   onPredictionChanged?(write: WriteBody, prediction: WriteReply): unknown;
-  /** Sending failed, for example on an expired token. Writes are kept, and are sent again. */
+  /** Sending or a callback failed, for example on an expired token. The writes are kept. */
   onError?(error: Error): unknown;
+}
+
+/** A write of any principal in the outbox. */
+export interface OutboxEntry {
+  principal: string;
+  write: Readonly<WriteBody>;
+  /** Set if a node refuses this write, which another node may hold. Later writes wait for it. */
+  blockingProblem?: Problem;
 }
 
 /**
  * A sequence of writes with a durable outbox.
  *
  * A submitted write stays in the outbox until its verdict. The session sends it, and sends it again
- * after a failover, a restart or a node's loss of it; it takes effect once.
+ * after a failover, a restart or a node's loss of it; it takes effect once. It is sent only with a
+ * token of the principal that submitted it.
  */
 export class Session {
   readonly #lifetime = new AbortController();
-  readonly #emptyWaiters = new Set<Notifier>();
+  readonly #emptyWaiters = new Map<Notifier, WriteQueue>();
+  readonly #runners = new Set<ChainRunner>();
   readonly #outbox: Outbox;
-  readonly #window: WriteWindow;
-  readonly #follower: VerdictFollower;
+  readonly #pool: NodePool;
+  readonly #callbacks: CallbackDispatcher;
   #closing: Promise<void> | undefined;
 
   constructor(outbox: Outbox, pool: NodePool, listener: SessionListener) {
-    const { signal } = this.#lifetime;
-    const callbacks = new CallbackDispatcher(listener, outbox, signal);
     this.#outbox = outbox;
-    this.#window = new WriteWindow(outbox, callbacks);
-    this.#follower = new VerdictFollower(this.#window, pool, callbacks, signal);
-    this.#window.reportCertainRefusals();
+    this.#pool = pool;
+    this.#callbacks = new CallbackDispatcher(listener, outbox, this.#lifetime.signal);
     // The listener may use the session, so it is not called before `openSession` has returned it.
-    setTimeout(() => void callbacks.runCallbacks(() => this.#wakeEmptyWaiters()));
-    void new WriteSender(this.#window, pool, callbacks, signal).sendWrites();
-    void this.#follower.followStreams();
-    void this.#follower.pollPendingWrites();
+    setTimeout(() => void this.#callbacks.runCallbacks(() => this.#handleFinishedWrites()));
+    pool.credentials.changeListeners.add(this.#resumeWork);
+    this.#resumeWork();
+    void this.#watchPrincipal();
   }
 
   /**
@@ -68,28 +80,53 @@ export class Session {
   /** Submits separate writes with consecutive sequences, with one sync of the outbox. */
   async submitWrites(calls: readonly ProcedureCall<unknown>[]): Promise<SubmittedWrite<unknown>[]> {
     const writes = await this.#outbox.addCalls(calls);
-    this.#window.reportCertainRefusals();
-    this.#window.sendable.notify();
-    this.#follower.submissions.notify();
+    this.#resumeWork();
     return writes.map((write) => write.handle);
   }
 
+  /** The number of the current principal's writes in the outbox. */
   get pendingCount(): number {
-    return this.#outbox.writes.size;
+    return this.#outbox.currentQueue?.writes.size ?? 0;
   }
 
-  /** Returns the writes in the outbox, including those from before a restart. */
+  /** Returns the current principal's writes in the outbox, including those from before a restart. */
   getPendingWrites(): SubmittedWrite[] {
-    return Array.from(this.#outbox.writes.values(), (write) => write.handle);
+    return Array.from(this.#outbox.currentQueue?.writes.values() ?? [], (write) => write.handle);
   }
 
-  /** Returns whether the listener received the outcome of every write within `timeoutMillis`. */
+  /** Returns what is waiting for whom: the writes of all principals. */
+  listPendingWrites(): OutboxEntry[] {
+    return [...this.#outbox.queues].flatMap(([principal, queue]) =>
+      Array.from(queue.writes.values(), ({ sequence, body }) => ({
+        principal,
+        write: body,
+        blockingProblem: queue.findBlockingProblem(sequence),
+      })),
+    );
+  }
+
+  /**
+   * Stops sending a blocked write of the current principal, so that the writes behind it proceed. It
+   * ends with `onOutcomeUnknown`, since a site that holds it can still commit it.
+   */
+  async abandonWrite(sequence: number): Promise<void> {
+    const queue = this.#outbox.currentQueue;
+    const problem = queue?.findBlockingProblem(sequence);
+    if (!queue || !problem) {
+      throw new OxbowError(`sequence ${sequence} is not a blocked write of the current principal`);
+    }
+    await queue.addRefusal(queue.writes.get(sequence)!, { kind: "abandoned", problem });
+    this.#resumeWork();
+  }
+
+  /** Returns whether the current principal's writes all left the outbox within `timeoutMillis`. */
   async waitForVerdicts(timeoutMillis?: number): Promise<boolean> {
-    if (this.pendingCount === 0) {
+    const queue = this.#outbox.currentQueue;
+    if (!queue?.writes.size) {
       return true;
     }
     const waiter = new Notifier();
-    this.#emptyWaiters.add(waiter);
+    this.#emptyWaiters.set(waiter, queue);
     await waiter.wait(this.#lifetime.signal, timeoutMillis);
     return !this.#emptyWaiters.delete(waiter);
   }
@@ -97,16 +134,64 @@ export class Session {
   /** Stops without waiting for verdicts. Pending writes resume when the session is opened again. */
   close(): Promise<void> {
     this.#lifetime.abort();
+    this.#pool.credentials.changeListeners.delete(this.#resumeWork);
+    this.#updateRunners();
     return (this.#closing ??= this.#outbox.close().finally(() => {
       const error = new UnavailableError("the session was closed; the write stays in the outbox");
-      this.#outbox.writes.forEach((write) => write.rejectPromises(error));
+      for (const queue of this.#outbox.queues.values()) {
+        queue.writes.forEach((write) => write.rejectPromises(error));
+      }
     }));
   }
 
-  #wakeEmptyWaiters(): void {
-    if (this.pendingCount === 0) {
-      this.#emptyWaiters.forEach((waiter) => waiter.notify());
-      this.#emptyWaiters.clear();
+  readonly #resumeWork = (): void => {
+    this.#updateRunners();
+    this.#runners.forEach((runner) => runner.window.notifyLoops());
+  };
+
+  /** Runs the loops of the current principal's chains, and no others. */
+  #updateRunners(): void {
+    const queue = this.#lifetime.signal.aborted ? undefined : this.#outbox.currentQueue;
+    const newChains = new Set(queue?.state.chains);
+    for (const runner of this.#runners) {
+      const { chain } = runner.window;
+      if (chain && newChains.delete(chain)) {
+        runner.startLoops();
+      } else {
+        runner.stopLoops();
+      }
+      if (!chain) {
+        this.#runners.delete(runner);
+      }
+    }
+    for (const { firstSequence, lastSequence } of newChains) {
+      if (firstSequence <= lastSequence) {
+        const window = new WriteWindow(queue!, firstSequence, this.#callbacks);
+        const runner = new ChainRunner(window, this.#pool, this.#callbacks);
+        this.#runners.add(runner);
+        runner.startLoops();
+      }
+    }
+  }
+
+  /** Notices the return of a principal with pending writes, even if the application is idle. */
+  async #watchPrincipal(): Promise<void> {
+    while (!this.#lifetime.signal.aborted) {
+      const { queues, currentQueue } = this.#outbox;
+      if ([...queues.values()].some((queue) => queue !== currentQueue && queue.writes.size > 0)) {
+        await this.#pool.credentials.refreshPrincipal();
+      }
+      await sleep(this.#lifetime.signal, PRINCIPAL_CHECK_INTERVAL_MILLIS);
+    }
+  }
+
+  #handleFinishedWrites(): void {
+    this.#updateRunners();
+    for (const [waiter, queue] of this.#emptyWaiters) {
+      if (queue.writes.size === 0) {
+        waiter.notify();
+        this.#emptyWaiters.delete(waiter);
+      }
     }
   }
 }

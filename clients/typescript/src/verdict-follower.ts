@@ -1,31 +1,39 @@
+import { readChunks } from "./answer.js";
 import type { CallbackDispatcher } from "./callback-dispatcher.js";
-import { Notifier, sleep } from "./concurrency.js";
+import { Backoff, sleep } from "./concurrency.js";
 import { hasErrorCode } from "./errors.js";
 import { EventStreamParser } from "./event-stream.js";
 import { Exchange } from "./exchange.js";
 import { parseJson } from "./json.js";
 import type { NodePool } from "./node-pool.js";
+import type { PendingWrite } from "./pending-write.js";
 import type { SessionReply, WriteReply } from "./protocol.js";
 import { formatTarget } from "./request.js";
+import { runWithStreamPermit } from "./stream-permit.js";
 import type { WriteWindow } from "./write-window.js";
 
 const LOOKUP_INTERVAL_MILLIS = 1000;
 const RECONNECT_DELAY_MILLIS = 1000;
 /** A node sends a comment at least every 5 s. */
 const STREAM_IDLE_TIMEOUT_MILLIS = 12_000;
+/** How long a stream stays open while no write awaits a verdict. */
+const STREAM_KEEP_ALIVE_MILLIS = 5000;
+/** Limits the polling of predictions to about 5 KB/s. */
+const REFRESH_MILLIS_PER_PREDICTION = 30;
 const MAX_LOOKUPS_PER_INTERVAL = 100;
 
 /**
- * Collects a session's verdicts and changed predictions, until `signal` aborts.
+ * Collects a chain's verdicts and changed predictions, until `signal` aborts.
  *
- * It follows the current node's event stream. The stream cannot show that a node is paused or has
- * lost a write, so while writes are pending it also looks up the first and the last of them.
+ * It follows the event stream of the server session that has the oldest undecided write, or polls
+ * for its verdicts if the browser has no connection to spare. Neither can show that a node is paused
+ * or has lost a write, so it also looks up the first and the last undecided write.
  */
 export class VerdictFollower {
-  /** Notified when writes were submitted. */
-  readonly submissions = new Notifier();
-  /** Whether a changed prediction may have been missed. */
-  #predictionsStale = false;
+  /** The open stream. `isComplete` says that no changed prediction of `session` was missed. */
+  #stream: { session: string; isComplete: boolean } | undefined;
+  #nextPredictionMillis = 0;
+  #refreshCount = 0;
 
   constructor(
     private readonly window: WriteWindow,
@@ -34,52 +42,93 @@ export class VerdictFollower {
     private readonly signal: AbortSignal,
   ) {}
 
-  async followStreams(): Promise<void> {
+  async followVerdicts(): Promise<void> {
+    let polledWrite: PendingWrite | undefined;
+    let backoff = new Backoff();
     while (!this.signal.aborted) {
-      if (this.window.outbox.writes.size === 0) {
-        await this.submissions.wait(this.signal);
-        continue;
+      const write = this.window.findOldestOpenWrite();
+      if (!write || !(write.acknowledged || this.window.isBlocked())) {
+        await this.window.changes.wait(this.signal, write && RECONNECT_DELAY_MILLIS);
+      } else if (!(await runWithStreamPermit(() => this.#followStream(write)))) {
+        backoff = write === polledWrite ? backoff : new Backoff();
+        polledWrite = write;
+        await sleep(this.signal, backoff.getNextDelayMillis());
+        // The look-ups report a failure that lasts.
+        await this.#fetchReply<{ verdicts: WriteReply[] }>(formatVerdictsTarget(write))
+          .then(({ verdicts }) => verdicts.forEach((verdict) => this.#applyStatus(verdict)))
+          .catch(() => {});
       }
-      const stream = new AbortController();
-      const abortStream = () => stream.abort();
-      this.pool.switchListeners.add(abortStream);
-      this.signal.addEventListener("abort", abortStream);
-      // The look-ups report a failure that lasts, and fail over.
-      await this.#readStream(stream).catch(() => {});
-      this.#predictionsStale = true;
-      await sleep(stream.signal, RECONNECT_DELAY_MILLIS);
-      this.pool.switchListeners.delete(abortStream);
-      this.signal.removeEventListener("abort", abortStream);
-      abortStream();
     }
   }
 
   async pollPendingWrites(): Promise<void> {
     while (!this.signal.aborted) {
       await sleep(this.signal, LOOKUP_INTERVAL_MILLIS);
-      await this.#lookUpPendingWrites().catch((error) => this.callbacks.reportError(error));
+      try {
+        await this.#lookUpPendingWrites();
+        await this.#refreshPredictions();
+      } catch (error) {
+        if (!this.signal.aborted) {
+          this.callbacks.reportError(error);
+        }
+      }
     }
   }
 
-  async #readStream(stream: AbortController): Promise<void> {
-    const { session, finishedSequence } = this.window.outbox;
-    const target = formatTarget(["sessions", session, "verdicts"], { after: finishedSequence });
-    let tokens = this.pool.sessionTokens.takeSnapshot();
-    const headers = { ...(await this.pool.createHeaders(tokens)), Accept: "text/event-stream" };
+  /** Returns once the stream has failed, or is no longer the one to follow. */
+  async #followStream(firstWrite: PendingWrite): Promise<void> {
+    const stream = new AbortController();
+    const abortStream = () => stream.abort();
+    this.pool.switchListeners.add(abortStream);
+    this.signal.addEventListener("abort", abortStream);
+    // The look-ups report a failure that lasts, and fail over.
+    void this.#readStream(firstWrite, stream)
+      .catch(() => {})
+      .then(() => sleep(stream.signal, RECONNECT_DELAY_MILLIS))
+      .then(abortStream);
+    let idleSinceMillis = Infinity;
+    while (!stream.signal.aborted && !this.signal.aborted) {
+      const write = this.window.findOldestOpenWrite();
+      idleSinceMillis = write ? Infinity : Math.min(idleSinceMillis, performance.now());
+      if (
+        write
+          ? write.session !== firstWrite.session
+          : performance.now() - idleSinceMillis >= STREAM_KEEP_ALIVE_MILLIS
+      ) {
+        break;
+      }
+      await this.window.changes.wait(stream.signal, STREAM_KEEP_ALIVE_MILLIS);
+    }
+    this.#stream = undefined;
+    this.pool.switchListeners.delete(abortStream);
+    this.signal.removeEventListener("abort", abortStream);
+    abortStream();
+  }
+
+  async #readStream(firstWrite: PendingWrite, stream: AbortController): Promise<void> {
+    const request = {
+      target: formatVerdictsTarget(firstWrite),
+      principal: this.window.queue.principal,
+    };
+    let { headers, sessionTokens, sent } = await this.pool.authorizeRequest(request);
+    headers = { ...headers, Accept: "text/event-stream" };
     const startIdleTimer = () => setTimeout(() => stream.abort(), STREAM_IDLE_TIMEOUT_MILLIS);
     let idleTimer = startIdleTimer();
     try {
       const nodeIndex = this.pool.currentIndex;
-      const response = await this.pool.sendRequest(nodeIndex, { target }, headers, stream.signal);
-      this.#predictionsStale = true;
-      const reader = response.body?.getReader();
+      const response = await this.pool.sendRequest(nodeIndex, request, headers, stream.signal);
+      this.#stream = { session: firstWrite.session, isComplete: false };
       const parser = new EventStreamParser();
-      for (let chunk; (chunk = (await reader?.read())?.value);) {
+      for await (const chunk of readChunks(response)) {
+        if (!sessionTokens.isCurrent(sent)) {
+          // The stream's tokens descend from one whose read guarantees were dropped.
+          return stream.abort();
+        }
         clearTimeout(idleTimer);
         idleTimer = startIdleTimer();
         for (const { type, data } of parser.parseChunk(chunk)) {
           if (type === "token") {
-            tokens = this.pool.sessionTokens.replaceTokens(tokens, data);
+            sent = sessionTokens.replaceTokens(sent, data);
           } else if (type === "verdict" || type === "prediction") {
             this.#applyStatus(parseJson<WriteReply>(data));
           }
@@ -91,61 +140,81 @@ export class VerdictFollower {
   }
 
   async #lookUpPendingWrites(): Promise<void> {
-    const lastSequence = this.window.getLastAcknowledgedSequence();
-    if (lastSequence === 0) {
-      return;
+    const lastWrite = this.window.findLastAcknowledgedWrite();
+    if (lastWrite) {
+      await this.#lookUpWrite(lastWrite);
     }
-    await this.#lookUpWrite(lastSequence);
     // The stream omits expired verdicts, and those that another replica set holds.
+    const endSequence = this.window.isBlocked() ? Infinity : (lastWrite?.sequence ?? 0);
     let lookupCount = 0;
-    for (
-      let sequence = this.window.outbox.finishedSequence + 1;
-      sequence < lastSequence;
-      sequence++
-    ) {
+    for (const write of this.window.listOpenWrites()) {
       if (
-        !this.window.isResolved(sequence) &&
-        !(lookupCount++ < MAX_LOOKUPS_PER_INTERVAL && (await this.#lookUpWrite(sequence)))
+        write.sequence >= endSequence ||
+        lookupCount++ === MAX_LOOKUPS_PER_INTERVAL ||
+        !(await this.#lookUpWrite(write))
       ) {
         break;
       }
     }
-    if (this.#predictionsStale) {
-      const state = await this.#fetchReply<SessionReply>("sessions", this.window.outbox.session);
-      this.#predictionsStale = false;
-      state.pending.forEach((status) => this.#applyStatus(status));
-    }
   }
 
   /** Returns whether the write is no longer tentative. */
-  async #lookUpWrite(sequence: number): Promise<boolean> {
+  async #lookUpWrite(write: PendingWrite): Promise<boolean> {
     try {
-      const { session } = this.window.outbox;
-      const status = await this.#fetchReply<WriteReply>("writes", session, sequence);
+      const target = formatTarget(["writes", write.session, write.sequence]);
+      const status = await this.#fetchReply<WriteReply>(target);
       this.#applyStatus(status);
       return status.status !== "tentative";
     } catch (error) {
       if (hasErrorCode(error, "expired")) {
-        this.window.applyExpiry(sequence, error.problem);
+        this.window.setOutcome(write, { kind: "unknown", problem: error.problem });
         return true;
       }
       // With `session_ahead`, the token names a write that the node lacks.
       if (hasErrorCode(error, "not_found") || hasErrorCode(error, "session_ahead")) {
-        this.window.resendFrom(sequence);
+        this.window.resendFrom(write.sequence);
         return false;
       }
       throw error;
     }
   }
 
-  #applyStatus(status: WriteReply): void {
-    if (!this.window.applyStatus(status)) {
-      this.#predictionsStale = true;
+  /** Fetches the predictions of one server session that no stream covers, taking them in turn. */
+  async #refreshPredictions(): Promise<void> {
+    const oldestWrite = this.window.findOldestOpenWrite();
+    const lastWrite = this.window.findLastAcknowledgedWrite();
+    if (!oldestWrite || !lastWrite || performance.now() < this.#nextPredictionMillis) {
+      return;
+    }
+    const { queue } = this.window;
+    const stream = this.#stream;
+    const sessions = queue
+      .listSessions(oldestWrite.sequence, lastWrite.sequence)
+      .filter((session) => session !== stream?.session || !stream.isComplete);
+    const session = sessions[this.#refreshCount++ % sessions.length];
+    if (session !== undefined) {
+      const { pending } = await this.#fetchReply<SessionReply>(formatTarget(["sessions", session]));
+      this.#nextPredictionMillis =
+        performance.now() + pending.length * REFRESH_MILLIS_PER_PREDICTION;
+      if (session === stream?.session) {
+        stream.isComplete = true;
+      }
+      pending.forEach((status) => this.#applyStatus(status));
     }
   }
 
-  #fetchReply<Reply>(...segments: (string | number)[]): Promise<Reply> {
-    const request = { target: formatTarget(segments), signal: this.signal };
+  #applyStatus(status: WriteReply): void {
+    if (!this.window.applyStatus(status) && this.#stream) {
+      this.#stream.isComplete = false;
+    }
+  }
+
+  #fetchReply<Reply>(target: string): Promise<Reply> {
+    const request = { target, principal: this.window.queue.principal, signal: this.signal };
     return new Exchange(this.pool, request).fetchReply();
   }
+}
+
+function formatVerdictsTarget({ session, sequence }: PendingWrite): string {
+  return formatTarget(["sessions", session, "verdicts"], { after: sequence - 1 });
 }

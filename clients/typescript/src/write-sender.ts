@@ -1,3 +1,4 @@
+import { BatchBudget } from "./batch-budget.js";
 import type { CallbackDispatcher } from "./callback-dispatcher.js";
 import { Backoff, sleep } from "./concurrency.js";
 import { RefusedError, UnavailableError } from "./errors.js";
@@ -6,16 +7,18 @@ import type { NodePool } from "./node-pool.js";
 import type { PendingWrite } from "./pending-write.js";
 import type { BatchResult } from "./protocol.js";
 import { SESSION_TOKEN_HEADER } from "./session-tokens.js";
-import { isAboutContent, type WriteWindow } from "./write-window.js";
+import { isAboutContent, type BatchFailure, type WriteWindow } from "./write-window.js";
 
-const MAX_BATCH_WRITES = 1000;
-const SERVICE_MILLIS_PER_WRITE = 0.1;
+const BLOCKED_RESEND_MILLIS = 5000;
 /** The `field` of a 413 that concerns the request line or the headers, not the body. */
 const HEADERS_FIELD = "headers";
 
-/** Sends a session's writes in order, one batch at a time, until `signal` aborts. */
+/** Sends a chain's writes in order, one batch at a time, until `signal` aborts. */
 export class WriteSender {
-  #batchLimit = MAX_BATCH_WRITES;
+  readonly #budget = new BatchBudget();
+  /** The nodes that were asked, in a row, whether they hold a write that another has refused. */
+  #confirmingNodes: number[] = [];
+  #blockedUntilMillis = 0;
 
   constructor(
     private readonly window: WriteWindow,
@@ -27,32 +30,59 @@ export class WriteSender {
   async sendWrites(): Promise<void> {
     let backoff = new Backoff();
     while (!this.signal.aborted) {
-      const batch = this.window.takeBatch(this.#batchLimit);
-      const firstSequence = batch[0]?.sequence;
-      if (firstSequence === undefined) {
+      const delayMillis = this.#blockedUntilMillis - performance.now();
+      if (delayMillis > 0 && this.window.isBlocked()) {
+        await this.window.sendable.wait(this.signal, delayMillis);
+        continue;
+      }
+      const batch = this.window.takeBatch(this.#budget.maxLength);
+      const [firstWrite] = batch.keys();
+      if (!firstWrite) {
+        this.#budget.recordIdle();
         await this.window.sendable.wait(this.signal);
         continue;
       }
       try {
-        await this.#sendBatch(batch, firstSequence);
+        await this.#sendBatch([...batch.keys()], [...batch.values()].join(","));
         backoff = new Backoff();
       } catch (error) {
-        this.window.resendFrom(firstSequence);
-        this.callbacks.reportError(error);
+        this.window.resendFrom(firstWrite.sequence);
+        if (!this.signal.aborted) {
+          this.callbacks.reportError(error);
+        }
         await sleep(this.signal, backoff.getNextDelayMillis());
       }
     }
   }
 
-  async #sendBatch(batch: PendingWrite[], firstSequence: number): Promise<void> {
-    const results = await this.#fetchResults(batch);
+  async #sendBatch(batch: PendingWrite[], text: string): Promise<void> {
+    await this.window.recordAttempt(batch.at(-1)!);
+    const exchange = new Exchange(this.pool, {
+      target: "/v1/writes/batch",
+      body: `{"writes":[${text}]}`,
+      principal: this.window.queue.principal,
+      firstNodeIndex: this.#confirmingNodes.at(-1),
+      serviceTimeMillis: this.#budget.getTransferMillis(text.length),
+      signal: this.signal,
+    });
+    const results = await this.#fetchResults(exchange, batch, text.length);
     if (!results) {
-      this.#batchLimit = batch.length >> 1;
-      this.window.resendFrom(firstSequence);
+      this.#budget.recordBatchRefusal(text.length);
+      this.window.resendFrom(batch[0]!.sequence);
       return;
     }
-    const problem = await this.window.applyResults(batch, results);
-    if (problem) {
+    const failure = await this.window.applyResults(batch, results, exchange.answeringNodeIndex);
+    if (failure?.action !== "unconfirmed_refusal") {
+      this.#confirmingNodes = [];
+    }
+    if (failure) {
+      this.#budget.recordWriteError();
+      await this.#handleFailure(failure);
+    }
+  }
+
+  async #handleFailure({ write, problem, action }: BatchFailure): Promise<void> {
+    if (action === "retry") {
       if (problem.retry_safe) {
         // Inside a batch, a node's own failure is a result, which the exchange does not see.
         const { currentIndex, origins } = this.pool;
@@ -60,26 +90,36 @@ export class WriteSender {
       }
       throw new RefusedError(problem);
     }
+    if (action === "unconfirmed_refusal") {
+      const [nodeIndex] = write.possiblyAccepted ? [] : write.unansweredNodes;
+      if (nodeIndex !== undefined && this.#confirmingNodes.length < 2 * this.pool.origins.length) {
+        this.#confirmingNodes.push(nodeIndex);
+      } else {
+        this.#confirmingNodes = [];
+        this.#blockedUntilMillis = performance.now() + BLOCKED_RESEND_MILLIS;
+        await this.window.blockChain(write, problem);
+      }
+    }
   }
 
   /** Returns a result for each write, or undefined if the batch must be sent again in parts. */
-  async #fetchResults(batch: PendingWrite[]): Promise<BatchResult[] | undefined> {
-    const exchange = new Exchange(this.pool, {
-      target: "/v1/writes/batch",
-      body: `{"writes":[${batch.map((write) => this.window.formatWrite(write)).join(",")}]}`,
-      serviceTimeMillis: batch.length * SERVICE_MILLIS_PER_WRITE,
-      signal: this.signal,
-    });
+  async #fetchResults(
+    exchange: Exchange,
+    batch: PendingWrite[],
+    length: number,
+  ): Promise<BatchResult[] | undefined> {
+    const startMillis = performance.now();
     try {
       const { results } = await exchange.fetchReply<{ results?: BatchResult[] }>();
       if (results?.length !== batch.length) {
+        batch.forEach((write) => (write.possiblyAccepted = true));
         throw new UnavailableError(`${batch.length} writes got ${results?.length} results`);
       }
-      this.#batchLimit = Math.min(2 * this.#batchLimit, MAX_BATCH_WRITES);
+      this.#budget.recordAnswer(length, performance.now() - startMillis);
       return results;
     } catch (error) {
       if (!(error instanceof RefusedError)) {
-        this.window.markPossiblyAccepted(batch);
+        this.#budget.recordTimeout(length);
         throw error;
       }
       const { problem } = error;
@@ -95,8 +135,10 @@ export class WriteSender {
       // One write can make the whole request too large or too deep. Halving isolates it.
       return batch.length === 1 ? [{ error: problem }] : undefined;
     } finally {
-      if (exchange.hasUnansweredAttempt()) {
-        this.window.markPossiblyAccepted(batch);
+      const nodes = exchange.listUnansweredNodes();
+      for (const write of nodes.length > 0 ? batch : []) {
+        write.firstUnansweredMillis ??= performance.now();
+        write.unansweredNodes = [...new Set([...write.unansweredNodes, ...nodes])];
       }
     }
   }

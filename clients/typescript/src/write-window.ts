@@ -2,63 +2,134 @@ import type { CallbackDispatcher } from "./callback-dispatcher.js";
 import { Notifier } from "./concurrency.js";
 import { RefusedError } from "./errors.js";
 import { formatJson } from "./json.js";
-import type { Outbox } from "./outbox.js";
-import type { PendingWrite } from "./pending-write.js";
-import type { BatchResult, Problem, WriteReply } from "./protocol.js";
+import { findChain, isSkipped, type ChainState, type Refusal } from "./outbox-state.js";
+import { joinObjects, type Outcome, type PendingWrite } from "./pending-write.js";
+import {
+  ORDERING_FIELDS,
+  type BatchResult,
+  type Problem,
+  type WriteId,
+  type WriteReply,
+} from "./protocol.js";
+import type { WriteQueue } from "./write-queue.js";
 
-/** In UTF-16 code units, each of which takes at most 3 bytes. */
-const MAX_BATCH_LENGTH = 512 << 10;
+const MAX_BATCH_WRITES = 1000;
+/** After this long, a URL that answers 403 may belong to another site than it did before. */
+const SAME_SITE_MILLIS = 60_000;
+const MAX_SKIPPED_IDS = 1024;
 
-/** Returns whether sending the same write again cannot succeed. */
+/** Why the rest of a batch was not accepted. */
+export interface BatchFailure {
+  write: PendingWrite;
+  problem: Problem;
+  /**
+   * `resend`: the next batch can go at once. `retry`: the node has failed. `unconfirmed_refusal`:
+   * the node refuses a write that another may hold.
+   */
+  action: "resend" | "retry" | "unconfirmed_refusal";
+}
+
+/** Returns whether sending the same write to the same node again cannot succeed. */
 export function isAboutContent(problem: Problem): boolean {
-  return [400, 403, 413].includes(problem.status);
+  // A node of release 0.1.0 refuses the ordering fields, until it is upgraded.
+  return [400, 403, 413].includes(problem.status) && !ORDERING_FIELDS.includes(problem.field ?? "");
 }
 
 /**
- * What a session sends next, and what the nodes' answers mean for its writes. It does no network I/O.
+ * What one chain of writes sends next, and what the nodes' answers mean for it. It does no network
+ * I/O.
  *
- * A refused write is replaced by a `noop`, so that later ones leave no gap. If an earlier attempt
- * may have been accepted, the two compete for the sequence. Sending the `noop` again after the
- * verdict shows which one won: the store answers `sequence_reused` if it lost.
+ * Later writes skip a refused write only if no node can hold it. Otherwise the chain is blocked
+ * until that write is accepted, gets its verdict through another site, or is abandoned.
  */
 export class WriteWindow {
   /** Notified when there may be writes to send. */
   readonly sendable = new Notifier();
-  #nextSequenceToSend = 1;
+  /** Notified when a write was added or acknowledged, or got its outcome. */
+  readonly changes = new Notifier();
+  #nextSequenceToSend: number;
+  /** Every earlier write has its outcome. */
+  #oldestOpenSequence: number;
+  #lastGapSequence = 0;
+  #reportedBlockSequence = 0;
 
   constructor(
-    readonly outbox: Outbox,
+    readonly queue: WriteQueue,
+    private readonly firstSequence: number,
     private readonly callbacks: CallbackDispatcher,
-  ) {}
+  ) {
+    this.#nextSequenceToSend = this.#oldestOpenSequence = this.chain!.finishedSequence + 1;
+  }
 
-  /** Reports the certain refusals in the outbox that were not reported yet. */
-  reportCertainRefusals(): void {
-    for (const [sequence, refusal] of this.outbox.refusals) {
-      const write = this.outbox.writes.get(sequence);
-      if (write && refusal.certain) {
-        this.#reportRefusal(write, refusal.problem);
+  /** Undefined once the chain's last write has left the outbox, and no other can follow. */
+  get chain(): ChainState | undefined {
+    return findChain(this.queue.state, this.firstSequence);
+  }
+
+  /** Yields the writes without an outcome, from `fromSequence` on. */
+  *listOpenWrites(fromSequence = 0): Generator<PendingWrite, undefined> {
+    const lastSequence = this.chain?.lastSequence ?? 0;
+    for (
+      let sequence = Math.max(fromSequence, this.#oldestOpenSequence);
+      sequence <= lastSequence;
+      sequence++
+    ) {
+      const write = this.queue.writes.get(sequence);
+      if (write && !write.outcome) {
+        yield write;
+      } else if (sequence === this.#oldestOpenSequence) {
+        this.#oldestOpenSequence++;
       }
     }
   }
 
-  /** Returns the next writes to send, possibly none. */
-  takeBatch(maxCount: number): PendingWrite[] {
-    const batch: PendingWrite[] = [];
-    let sequence = Math.max(this.#nextSequenceToSend, this.outbox.finishedSequence + 1);
-    for (let batchLength = 0; batch.length < maxCount; sequence++) {
-      const write = this.outbox.writes.get(sequence);
-      batchLength += write ? this.formatWrite(write).length : 0;
-      if (!write || (batchLength > MAX_BATCH_LENGTH && batch.length > 0)) {
+  findOldestOpenWrite(): PendingWrite | undefined {
+    return this.listOpenWrites().next().value;
+  }
+
+  /** Returns the last write that a node has acknowledged, and that has no outcome. */
+  findLastAcknowledgedWrite(): PendingWrite | undefined {
+    for (
+      let sequence = this.#nextSequenceToSend - 1;
+      sequence >= this.#oldestOpenSequence;
+      sequence--
+    ) {
+      const write = this.queue.writes.get(sequence);
+      if (write?.acknowledged && !write.outcome) {
+        return write;
+      }
+    }
+    return undefined;
+  }
+
+  isBlocked(): boolean {
+    const { chain } = this;
+    return chain !== undefined && this.queue.isBlocked(chain);
+  }
+
+  /** Returns the next writes to send, with their JSON. Only the first may exceed `maxLength`. */
+  takeBatch(maxLength: number): Map<PendingWrite, string> {
+    const batch = new Map<PendingWrite, string>();
+    let batchLength = 0;
+    for (const write of this.listOpenWrites(this.#nextSequenceToSend)) {
+      const text = this.#formatWrite(write);
+      batchLength += text.length;
+      if (batchLength > maxLength && batch.size > 0) {
         break;
       }
-      batch.push(write);
+      this.#nextSequenceToSend = write.sequence + 1;
+      if (batch.set(write, text).size === MAX_BATCH_WRITES) {
+        break;
+      }
     }
-    this.#nextSequenceToSend = sequence;
     return batch;
   }
 
-  formatWrite(write: PendingWrite): string {
-    return this.outbox.refusals.has(write.sequence) ? write.formatNoop() : write.text;
+  /** Must complete before `write` is sent, so that a restart knows that a node may hold it. */
+  async recordAttempt({ sequence }: PendingWrite): Promise<void> {
+    if (sequence > (this.chain?.attemptedSequence ?? Infinity)) {
+      await this.queue.updateChain(sequence, { attemptedSequence: sequence });
+    }
   }
 
   resendFrom(sequence: number): void {
@@ -66,30 +137,51 @@ export class WriteWindow {
     this.sendable.notify();
   }
 
-  /** Notes that a node may hold `batch` without having said so. */
-  markPossiblyAccepted(batch: PendingWrite[]): void {
-    batch.forEach((write) => (write.possiblyAccepted = true));
+  /** Takes the results of `batch` from the node at `nodeIndex`, up to the first error. */
+  async applyResults(
+    batch: PendingWrite[],
+    results: BatchResult[],
+    nodeIndex: number,
+  ): Promise<BatchFailure | undefined> {
+    let failure: [PendingWrite, Problem] | undefined;
+    for (const [index, result] of results.entries()) {
+      const write = batch[index]!;
+      write.possiblyAccepted ||= !("error" in result) || result.error.code === "outcome_unknown";
+      if ("error" in result) {
+        failure ??= [write, result.error];
+      } else if (write.sentAsNoop && !write.outcome) {
+        failure ??= [write, this.#findNoopRefusal(write)!];
+      } else if (!failure) {
+        this.#applyAcknowledgement(write, result);
+      }
+    }
+    const blockedSequence = this.chain?.block?.sequence ?? Infinity;
+    if (blockedSequence < (failure?.[0].sequence ?? batch.at(-1)!.sequence + 1)) {
+      await this.queue.updateChain(this.firstSequence, { block: undefined });
+    }
+    if (!failure) {
+      return undefined;
+    }
+    const [write, problem] = failure;
+    this.resendFrom(write.sequence);
+    const action = write.outcome ? "resend" : await this.#applyProblem(write, problem, nodeIndex);
+    return { write, problem, action };
   }
 
-  /** Returns the problem that stops the session for now, or undefined if it can go on at once. */
-  async applyResults(batch: PendingWrite[], results: BatchResult[]): Promise<Problem | undefined> {
-    for (const [index, result] of results.entries()) {
-      const write = batch[index];
-      if (!write || write.resolved) {
-        continue;
-      }
-      if (!("error" in result)) {
-        this.#applyAcknowledgement(write, result);
-        continue;
-      }
-      // The node refuses the rest of the batch too, unless its outcome is unknown.
-      if (result.error.code === "outcome_unknown") {
-        this.markPossiblyAccepted(batch);
-      }
-      this.resendFrom(write.sequence + 1);
-      return (await this.#applyProblem(write, result.error)) ? undefined : result.error;
+  /** Keeps `write` and its successors pending. New writes then start a chain of their own. */
+  async blockChain({ sequence }: PendingWrite, problem: Problem): Promise<void> {
+    if (this.chain?.block?.sequence !== sequence) {
+      await this.queue.updateChain(sequence, { block: { sequence, problem } });
     }
-    return undefined;
+    if (this.#reportedBlockSequence !== sequence) {
+      this.#reportedBlockSequence = sequence;
+      this.callbacks.queueError(new RefusedError(problem));
+    }
+    for (const write of this.listOpenWrites()) {
+      if (write.verdict) {
+        this.applyStatus(write.verdict);
+      }
+    }
   }
 
   /**
@@ -97,8 +189,9 @@ export class WriteWindow {
    * prediction that overtook the acknowledgement, and so cannot be attributed to the write yet.
    */
   applyStatus(status: WriteReply): boolean {
-    const write = this.outbox.writes.get(status.sequence);
-    if (!write || write.resolved) {
+    const write = this.queue.writes.get(status.sequence);
+    // The original of a copied outbox goes on in an old session, with sequences that the copy has too.
+    if (write?.session !== status.session || write.outcome) {
       return true;
     }
     if (status.status === "tentative") {
@@ -108,117 +201,124 @@ export class WriteWindow {
       return write.acknowledged;
     }
     write.verdict = status;
-    if (this.#hasUncertainRefusal(write)) {
+    if (this.#findNoopRefusal(write)) {
       this.resendFrom(write.sequence);
-    } else if (write.acknowledged) {
-      this.#resolveWrite(write);
+    } else if (write.acknowledged || this.chain?.block) {
+      this.setOutcome(write, { kind: "verdict", verdict: status });
     }
     return true;
   }
 
-  applyExpiry(sequence: number, problem: Problem): void {
-    const write = this.outbox.writes.get(sequence);
-    if (write && !write.resolved) {
-      this.#reportRefusal(write, problem);
-      this.#resolveWrite(write);
-    }
+  setOutcome(write: PendingWrite, outcome: Outcome): void {
+    write.setOutcome(outcome);
+    this.notifyLoops();
   }
 
-  /** Returns the last unfinished sequence that a node has acknowledged, or 0. */
-  getLastAcknowledgedSequence(): number {
-    const { writes, finishedSequence } = this.outbox;
-    for (let sequence = this.#nextSequenceToSend - 1; sequence > finishedSequence; sequence--) {
-      if (writes.get(sequence)?.acknowledged) {
-        return sequence;
-      }
-    }
-    return 0;
+  async #refuseWrite(write: PendingWrite, kind: Refusal["kind"], problem: Problem): Promise<void> {
+    await this.queue.addRefusal(write, { kind, problem });
+    this.notifyLoops();
   }
 
-  isResolved(sequence: number): boolean {
-    return this.outbox.writes.get(sequence)?.resolved ?? true;
+  notifyLoops(): void {
+    this.callbacks.deliverOutcomes();
+    this.changes.notify();
+    this.sendable.notify();
+  }
+
+  /** Returns the JSON of `write` with its ordering fields. */
+  #formatWrite(write: PendingWrite): string {
+    const { finishedSequence, previous: lastFinished } = this.chain!;
+    let sequence = write.sequence - 1;
+    while (sequence > finishedSequence && isSkipped(this.queue.state.refusals[sequence])) {
+      sequence--;
+    }
+    const previous = sequence > finishedSequence ? this.#getId(sequence) : lastFinished;
+    const skip: WriteId[] = [];
+    const firstSkipped = previous ? previous.sequence + 1 : this.firstSequence;
+    for (
+      let skipped = Math.max(firstSkipped, write.sequence - MAX_SKIPPED_IDS);
+      skipped < write.sequence;
+      skipped++
+    ) {
+      skip.push(this.#getId(skipped));
+    }
+    const isImplied =
+      previous?.session === write.session && skip.length === 0 && sequence > finishedSequence;
+    const fields = {
+      first: previous ? undefined : true,
+      previous: isImplied ? undefined : previous,
+      skip: skip.length > 0 ? skip : undefined,
+      acknowledged_sequence: finishedSequence || undefined,
+    };
+    write.sentAsNoop = write.verdict !== undefined && this.#findNoopRefusal(write) !== undefined;
+    const text = write.sentAsNoop
+      ? formatJson({ ...this.#getId(write.sequence), procedure: "noop", args: {} })
+      : write.text;
+    return joinObjects(formatJson(fields), text);
+  }
+
+  #getId(sequence: number): WriteId {
+    return { session: this.queue.findSession(sequence)!, sequence };
+  }
+
+  /**
+   * In a migrated outbox, a write may compete with a `noop` for its id. Sending the `noop` after the
+   * verdict shows which one won: the answer is `sequence_reused` if it lost.
+   */
+  #findNoopRefusal(write: PendingWrite): Problem | undefined {
+    return this.queue.state.noopRefusals?.[write.sequence];
   }
 
   #applyAcknowledgement(write: PendingWrite, reply: WriteReply): void {
-    write.acknowledged = write.possiblyAccepted = true;
-    const refusal = this.outbox.refusals.get(write.sequence);
-    if (!refusal) {
-      write.acknowledgementResult.resolve(reply);
+    write.acknowledged = true;
+    write.acknowledgementResult.resolve(reply);
+    this.applyStatus(reply);
+    if (write.verdict) {
+      this.applyStatus(write.verdict);
     }
-    if (reply.status !== "tentative") {
-      write.verdict = reply;
-      if (refusal) {
-        this.#reportRefusal(write, refusal.problem);
-      }
-      this.#resolveWrite(write);
-    } else if (!this.#hasUncertainRefusal(write)) {
-      this.#updatePrediction(write, reply);
-      if (write.verdict) {
-        this.#resolveWrite(write);
-      }
-    }
+    this.changes.notify();
   }
 
-  /** Returns whether the problem was dealt with. */
-  async #applyProblem(write: PendingWrite, problem: Problem): Promise<boolean> {
-    if (problem.code === "sequence_reused" && this.#hasUncertainRefusal(write)) {
-      write.acknowledged = true;
-      if (write.verdict) {
-        this.#resolveWrite(write);
-      }
-      return true;
-    }
+  async #applyProblem(
+    write: PendingWrite,
+    problem: Problem,
+    nodeIndex: number,
+  ): Promise<BatchFailure["action"]> {
     if (problem.code === "expired") {
-      this.applyExpiry(write.sequence, problem);
-      return true;
+      this.setOutcome(write, { kind: "unknown", problem });
+    } else if (problem === this.#findNoopRefusal(write)) {
+      await this.#refuseWrite(write, "replaced", problem);
+    } else if (problem.code === "sequence_reused") {
+      if (write.sentAsNoop) {
+        this.setOutcome(write, { kind: "verdict", verdict: write.verdict! });
+      } else if (this.#findNoopRefusal(write)) {
+        return "unconfirmed_refusal";
+      } else {
+        await this.#refuseWrite(write, "replaced", problem);
+      }
+    } else if (problem.code === "sequence_gap") {
+      this.resendFrom(problem.field === "sequence" ? (problem.expected_sequence ?? 0) : 0);
+      // A node that lacks decided writes is behind, and catches up by itself.
+      const canFillGap =
+        write !== this.findOldestOpenWrite() && write.sequence !== this.#lastGapSequence;
+      this.#lastGapSequence = write.sequence;
+      return canFillGap ? "resend" : "retry";
+    } else if (!isAboutContent(problem)) {
+      return "retry";
+    } else {
+      const ageMillis = performance.now() - (write.firstUnansweredMillis ?? 0);
+      if (problem.status !== 403 || ageMillis < SAME_SITE_MILLIS) {
+        write.unansweredNodes = write.unansweredNodes.filter((index) => index !== nodeIndex);
+      }
+      if (write.mayBeHeld() && !followsFromBytes(write, problem)) {
+        return "unconfirmed_refusal";
+      }
+      await this.#refuseWrite(write, "refused", problem);
     }
-    if (problem.code === "sequence_reused") {
-      // Another client took the sequence, so there is no gap to fill.
-      await this.#storeRefusal(write, problem, true);
-      this.#resolveWrite(write);
-      return true;
-    }
-    this.resendFrom(write.sequence);
-    const expectedSequence = problem.expected_sequence;
-    if (problem.code === "sequence_gap" && expectedSequence !== undefined) {
-      this.resendFrom(expectedSequence);
-      // A node that lacks finished writes is behind, and catches up by itself.
-      return expectedSequence > this.outbox.finishedSequence && expectedSequence < write.sequence;
-    }
-    if (!this.outbox.refusals.has(write.sequence) && isAboutContent(problem)) {
-      await this.#storeRefusal(write, problem, !write.possiblyAccepted);
-      return true;
-    }
-    return false;
-  }
-
-  /** The refusal is durable before the `noop` is sent, which a restart must send again. */
-  async #storeRefusal(write: PendingWrite, problem: Problem, certain: boolean): Promise<void> {
-    await this.outbox.addRefusal(write.sequence, { problem, certain });
-    this.reportCertainRefusals();
-  }
-
-  #hasUncertainRefusal(write: PendingWrite): boolean {
-    return this.outbox.refusals.get(write.sequence)?.certain === false;
-  }
-
-  #resolveWrite(write: PendingWrite): void {
-    write.resolved = true;
-    this.callbacks.deliverVerdicts();
-  }
-
-  #reportRefusal(write: PendingWrite, problem: Problem): void {
-    if (!write.finalProblem) {
-      write.finalProblem = problem;
-      write.rejectPromises(new RefusedError(problem));
-      this.callbacks.queueEvent((listener) => listener.onRefusal?.(write.body, problem));
-    }
+    return "resend";
   }
 
   #updatePrediction(write: PendingWrite, prediction: WriteReply): void {
-    if (this.outbox.refusals.has(write.sequence)) {
-      return;
-    }
     const previous = write.prediction;
     write.prediction = prediction;
     // A node writes equal values as equal text.
@@ -229,4 +329,11 @@ export class WriteWindow {
       );
     }
   }
+}
+
+/** Returns whether every node refuses `write` at all times, whatever its catalog and settings. */
+function followsFromBytes(write: PendingWrite, { code, field = "" }: Problem): boolean {
+  return code === "invalid"
+    ? !field.startsWith("args") || "version" in write.body
+    : code === "too_large" && field === "args";
 }

@@ -1,33 +1,40 @@
-import { readdir, rm, writeFile } from "node:fs/promises";
+import { execFile } from "node:child_process";
+import { createHash } from "node:crypto";
+import { readFile, readdir, rm, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { OutboxInUseError } from "../errors.js";
+import { promisify } from "node:util";
+import { OutboxInUseError, OxbowError } from "../errors.js";
 
-const lockedDirectories = new Set<string>();
+/** Positions in `/proc/PID/stat`, counted from the field after the command name. */
+const STATE_INDEX = 0;
+const START_TIME_INDEX = 19;
 
 /**
  * Locks `directory` among the processes of one machine, and returns the function that unlocks it.
  *
- * Node.js has no `flock`. Each process creates a file named after its id before it looks for the
- * others' files, so of two that race at least one sees the other.
+ * Node.js has no `flock`. Each process creates its own file before it looks for the others' files,
+ * so of two that race at least one sees the other.
  */
 export async function lockDirectory(directory: string): Promise<() => Promise<void>> {
-  if (lockedDirectories.has(directory)) {
-    throw new OutboxInUseError(`${directory} is already open in this process`);
+  const ownName = await findOwnerFileName(directory, process.pid);
+  if (!ownName) {
+    throw new OxbowError(`cannot lock ${directory}: process ${process.pid} has no start time`);
   }
-  lockedDirectories.add(directory);
-  const ownFile = join(directory, `owner-${process.pid}`);
-  const unlock = () =>
-    rm(ownFile, { force: true }).finally(() => lockedDirectories.delete(directory));
+  const ownFile = join(directory, ownName);
+  await writeFile(ownFile, "", { flag: "wx" }).catch((error: NodeJS.ErrnoException) => {
+    throw error.code === "EEXIST"
+      ? new OutboxInUseError(`${directory} is already open in this process`)
+      : error;
+  });
+  const unlock = () => rm(ownFile, { force: true });
   try {
-    await writeFile(ownFile, "");
     for (const name of await readdir(directory)) {
-      const pid = Number(/^owner-(\d+)$/.exec(name)?.[1]);
-      if (pid > 0 && pid !== process.pid) {
-        const file = join(directory, name);
-        if (isProcessRunning(pid)) {
-          throw new OutboxInUseError(`${file} exists, and process ${pid} is running`);
+      const pid = Number(/^owner-(\d+)/.exec(name)?.[1]);
+      if (pid > 0 && name !== ownName) {
+        if (name === (await findOwnerFileName(directory, pid))) {
+          throw new OutboxInUseError(`${directory} is open in process ${pid}`);
         }
-        await rm(file, { force: true });
+        await rm(join(directory, name), { force: true });
       }
     }
     return unlock;
@@ -37,10 +44,34 @@ export async function lockDirectory(directory: string): Promise<() => Promise<vo
   }
 }
 
-function isProcessRunning(pid: number): boolean {
-  try {
-    return process.kill(pid, 0);
-  } catch (error) {
-    return (error as NodeJS.ErrnoException).code !== "ESRCH";
-  }
+/**
+ * Returns the name of the file by which process `pid` would own `directory`, or undefined if it is
+ * not running. The name differs after a reuse of `pid`, and in a copy of `directory`.
+ */
+async function findOwnerFileName(directory: string, pid: number): Promise<string | undefined> {
+  const startTime = await (["linux", "android"].includes(process.platform)
+    ? readLinuxStartTime(pid)
+    : readPosixStartTime(pid));
+  const { dev, ino } = await stat(directory, { bigint: true });
+  const hash = createHash("sha256").update(`${startTime} ${dev} ${ino}`).digest("hex");
+  return startTime && `owner-${pid}-${hash.slice(0, 16)}`;
+}
+
+/** The result does not depend on the wall clock, which a device may set after it has booted. */
+async function readLinuxStartTime(pid: number): Promise<string | undefined> {
+  const bootId = await readFile("/proc/sys/kernel/random/boot_id", "utf8");
+  const text = await readFile(`/proc/${pid}/stat`, "utf8").catch((error: NodeJS.ErrnoException) =>
+    error.code === "ENOENT" || error.code === "ESRCH" ? undefined : Promise.reject(error),
+  );
+  const fields = text?.slice(text.lastIndexOf(")") + 2).split(" ");
+  return fields && fields[STATE_INDEX] !== "Z" ? bootId + fields[START_TIME_INDEX] : undefined;
+}
+
+function readPosixStartTime(pid: number): Promise<string | undefined> {
+  const env = { TZ: "UTC", LC_ALL: "C" };
+  return promisify(execFile)("/bin/ps", ["-o", "lstart=", "-p", String(pid)], { env }).then(
+    ({ stdout }) => stdout.trim(),
+    // The exit code 1 says that no process matched.
+    (error: { code?: unknown }) => (error.code === 1 ? undefined : Promise.reject(error)),
+  );
 }

@@ -2,6 +2,7 @@ import { createHash } from "node:crypto";
 import { mkdir, open, readFile, realpath, rename, type FileHandle } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { OxbowError } from "../errors.js";
+import { OutboxContent } from "../outbox-content.js";
 import type { OutboxChange, OutboxStore, StoredOutbox } from "../outbox-store.js";
 import { lockDirectory } from "./directory-lock.js";
 
@@ -33,8 +34,7 @@ export class FileStore implements OutboxStore {
 class OutboxFile implements StoredOutbox {
   initialState: string | undefined;
   initialWrites: string[] = [];
-  readonly #writes = new Map<number, string>();
-  #lastChange: OutboxChange | undefined;
+  readonly #content = new OutboxContent();
   /** Undefined if the file must be rewritten before the next append. */
   #file: FileHandle | undefined;
   #sizeBytes = 0;
@@ -60,10 +60,10 @@ class OutboxFile implements StoredOutbox {
       if (!line.startsWith(computeChecksum(payload))) {
         throw new OxbowError(`${this.path} is damaged: line ${index + 2} has a wrong checksum`);
       }
-      this.#applyChange(JSON.parse(payload));
+      this.#content.applyChange(JSON.parse(payload));
     }
-    this.initialState = this.#lastChange?.state;
-    this.initialWrites = [...this.#writes.values()];
+    this.initialState = this.#content.state;
+    this.initialWrites = [...this.#content.writes.values()];
   }
 
   async commitChange(change: OutboxChange): Promise<void> {
@@ -82,7 +82,7 @@ class OutboxFile implements StoredOutbox {
       throw error;
     }
     this.#sizeBytes += line.length;
-    this.#applyChange(change);
+    this.#content.applyChange(change);
   }
 
   async close(): Promise<void> {
@@ -90,22 +90,11 @@ class OutboxFile implements StoredOutbox {
     await this.unlock();
   }
 
-  #applyChange(change: OutboxChange): void {
-    this.#lastChange = change;
-    change.addedWrites.forEach(([sequence, write]) => this.#writes.set(sequence, write));
-    for (const sequence of this.#writes.keys()) {
-      if (sequence > change.finishedSequence) {
-        break;
-      }
-      this.#writes.delete(sequence);
-    }
-  }
-
   /** Replaces the file by its live content. Doing so when it has doubled keeps the cost linear. */
   async #compactFile(): Promise<FileHandle> {
     await this.#file?.close();
     this.#file = undefined;
-    const change = this.#lastChange && { ...this.#lastChange, addedWrites: [...this.#writes] };
+    const change = this.#content.createSnapshot();
     const content = Buffer.from(HEADER + (change ? formatLine(change) : ""));
     await syncPath(`${this.path}.new`, content);
     await rename(`${this.path}.new`, this.path);

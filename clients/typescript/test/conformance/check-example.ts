@@ -1,27 +1,20 @@
 // Operates the example page at a disconnected site: check-example.js DIRECTORY NODE_URLS
 // It reads a token from standard input, and prints a line when the site's link should be healed.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
-import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import type { Page } from "playwright-core";
-import { startPageServer } from "../../example/page-server.js";
-import { launchChromium } from "./chromium.js";
+import { startBrowserCheck } from "./chromium.js";
 
 const SKU = "<b>A100</b>";
-const [directory = ".", nodeUrls = ""] = process.argv.slice(2);
-const token = readFileSync(0, "utf8");
-const { port } = (await startPageServer(0)).address() as AddressInfo;
-const browser = await launchChromium(join(directory, "profile"));
-browser.setDefaultTimeout(120_000);
-browser.on("weberror", (error) => assert.fail(error.error()));
+const BARCODE = "0123456789".repeat(5).slice(0, 46);
+const { browser, directory, pageUrl, nodeUrls, token } = await startBrowserCheck();
 
 const page = await browser.newPage();
 await connectScanner(page);
 await pressButton(page, "Receive", "3");
 await waitForText(page, "#write-1", 'tentative: applied {"quantity":3}');
 await pressButton(page, "Reserve", "5");
-await waitForText(page, "#write-2", 'tentative: merged {"quantity":3}');
+await waitForText(page, "#write-2", "tentative: merged only 3 of 5");
 await pressButton(page, "Reserve", "1");
 await waitForText(page, "#write-3", "tentative: conflict");
 await pressButton(page, "Receive", "0");
@@ -43,17 +36,64 @@ await secondTab.screenshot({ path: join(directory, "outage.png"), fullPage: true
 await browser.setOffline(false);
 console.log("heal");
 await waitForText(secondTab, "#write-5", "committed: applied");
-await waitForText(secondTab, "#write-2", 'committed: merged {"quantity":3}');
+await waitForText(secondTab, "#write-2", "committed: merged only 3 of 5");
 await waitForText(secondTab, "#write-3", "rejected: conflict");
 assert.equal(await secondTab.locator("b").count(), 0);
+await checkOneWritePerScan(secondTab);
+await checkNoticesStay(secondTab);
+await secondTab.getByRole("button", { name: "Disconnect" }).click();
+await secondTab.getByLabel("Token").waitFor();
+assert.equal(await secondTab.getByLabel("Token").inputValue(), "");
 await browser.close();
 process.exit();
 
+async function checkOneWritePerScan(target: Page): Promise<void> {
+  await target.getByLabel("SKU").fill("");
+  await target.keyboard.type(`${BARCODE}\n`);
+  await waitForText(target, "#stock", `${BARCODE}: 0 available`);
+  await target.keyboard.type(`${BARCODE}\n`);
+  await target.getByRole("button", { name: "Receive" }).dblclick({ delay: 60 });
+  // Two taps on a touch screen are two separate clicks.
+  await target.getByRole("button", { name: "Receive" }).click();
+  await pressButton(target, "Receive", "2");
+  await waitForText(target, "#write-6.committed", `7 × ${BARCODE} committed`);
+  await waitForText(target, "#write-7.committed", `2 × ${SKU}`);
+  await target.setViewportSize({ width: 320, height: 700 });
+  assert.equal(await target.evaluate(() => document.documentElement.scrollWidth), 320);
+}
+
+async function checkNoticesStay(target: Page): Promise<void> {
+  await target.evaluate(() => {
+    for (let index = 0; index < 201; index++) {
+      document.querySelector<HTMLInputElement>("[name=sku]")!.value = "later";
+      document.querySelector<HTMLElement>("[value=receive]")!.click();
+    }
+  });
+  await waitForText(target, "#write-208", "committed");
+  const expected = ["write-2 partial", "write-3 rejected", "write-4 rejected"];
+  assert.deepEqual(await listNotices(target), expected);
+  await target.screenshot({ path: join(directory, "notices.png") });
+  await target.reload();
+  assert.deepEqual(await listNotices(target), expected);
+  await target.locator("#write-3 button").dblclick({ delay: 60 });
+  await target.locator("#write-3").waitFor({ state: "detached" });
+  await target.reload();
+  assert.deepEqual(await listNotices(target), ["write-2 partial", "write-4 rejected"]);
+}
+
+/** Waits until the page is connected. */
+async function listNotices(target: Page): Promise<string[]> {
+  await target.getByLabel("SKU").waitFor();
+  return target
+    .locator("#notices li")
+    .evaluateAll((items) => items.map((item) => `${item.id} ${item.className}`).sort());
+}
+
 async function connectScanner(target: Page): Promise<void> {
-  await target.goto(`http://127.0.0.1:${port}/`);
+  await target.goto(pageUrl);
   await target.getByLabel("Node URLs").fill(nodeUrls);
   await target.getByLabel("Token").fill(token);
-  await target.getByRole("button", { name: "Connect" }).click();
+  await target.getByRole("button", { name: "Connect", exact: true }).click();
 }
 
 async function pressButton(target: Page, name: string, quantity: string): Promise<void> {

@@ -24,7 +24,18 @@ type Command =
   | { command: "submit" | "write" | "commit"; calls: ProcedureCall[] }
   | { command: "read" | "scan"; partition: string; key: string; view: View }
   | { command: "measure"; count: number; measured: Command }
-  | { command: "acknowledge" | "look-up" | "drain" | "events" | "close" };
+  | { command: "export" | "import"; session: string; content?: string }
+  | { command: "set-token"; token: string }
+  | { command: "abandon"; sequence: number }
+  | { command: "fail-callbacks"; count: number }
+  | { command: "acknowledge" | "look-up" | "drain" | "events" | "errors" | "list" | "close" };
+
+/** Reads and replaces a closed outbox below the client, as a backup tool does. */
+export interface OutboxBackup {
+  exportOutbox(session: string): Promise<string>;
+  /** Without `content`, deletes the outbox. */
+  importOutbox(session: string, content?: string): Promise<void>;
+}
 
 export class CommandHandler {
   #client!: OxbowClient;
@@ -32,16 +43,20 @@ export class CommandHandler {
   #session!: Session;
   #lastWrite: SubmittedWrite<unknown> | undefined;
   #events: string[] = [];
+  #errors = new Set<string>();
+  #token = "";
+  #failingCallbackCount = 0;
 
-  constructor(private readonly store: OutboxStore) {}
+  constructor(
+    private readonly store: OutboxStore,
+    private readonly backup: OutboxBackup,
+  ) {}
 
   async handleLine(line: string): Promise<string> {
     try {
       return formatJson({ result: (await this.#runCommand(parseJson<Command>(line))) ?? null });
     } catch (error) {
-      return formatJson({
-        error: error instanceof RefusedError ? error.problem.code : String(error),
-      });
+      return formatJson({ error: formatError(error) });
     }
   }
 
@@ -50,15 +65,24 @@ export class CommandHandler {
       case "open": {
         await this.#session?.close();
         const events: string[] = (this.#events = []);
+        const errors = (this.#errors = new Set());
+        this.#token = command.token;
         this.#client = new OxbowClient({
           nodeUrls: command.node_urls,
-          bearerToken: command.token,
+          bearerToken: () => this.#token,
           failoverTimeoutMillis: command.failover_ms,
           requestTimeoutMillis: command.timeout_ms,
         });
         this.#sessionName = command.session;
         this.#session = await this.#client.openSession(command.session, this.store, {
-          onVerdict: (write, verdict) => events.push(`${write.sequence} ${verdict.status}`),
+          onVerdict: (write, verdict) => {
+            if (this.#failingCallbackCount-- > 0) {
+              throw new Error("callback failure");
+            }
+            events.push(`${write.sequence} ${verdict.status}`);
+          },
+          onOutcomeUnknown: (write) => events.push(`${write.sequence} unknown`),
+          onError: (error) => errors.add(formatError(error)),
           onRefusal: (write, problem) => events.push(`${write.sequence} ${problem.code}`),
           onPredictionChanged: (write, prediction) =>
             events.push(`${write.sequence} predicted ${prediction.outcome}`),
@@ -83,6 +107,29 @@ export class CommandHandler {
         return this.#events;
       case "events":
         return this.#events;
+      case "errors":
+        return [...this.#errors];
+      case "list":
+        return this.#session
+          .listPendingWrites()
+          .map(
+            ({ principal, write, blockingProblem }) =>
+              `${principal} ${write.sequence} ${blockingProblem?.code ?? "pending"}`,
+          );
+      case "abandon":
+        return this.#session.abandonWrite(command.sequence);
+      case "set-token":
+        this.#token = command.token;
+        return null;
+      case "fail-callbacks":
+        this.#failingCallbackCount = command.count;
+        return null;
+      case "export":
+        await this.#session?.close();
+        return this.backup.exportOutbox(command.session);
+      case "import":
+        await this.#session?.close();
+        return this.backup.importOutbox(command.session, command.content);
       case "read":
         return this.#client.getRecord(command.partition, command.key, command.view);
       case "scan": {
@@ -106,4 +153,8 @@ export class CommandHandler {
         return this.#session?.close();
     }
   }
+}
+
+function formatError(error: unknown): string {
+  return error instanceof RefusedError ? error.problem.code : String(error);
 }

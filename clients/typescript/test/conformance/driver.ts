@@ -1,19 +1,29 @@
 // Serves the conformance protocol on standard input and output: driver.js node|chromium DIRECTORY
-import { readFile, writeFile } from "node:fs/promises";
+import { mkdir, readFile, rm, writeFile } from "node:fs/promises";
 import type { AddressInfo } from "node:net";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { createInterface } from "node:readline";
 import { startPageServer } from "../../example/page-server.js";
 import { FileStore } from "../../src/node/file-store.js";
 import { CommandHandler } from "./command-handler.js";
 
 const [runtime, directory = "."] = process.argv.slice(2);
-const handler =
-  runtime === "node" ? new CommandHandler(new FileStore(directory)) : await startBrowserHandler();
+const handler = runtime === "node" ? createNodeHandler() : await startBrowserHandler();
 for await (const line of createInterface({ input: process.stdin })) {
   console.log(await handler.handleLine(line));
 }
 process.exit();
+
+function createNodeHandler(): CommandHandler {
+  const getPath = (session: string) => join(directory, `session-${session}`, "outbox");
+  return new CommandHandler(new FileStore(directory), {
+    exportOutbox: (session) => readFile(getPath(session), "utf8"),
+    importOutbox: async (session, content) => {
+      await mkdir(dirname(getPath(session)), { recursive: true });
+      await (content ? writeFile(getPath(session), content) : rm(getPath(session)));
+    },
+  });
+}
 
 async function startBrowserHandler(): Promise<Pick<CommandHandler, "handleLine">> {
   // IndexedDB belongs to an origin, so a restarted driver must use the same port.
@@ -30,7 +40,8 @@ async function startBrowserHandler(): Promise<Pick<CommandHandler, "handleLine">
   const pageHandler = await page.evaluateHandle<CommandHandler>(`(async () => {
     const { CommandHandler } = await import("/dist/test/conformance/command-handler.js");
     const { IndexedDbStore } = await import("/dist/src/index.js");
-    return new CommandHandler(new IndexedDbStore());
+    const backup = await import("/dist/test/conformance/indexed-db-backup.js");
+    return new CommandHandler(new IndexedDbStore(), backup);
   })()`);
   return {
     handleLine: (line) => pageHandler.evaluate((target, text) => target.handleLine(text), line),

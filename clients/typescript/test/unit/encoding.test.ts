@@ -20,6 +20,21 @@ test("64-bit integers survive a round trip, and strings of digits stay strings",
   assert.equal(formatJson(expected), text);
 });
 
+test("every form of a JSON number keeps its text", () => {
+  for (const integer of ["0", "-0", "20", "-510", "12345678901234567", "9".repeat(40)]) {
+    for (const fraction of ["", ".0", ".00", ".5", ".89", ".0000001", ".1000000000000000055"]) {
+      for (const exponent of ["", "e0", "E+2", "e-7", "e+21", "e400"]) {
+        const number = integer + fraction + exponent;
+        for (const text of [number, `[${number}]`, `{"a":${number},"b":":${number}"}`]) {
+          assert.equal(formatJson(parseJson(text)), text);
+        }
+      }
+    }
+  }
+  const [price, weight] = parseJson<[number, number]>("[20.50,1.5]");
+  assert.deepEqual([price * 2, price.toFixed(1), `${price}`, weight], [41, "20.5", "20.50", 1.5]);
+});
+
 test("a number that may be rounded is refused", () => {
   for (const quantity of [2 ** 53, -(2 ** 53), NaN, Infinity]) {
     assert.throws(() => formatJson({ quantity }), /"quantity" is .* pass a bigint/);

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
-import { mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
+import { cp, mkdtemp, readFile, readdir, rm, stat, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { OutboxInUseError } from "../../src/index.js";
 import { FileStore } from "../../src/node/file-store.js";
@@ -68,4 +68,18 @@ test("a session has one owner in a process", async (context) => {
   await assert.rejects(store.openOutbox("s"), OutboxInUseError);
   await outbox.close();
   await (await store.openOutbox("s")).close();
+});
+
+test("a lock is stale once its process id is reused, and in a copy", async (context) => {
+  const { store, path } = await createStore(context, 1);
+  const directory = dirname(path);
+  const outbox = await store.openOutbox("s");
+  const lockName = (await readdir(directory)).find((name) => name.startsWith("owner-"))!;
+  await cp(directory, `${directory}2`, { recursive: true });
+  await (await store.openOutbox("s2")).close();
+  await outbox.close();
+  await writeFile(join(directory, lockName.replace(`${process.pid}`, `${process.ppid}`)), "");
+  await writeFile(join(directory, `owner-${process.ppid}`), "");
+  await (await store.openOutbox("s")).close();
+  assert.deepEqual(await readdir(directory), ["outbox"]);
 });

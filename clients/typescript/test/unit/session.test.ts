@@ -1,126 +1,121 @@
-// Answers that a real cluster cannot be made to give on demand. `fetch` is replaced by a mock.
+// Refusals, callbacks and a failing disk.
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
+import { test } from "node:test";
+import { OutcomeUnknownError, OxbowClient, UnavailableError, parseJson } from "../../src/index.js";
 import {
-  Freight,
-  OxbowClient,
-  UnavailableError,
-  type OutboxStore,
-  type SessionListener,
-  type WriteBody,
-} from "../../src/index.js";
-
-const CALL = new Freight("p").receiveStock({ sku: "a", quantity: 1 });
-
-function createProblem(status: number, code: string, field?: string) {
-  return { status, code, field, detail: code, retry_safe: status >= 500 };
-}
-
-function createRefusal(problem: { status: number }): Response {
-  const headers = { "Content-Type": "application/problem+json" };
-  return new Response(JSON.stringify(problem), { status: problem.status, headers });
-}
-
-function createVerdict(sequence: number) {
-  return { session: "s", sequence, status: "committed", outcome: "applied", csn: sequence };
-}
-
-function commitWrites(writes: WriteBody[]): Response {
-  return Response.json({ results: writes.map((write) => createVerdict(write.sequence)) });
-}
-
-/** `answerBatch` answers the batches in turn. Streams deliver `streamText`, and then end. */
-async function openSession(
-  context: TestContext,
-  answerBatch: (writes: WriteBody[], batchIndex: number) => Response,
-  { streamText = "", listener = {} as Partial<SessionListener> } = {},
-) {
-  const sentWrites: string[] = [];
-  const events: string[] = [];
-  const disk = { full: false, finishedSequence: 0 };
-  let batchIndex = 0;
-  context.mock.method(globalThis, "fetch", async (url: string, { body }: { body?: string }) => {
-    if (body === undefined) {
-      return url.endsWith("/sessions/s")
-        ? Response.json({ next_sequence: 1 })
-        : new Response(streamText);
-    }
-    const { writes } = JSON.parse(body) as { writes: WriteBody[] };
-    sentWrites.push(...writes.map((write) => `${write.sequence} ${write.procedure}`));
-    return answerBatch(writes, batchIndex++);
-  });
-  const store: OutboxStore = {
-    openOutbox: async () => ({
-      initialState: undefined,
-      initialWrites: [],
-      commitChange: async (change) => {
-        assert.ok(!disk.full, "the disk is full");
-        disk.finishedSequence = change.finishedSequence;
-      },
-      close: async () => {},
-    }),
-  };
-  const client = new OxbowClient({ nodeUrls: ["http://localhost:1"], bearerToken: "token" });
-  const session = await client.openSession("s", store, {
-    onVerdict: (write, verdict) => events.push(`${write.sequence} ${verdict.status}`),
-    onRefusal: (write, problem) => events.push(`${write.sequence} ${problem.code}`),
-    onError: (error) => events.push(error.message),
-    ...listener,
-  });
-  context.after(() => session.close());
-  return { session, sentWrites, events, disk };
-}
+  CALL,
+  MemoryStore,
+  MockSite,
+  answerWrites,
+  createProblem,
+  createRefusal,
+  createReply,
+  waitUntil,
+} from "./mock-site.js";
 
 test("a write that was accepted before it was refused ends with its verdict", async (context) => {
-  const errors = [createProblem(504, "outcome_unknown"), createProblem(403, "forbidden")];
-  const { session, sentWrites, events } = await openSession(
-    context,
-    (_, index) =>
-      Response.json({
-        results: [{ error: errors[index] ?? createProblem(409, "sequence_reused") }],
-      }),
-    {
-      streamText: `event: verdict\ndata: ${JSON.stringify(createVerdict(1))}\n\n`,
-      listener: { onError: () => {} },
-    },
-  );
+  const site = new MockSite(context);
+  const problems = [createProblem(504, "outcome_unknown")];
+  site.answerBatch = (writes) => {
+    site.streamedVerdicts = problems.length === 0 ? [createReply(writes[0]!)] : [];
+    return answerWrites(writes, () => ({
+      error: problems.pop() ?? createProblem(403, "forbidden"),
+    }));
+  };
+  const { session, events } = await site.openSession();
   assert.equal((await (await session.submitWrite(CALL)).verdict).status, "committed");
-  assert.deepEqual(sentWrites, ["1 receive_stock", "1 receive_stock", "1 noop"]);
+  assert.deepEqual(
+    site.sentWrites.map((write) => write.procedure),
+    ["receive_stock", "receive_stock"],
+  );
   assert.deepEqual(events, ["1 committed"]);
 });
 
-test("a refused credential, session token or header size does not discard writes", async (context) => {
-  const problems = [
-    createProblem(401, "unauthorized"),
-    createProblem(400, "invalid", "Oxbow-Session-Token"),
-    createProblem(413, "too_large", "headers"),
+test("a refusal that is not about a write's content does not discard it", async (context) => {
+  const site = new MockSite(context);
+  const answers = [
+    createRefusal(createProblem(401, "unauthorized")),
+    createRefusal(createProblem(400, "invalid", "Oxbow-Session-Token")),
+    createRefusal(createProblem(413, "too_large", "headers")),
+    Response.json({ results: [{ error: createProblem(400, "invalid", "first") }] }),
   ];
-  const { session, events } = await openSession(context, (writes, index) =>
-    problems[index] ? createRefusal(problems[index]) : commitWrites(writes),
-  );
+  site.answerBatch = (writes) => answers.shift() ?? answerWrites(writes);
+  const client = site.createClient({ nodeUrls: ["http://localhost:1"] });
+  const { session, events, errors } = await site.openSession({ client });
   await session.submitWrite(CALL);
   assert.ok(await session.waitForVerdicts());
-  assert.deepEqual(events, [
+  assert.deepEqual(errors, [
     "unauthorized: unauthorized",
     "invalid (Oxbow-Session-Token): invalid",
     "too_large (headers): too_large",
-    "1 committed",
+    "invalid (first): invalid",
   ]);
+  assert.deepEqual(events, ["1 committed"]);
+});
+
+test("an invalid write is refused once each node that may hold it has refused it", async (context) => {
+  const site = new MockSite(context);
+  const error = createProblem(400, "invalid", "args.quantity");
+  site.answerBatch = (writes) =>
+    site.batches.length <= 3
+      ? Promise.reject(new TypeError("Failed to fetch"))
+      : answerWrites(writes, () => ({ error }));
+  const { session, events } = await site.openSession();
+  await session.submitWrite(CALL);
+  await session.waitForVerdicts();
+  assert.deepEqual(events, ["1 invalid"]);
+  assert.equal(site.batches.map((batch) => batch.url.port).join(""), "123123");
+});
+
+test("an expired verdict is an unknown outcome, not a refusal", async (context) => {
+  const site = new MockSite(context);
+  site.answerBatch = (writes) =>
+    answerWrites(
+      writes,
+      (write) => write.sequence === 1 && { error: createProblem(410, "expired") },
+    );
+  const { session, events } = await site.openSession();
+  const [first] = await session.submitWrites([CALL, CALL]);
+  await session.waitForVerdicts();
+  assert.deepEqual(events, ["1 unknown", "2 committed"]);
+  await assert.rejects(first!.verdict, OutcomeUnknownError);
+  assert.equal(site.sentWrites.at(-1)!.skip, undefined);
 });
 
 test("a write that the outbox cannot store is not sent and takes no sequence", async (context) => {
-  const { session, sentWrites, disk } = await openSession(context, commitWrites);
-  disk.full = true;
+  const site = new MockSite(context);
+  const store = new MemoryStore();
+  const { session } = await site.openSession({ store });
+  store.full = true;
   await assert.rejects(session.submitWrite({ procedure: "unsaved", args: {} }), /disk is full/);
-  disk.full = false;
+  store.full = false;
   await Promise.all([session.submitWrite(CALL), session.submitWrite(CALL)]);
   await session.waitForVerdicts();
-  assert.deepEqual(sentWrites, ["1 receive_stock", "2 receive_stock"]);
+  assert.deepEqual(
+    site.sentWrites.map((write) => `${write.sequence} ${write.procedure}`),
+    ["1 receive_stock", "2 receive_stock"],
+  );
+});
+
+test("a write costs one sync before its acknowledgement", async (context) => {
+  const site = new MockSite(context);
+  site.cutUplink();
+  const store = new MemoryStore();
+  const { session } = await site.openSession({ store });
+  store.commitCount = 0;
+  await (
+    await session.submitWrite(CALL)
+  ).acknowledgement;
+  await (
+    await session.submitWrite(CALL)
+  ).acknowledgement;
+  assert.equal(store.commitCount, 2);
 });
 
 test("a write stays in the outbox until onVerdict completes", async (context) => {
+  const store = new MemoryStore();
   const listener = { onVerdict: () => new Promise(() => {}) };
-  const { session, disk } = await openSession(context, commitWrites, { listener });
+  const { session } = await new MockSite(context).openSession({ store, listener });
   await (
     await session.submitWrite(CALL)
   ).acknowledgement;
@@ -130,13 +125,63 @@ test("a write stays in the outbox until onVerdict completes", async (context) =>
   await session.close();
   await assert.rejects(second.verdict, UnavailableError);
   await assert.rejects(session.submitWrite(CALL), /session s is closed/);
-  assert.equal(disk.finishedSequence, 0);
+  assert.equal(store.content.writes.length, 2);
 });
 
-test("unsafe options are refused", () => {
+for (const method of ["onVerdict", "onRefusal"] as const) {
+  test(`an exception of ${method} reaches onError, and the call is repeated`, async (context) => {
+    const site = new MockSite(context);
+    const error = createProblem(403, "forbidden");
+    site.answerBatch = (writes) => answerWrites(writes, () => method === "onRefusal" && { error });
+    const calls: number[] = [];
+    const callback = ({ sequence }: { sequence: number }) =>
+      assert.ok(calls.push(sequence) > 2, "the database is down");
+    const { session, errors } = await site.openSession({ listener: { [method]: callback } });
+    await session.submitWrites([CALL, CALL]);
+    await session.waitForVerdicts();
+    assert.deepEqual(calls, [1, 1, 1, 2]);
+    assert.deepEqual(errors, ["the database is down", "the database is down"]);
+  });
+}
+
+test("a pending write keeps the text of its numbers across a restart", async (context) => {
+  const site = new MockSite(context);
+  site.cutUplink();
+  const store = new MemoryStore();
+  const text = '{"values":[20.00,12345678901234567.89,5.1E+2,-0,1e400,9223372036854775807]}';
+  const { session } = await site.openSession({ store });
+  await (
+    await session.submitWrite({ procedure: "put", args: parseJson<object>(text) })
+  ).acknowledgement;
+  await session.close();
+  await site.openSession({ store });
+  await waitUntil(() => site.batches.length === 2);
+  assert.ok(site.batches[0]!.body!.includes(text));
+  assert.equal(site.batches[1]!.body, site.batches[0]!.body);
+});
+
+test("a token from beyond a restore's fork point fails the reads that carried it", async (context) => {
+  const site = new MockSite(context);
+  const client = site.createClient();
+  const createRecord = (token: string) =>
+    Response.json({ value: token }, { headers: { "Oxbow-Session-Token": token } });
+  site.answerRead = () => createRecord("old");
+  await client.getRecord("p", "key");
+  site.answerRead = ({ url, headers }) =>
+    headers["Oxbow-Session-Token"]!.includes("old") && !url.searchParams.has("drop_read_guarantees")
+      ? createRefusal(createProblem(410, "history_forked", "Oxbow-Session-Token"))
+      : createRecord("new");
+  await Promise.all(
+    ["a", "b"].map((key) => assert.rejects(client.getRecord("p", key), /history_forked/)),
+  );
+  assert.equal((await client.getRecord("p", "key"))?.value, "new");
+});
+
+test("unsafe options are refused", async (context) => {
   const createClient = (url: string, failoverTimeoutMillis?: number) => () =>
     new OxbowClient({ nodeUrls: [url], bearerToken: "token", failoverTimeoutMillis });
   assert.throws(createClient("http://node.invalid:7400"), /would expose the token/);
   assert.throws(createClient("localhost:7400"), /is not https/);
   assert.throws(createClient("http://localhost:1", 0), /failoverTimeoutMillis is 0/);
+  await assert.rejects(new MockSite(context).openSession({ name: "ü".repeat(65) }), /128 bytes/);
 });

@@ -1,0 +1,64 @@
+import { OxbowError } from "./errors.js";
+
+export type BearerTokenSource = string | (() => string | Promise<string>);
+
+export interface Credential {
+  bearerToken: string;
+  /** Undefined until a token has named one. */
+  principal: string | undefined;
+}
+
+/** Supplies the bearer token, and tracks whose it is. Nodes verify tokens; this class does not. */
+export class CredentialSource {
+  /** The `sub` claim of the last token that had one. */
+  principal: string | undefined;
+  /** Called when `principal` has changed. */
+  readonly changeListeners = new Set<() => void>();
+
+  constructor(private readonly source: BearerTokenSource) {}
+
+  async readCredential(): Promise<Credential> {
+    const { source } = this;
+    const bearerToken = (typeof source === "string" ? source : await source()).trim();
+    // The error of `fetch` would print the token.
+    if (!/^[!-~]+$/.test(bearerToken)) {
+      throw new TypeError("bearerToken must be one line of printable ASCII");
+    }
+    const principal = findSubject(bearerToken) ?? this.principal;
+    if (principal !== this.principal) {
+      this.principal = principal;
+      this.changeListeners.forEach((listener) => listener());
+    }
+    return { bearerToken, principal };
+  }
+
+  /** Keeps the last principal if the source fails, as a renewal does during an outage. */
+  refreshPrincipal(): Promise<string | undefined> {
+    return this.readCredential().then(
+      ({ principal }) => principal,
+      () => this.principal,
+    );
+  }
+}
+
+export function requirePrincipal(principal: string | undefined): string {
+  if (principal === undefined) {
+    throw new OxbowError("bearerToken has not supplied a JSON Web Token with a sub claim");
+  }
+  return principal;
+}
+
+export function decodeBase64Url(text: string): Uint8Array {
+  const binary = atob(text.replaceAll("-", "+").replaceAll("_", "/"));
+  return Uint8Array.from(binary, (character) => character.charCodeAt(0));
+}
+
+function findSubject(bearerToken: string): string | undefined {
+  try {
+    const claims = decodeBase64Url(bearerToken.split(".")[1] ?? "");
+    const { sub } = JSON.parse(new TextDecoder().decode(claims)) as { sub?: unknown };
+    return typeof sub === "string" ? sub : undefined;
+  } catch {
+    return undefined;
+  }
+}

@@ -30,7 +30,7 @@ type Command =
   | { command: "fail-callbacks"; count: number }
   | { command: "acknowledge" | "look-up" | "drain" | "events" | "errors" | "list" | "close" };
 
-/** Reads and replaces a closed outbox below the client, as a backup tool does. */
+/** Reads and replaces an outbox below the client, as a backup tool does. */
 export interface OutboxBackup {
   exportOutbox(session: string): Promise<string>;
   /** Without `content`, deletes the outbox. */
@@ -67,6 +67,7 @@ export class CommandHandler {
         const events: string[] = (this.#events = []);
         const errors = (this.#errors = new Set());
         this.#token = command.token;
+        this.#failingCallbackCount = 0;
         this.#client = new OxbowClient({
           nodeUrls: command.node_urls,
           bearerToken: () => this.#token,
@@ -125,7 +126,6 @@ export class CommandHandler {
         this.#failingCallbackCount = command.count;
         return null;
       case "export":
-        await this.#session?.close();
         return this.backup.exportOutbox(command.session);
       case "import":
         await this.#session?.close();

@@ -36,23 +36,21 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each scenario takes all clients through the same faults together, since faults are slow. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class ClientConformanceTest {
+class ClientConformanceTest extends ClientScenarios {
   @TempDir private static Path directory;
-  private static ClientFixture fixture;
-  private static LocalCluster cluster;
 
-  private final String testId = UUID.randomUUID().toString();
+  @Nested
+  class Devices extends DeviceScenarios {}
 
-  private interface Step {
-    /** {@code name} is the session, and the SKU or pallet, of this driver in this test. */
-    void runStep(ClientDriver driver, String name) throws IOException;
-  }
+  @Nested
+  class Networks extends NetworkScenarios {}
 
   @BeforeAll
   static void startFixture() throws IOException {
@@ -279,16 +277,25 @@ class ClientConformanceTest {
 
   @Test
   void examplePageWorksThroughOutage() throws Exception {
+    runBrowserCheck("check-example.js");
+  }
+
+  @Test
+  void browserSessionsShareConnectionsAndReopenTheirDatabase() throws Exception {
+    runBrowserCheck("check-browser.js");
+  }
+
+  private static void runBrowserCheck(String script) throws Exception {
     assumeTrue(ClientRuntime.findChromium().isPresent(), "Chromium is not installed");
     cluster.cut(SITE);
-    Path exampleDirectory = Files.createDirectory(directory.resolve("example"));
-    Path errorFile = exampleDirectory.resolve("errors.log");
+    Path checkDirectory = Files.createDirectory(directory.resolve(script));
+    Path errorFile = checkDirectory.resolve("errors.log");
     String urls =
         cluster.getNodes(SITE).stream()
             .map(node -> node.url().toString())
             .collect(Collectors.joining(","));
     Process process =
-        ClientRuntime.createScriptProcess("check-example.js", exampleDirectory.toString(), urls)
+        ClientRuntime.createScriptProcess(script, checkDirectory.toString(), urls)
             .redirectError(errorFile.toFile())
             .start();
     try {
@@ -323,39 +330,4 @@ class ClientConformanceTest {
         (driver, name) -> assertThat(readAvailable(driver, name, "latest")).isEqualTo(3));
   }
 
-  private void runForEachClient(Step step) {
-    for (ClientDriver driver : fixture.drivers) {
-      try {
-        step.runStep(driver, driver.getRuntime() + "-" + testId);
-      } catch (AssertionError | IOException e) {
-        throw new AssertionError(driver.getRuntime() + ": " + e.getMessage(), e);
-      }
-    }
-  }
-
-  /** Returns the pending write count. */
-  private static int openSession(ClientDriver driver, String target, String session) {
-    return driver
-        .runCommand(fixture.createOpenCommand(target, session, DEFAULT_FAILOVER_TIMEOUT))
-        .asInt();
-  }
-
-  private static JsonNode acknowledgeWrite(ClientDriver driver, Map<String, ?> call) {
-    return driver.runCommand(createWriteCommand("write", List.of(call)));
-  }
-
-  private static long readAvailable(ClientDriver driver, String sku, String view) {
-    return driver
-        .runCommand(createReadCommand("read", SITE, "stock/" + sku, view))
-        .at("/value/available")
-        .asLong();
-  }
-
-  private static List<String> drainEvents(ClientDriver driver) {
-    return driver.runCommand("drain").valueStream().map(JsonNode::asText).toList();
-  }
-
-  private static List<String> formatCommitEvents(int count) {
-    return IntStream.rangeClosed(1, count).mapToObj(sequence -> sequence + " committed").toList();
-  }
 }

@@ -28,6 +28,13 @@ import java.util.Map;
  *   <li>{@code drain}: the same, once the outbox is empty
  *   <li>{@code read}, {@code scan}: give the record of {@code key}, or those with that prefix
  *   <li>{@code measure}: runs {@code measured} {@code count} times; gives the milliseconds of each
+ *   <li>{@code errors}: gives what {@code onError} has received since {@code open}
+ *   <li>{@code fail-callbacks}: makes the session's next {@code count} verdict callbacks throw
+ *   <li>{@code list}: gives all principals' pending writes, such as {@code "ana 1 pending"}
+ *   <li>{@code abandon}: abandons the blocked write {@code sequence}
+ *   <li>{@code set-token}: changes the bearer token of the open client to {@code token}
+ *   <li>{@code export}: gives a copy of the stored outbox of {@code session}
+ *   <li>{@code import}: closes the session, and replaces that outbox by {@code content} or deletes it
  *   <li>{@code close}: closes the session
  * </ul>
  */

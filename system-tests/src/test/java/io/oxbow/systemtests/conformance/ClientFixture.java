@@ -1,22 +1,28 @@
 package io.oxbow.systemtests.conformance;
 
 import static io.oxbow.systemtests.conformance.ClientDriver.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
+import io.oxbow.cluster.ClusterNode;
+import io.oxbow.cluster.fleet.Polling;
 import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** A cluster with one site, and a driver for each installed client runtime. */
+/** A cluster with two sites, and a driver for each installed client runtime. */
 final class ClientFixture implements AutoCloseable {
   static final String SITE = "site-001";
+  static final String OTHER_SITE = "site-002";
   static final String FIRST_NODE = SITE + "-a";
   static final String SECOND_NODE = SITE + "-b";
   static final String THIRD_NODE = SITE + "-c";
@@ -33,7 +39,8 @@ final class ClientFixture implements AutoCloseable {
 
   ClientFixture(Path directory, List<String> nodeJvmOptions) throws IOException {
     ClusterOptions options =
-        new ClusterOptions(directory.resolve("cluster"), 1)
+        new ClusterOptions(directory.resolve("cluster"), 2)
+.putSetting("retention.acknowledged_verdict_millis", "0")
             .setBasePort(Integer.getInteger("oxbow.basePort", ClusterOptions.ANY_BASE_PORT));
     nodeJvmOptions.forEach(
         option ->
@@ -49,7 +56,11 @@ final class ClientFixture implements AutoCloseable {
   }
 
   static Map<String, ?> createReceipt(String sku, long quantity) {
-    return createCall("receive_stock", Map.of("partition", SITE, "sku", sku, "quantity", quantity));
+    return createReceipt(SITE, sku, quantity);
+  }
+
+  static Map<String, ?> createReceipt(String partition, String sku, long quantity) {
+    return createCall("receive_stock", Map.of("partition", partition, "sku", sku, "quantity", quantity));
   }
 
   static Map<String, ?> createPut(String key, Map<String, ?> value) {
@@ -60,15 +71,26 @@ final class ClientFixture implements AutoCloseable {
     return Map.of("procedure", procedure, "args", arguments);
   }
 
-  /** {@code target} is the site or one of its nodes. */
+  /** {@code target} is a site or one of its nodes. */
   Map<String, ?> createOpenCommand(String target, String session, Duration failoverTimeout) {
-    return ClientDriver.createOpenCommand(
-        cluster.getNodes(target), cluster.issueToken("scanner", SITE), session, failoverTimeout);
+    List<ClusterNode> nodes = cluster.getNodes(target);
+    String token = cluster.issueToken("scanner", nodes.getFirst().site());
+    return ClientDriver.createOpenCommand(nodes, token, session, failoverTimeout);
+  }
+
+  /** Waits until no node of the first site has the verdict of the scanner's write. */
+  void waitUntilExpired(String session, long sequence) {
+    for (ClusterNode node : cluster.getNodes(SITE)) {
+      HttpRequest request = HttpRequest.newBuilder(node.url().resolve("/v1/writes/" + session + "/" + sequence))
+          .header("Authorization", "Bearer " + cluster.issueToken("scanner", SITE)).build();
+      boolean isExpired = Polling.waitUntil(TIMEOUT, () -> cluster.getHttpClient().sendAsync(request, HttpResponse.BodyHandlers.discarding()).join().statusCode() == 410);
+ assertThat(isExpired).as("expired at %s", node.name()).isTrue();
+    }
   }
 
   /** Ends cuts and pauses, restarts killed nodes, and waits until the site is ready. */
   void endFaults() {
-    cluster.heal(List.of(SITE, FIRST_NODE, SECOND_NODE, THIRD_NODE));
+    cluster.heal(List.of(SITE, OTHER_SITE, FIRST_NODE, SECOND_NODE, THIRD_NODE));
     cluster.resume(SITE);
     for (String node : List.of(FIRST_NODE, SECOND_NODE, THIRD_NODE)) {
       if (!cluster.getProcessIds().containsKey(node)) {

@@ -26,13 +26,19 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import io.oxbow.client.OutboxEntry;
+import java.nio.file.Files;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The Java client's side of the protocol of {@link ClientDriver}. */
 final class JavaDriver {
   private final Path directory;
-  private Queue<String> events;
+  private EventRecorder recorder;
+  private volatile String token;
   private OxbowClient client;
   private String sessionName;
   private Session session;
@@ -54,10 +60,8 @@ final class JavaDriver {
   private Map<String, ?> handleLine(String line) throws InterruptedException {
     try {
       return Collections.singletonMap("result", runCommand(ApiJson.MAPPER.readTree(line)));
-    } catch (RefusedException e) {
-      return Map.of("error", e.getProblem().code());
     } catch (IOException | RuntimeException e) {
-      return Map.of("error", e.toString());
+      return Map.of("error", formatError(e));
     }
   }
 
@@ -73,8 +77,24 @@ final class JavaDriver {
       case "commit" -> submitWrites(command).awaitVerdict(ClientDriver.TIMEOUT);
       case "look-up" ->
           client.getWrite(sessionName, lastWrite.getSequence(), Duration.ZERO).orElseThrow();
-      case "drain" -> session.awaitVerdicts(ClientDriver.TIMEOUT) ? events : List.of("timeout");
-      case "events" -> events;
+      case "drain" -> session.awaitVerdicts(ClientDriver.TIMEOUT) ? recorder.events : List.of("timeout");
+      case "events" -> recorder.events;
+      case "errors" -> recorder.errors;
+      case "fail-callbacks" -> recorder.failingCallbackCount.getAndSet(command.path("count").asInt());
+      case "list" -> session.listPendingWrites().stream().map(JavaDriver::formatEntry).toList();
+      case "abandon" -> {
+        session.abandonWrite(command.path("sequence").asLong());
+        yield null;
+      }
+      case "set-token" -> {
+        token = command.path("token").asText();
+        yield null;
+      }
+      case "export" -> Files.readString(getOutboxFile(command));
+      case "import" -> {
+        importOutbox(command);
+        yield null;
+      }
       case "read" -> client.getRecord(partition, key, view).orElse(null);
       case "scan" -> client.scanRecords(partition, key, view).toList();
       case "measure" -> measureCommand(command.path("measured"), command.path("count").asInt());
@@ -90,16 +110,29 @@ final class JavaDriver {
     closeSession();
     List<URI> urls =
         command.path("node_urls").valueStream().map(url -> URI.create(url.asText())).toList();
+    token = command.path("token").asText();
     client =
         new OxbowClient(
-            new ClientOptions(urls, command.path("token").asText())
+            new ClientOptions(urls, () -> token)
                 .setFailoverTimeout(Duration.ofMillis(command.path("failover_ms").asLong()))
                 .setRequestTimeout(Duration.ofMillis(command.path("timeout_ms").asLong())));
-    events = new ConcurrentLinkedQueue<>();
+    recorder = new EventRecorder();
     sessionName = command.path("session").asText();
     session =
-        client.openSession(sessionName, directory.resolve(sessionName), new EventRecorder(events));
+        client.openSession(sessionName, getOutboxFile(command), recorder);
     return session.getPendingCount();
+  }
+
+  private Path getOutboxFile(JsonNode command) {
+    return directory.resolve(command.path("session").asText());
+  }
+
+  private void importOutbox(JsonNode command) throws IOException {
+    closeSession();
+    Files.deleteIfExists(getOutboxFile(command));
+    if (command.has("content")) {
+      Files.writeString(getOutboxFile(command), command.path("content").asText());
+    }
   }
 
   private void closeSession() throws IOException {
@@ -132,10 +165,36 @@ final class JavaDriver {
     return durationsMillis;
   }
 
-  private record EventRecorder(Queue<String> events) implements SessionListener {
+  private static String formatEntry(OutboxEntry entry) {
+    String state = entry.blockingProblem() == null ? "pending" : entry.blockingProblem().code();
+    return entry.principal() + " " + entry.write().sequence() + " " + state;
+  }
+
+  private static String formatError(Exception error) {
+    return error instanceof RefusedException refused ? refused.getProblem().code() : error + ", cause: " + error.getCause();
+  }
+
+  private static final class EventRecorder implements SessionListener {
+    final Queue<String> events = new ConcurrentLinkedQueue<>();
+    final Set<String> errors = ConcurrentHashMap.newKeySet();
+    final AtomicInteger failingCallbackCount = new AtomicInteger();
+
     @Override
     public void onVerdict(WriteBody write, WriteReply verdict) {
+      if (failingCallbackCount.getAndDecrement() > 0) {
+        throw new IllegalStateException("callback failure");
+      }
       addEvent(write, verdict.status().name());
+    }
+
+    @Override
+    public void onOutcomeUnknown(WriteBody write, Problem problem) {
+      addEvent(write, "unknown");
+    }
+
+    @Override
+    public void onError(RuntimeException failure) {
+      errors.add(formatError(failure));
     }
 
     @Override

@@ -1,0 +1,88 @@
+package io.oxbow.systemtests.conformance;
+
+import static io.oxbow.systemtests.conformance.ClientDriver.DEFAULT_FAILOVER_TIMEOUT;
+import static io.oxbow.systemtests.conformance.ClientDriver.TIMEOUT;
+import static io.oxbow.systemtests.conformance.ClientDriver.createReadCommand;
+import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
+import static io.oxbow.systemtests.conformance.ClientFixture.OTHER_SITE;
+import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
+import static io.oxbow.systemtests.conformance.ClientFixture.createCall;
+import static io.oxbow.systemtests.conformance.ClientFixture.createPut;
+import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.ApiJson;
+import io.oxbow.cluster.LocalCluster;
+import io.oxbow.cluster.fleet.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The steps of a scenario, on the cluster that {@link ClientConformanceTest} starts. */
+abstract class ClientScenarios {
+  static ClientFixture fixture;
+  static LocalCluster cluster;
+
+  private final String testId = UUID.randomUUID().toString();
+
+  interface Step {
+    /** {@code name} is the session, and the SKU or pallet, of this driver in this test. */
+    void runStep(ClientDriver driver, String name) throws IOException;
+  }
+
+  void runForEachClient(Step step) {
+    for (ClientDriver driver : fixture.drivers) {
+      try {
+        step.runStep(driver, driver.getRuntime() + "-" + testId);
+      } catch (AssertionError | IOException e) {
+        throw new AssertionError(driver.getRuntime() + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** Returns the pending write count. */
+  static int openSession(ClientDriver driver, String target, String session) {
+    return driver
+        .runCommand(fixture.createOpenCommand(target, session, DEFAULT_FAILOVER_TIMEOUT))
+        .asInt();
+  }
+
+  static JsonNode acknowledgeWrite(ClientDriver driver, Map<String, ?> call) {
+    return driver.runCommand(createWriteCommand("write", List.of(call)));
+  }
+
+  static long readAvailable(ClientDriver driver, String sku, String view) {
+    return readAvailable(driver, SITE, sku, view);
+  }
+
+  static long readAvailable(ClientDriver driver, String partition, String sku, String view) {
+    return driver
+        .runCommand(createReadCommand("read", partition, "stock/" + sku, view))
+        .at("/value/available")
+        .asLong();
+  }
+
+  static List<String> drainEvents(ClientDriver driver) {
+    return runListCommand(driver, "drain");
+  }
+
+  static List<String> runListCommand(ClientDriver driver, String command) {
+    return driver.runCommand(command).valueStream().map(JsonNode::asText).toList();
+  }
+
+  static List<String> formatCommitEvents(int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(sequence -> sequence + " committed").toList();
+  }
+}

@@ -1,6 +1,7 @@
 package io.oxbow.server.http;
 
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.service.RoundRobinQueue;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Queue;
@@ -18,11 +19,7 @@ final class BatchGate {
 
   private final EventLoop mainLoop;
   private final int maxOpenCount;
-
-  /** By principal, in the order of their turns. No queue is empty. */
-  private final SequencedMap<String, Queue<Consumer<Permit>>> waitingBatches =
-      new LinkedHashMap<>();
-
+  private final RoundRobinQueue<Consumer<Permit>> waitingBatches = new RoundRobinQueue<>();
   private int openCount;
 
   /** Held by an open batch. It expires after {@link #MAX_OPEN_MILLIS}. */
@@ -45,7 +42,7 @@ final class BatchGate {
 
   /** Calls {@code onOpen} once fewer than the maximum are open. Principals take turns. */
   void addBatch(String principal, Consumer<Permit> onOpen) {
-    waitingBatches.computeIfAbsent(principal, _ -> new ArrayDeque<>()).add(onOpen);
+    waitingBatches.add(principal, onOpen);
     openNextBatch();
   }
 
@@ -54,12 +51,7 @@ final class BatchGate {
       openCount++;
       Permit permit = new Permit();
       mainLoop.schedule(MAX_OPEN_MILLIS, permit::release);
-      var turn = waitingBatches.pollFirstEntry();
-      Consumer<Permit> onOpen = turn.getValue().remove();
-      if (!turn.getValue().isEmpty()) {
-        waitingBatches.putLast(turn.getKey(), turn.getValue());
-      }
-      onOpen.accept(permit);
+      waitingBatches.remove().accept(permit);
     }
   }
 }

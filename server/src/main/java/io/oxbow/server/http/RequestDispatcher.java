@@ -25,6 +25,7 @@ final class RequestDispatcher {
   private final ApiContext api;
   private final Authenticator authenticator;
   private final HttpBudgets budgets;
+  private final PageScheduler pages;
   private final WriteEndpoints writes;
   private final SessionEndpoints sessions;
   private final RecordEndpoints records;
@@ -41,6 +42,7 @@ final class RequestDispatcher {
     this.api = api;
     this.authenticator = authenticator;
     this.budgets = budgets;
+    pages = new PageScheduler(api.threads().getMainLoop(), System::nanoTime);
     writes = new WriteEndpoints(api);
     sessions = new SessionEndpoints(api, authenticator);
     records = new RecordEndpoints(api.service());
@@ -114,7 +116,11 @@ final class RequestDispatcher {
                   ? QueryParameters.EMPTY
                   : QueryParameters.parse(uri.substring(queryStart + 1), route.queryParameters));
           admitRequest(exchange, route);
-          serveRequest(exchange, route);
+          if (isPageRequest(exchange, route)) {
+            pages.schedulePage(exchange.getCaller().principal(), () -> exchange.runStep(() -> serveRequest(exchange, route)));
+          } else {
+            serveRequest(exchange, route);
+          }
         };
     authenticator.authenticate(
         head,

@@ -12,19 +12,7 @@ final class BatchGateTest {
   private final List<BatchGate.Permit> permits = new ArrayList<>();
   private final BatchGate gate =
       new BatchGate(
-          new EventLoop() {
-            @Override
-            public void execute(Runnable task) {
-              task.run();
-            }
-
-            @Override
-            public Timer schedule(long delayMillis, Runnable task) {
-              timers.add(task);
-              return () -> timers.remove(task);
-            }
-          },
-          2);
+          new ManualLoop(timers), 2);
 
   @Test
   void eachPermitOpensOneFurtherBatchWhetherReleasedOrExpired() {

@@ -147,7 +147,9 @@ export class WriteWindow {
     for (const [index, result] of results.entries()) {
       const write = batch[index]!;
       write.possiblyAccepted ||= !("error" in result) || result.error.code === "outcome_unknown";
-      if ("error" in result) {
+      if ("error" in result && result.error.code === "expired") {
+        this.setOutcome(write, { kind: "unknown", problem: result.error });
+      } else if ("error" in result) {
         failure ??= [write, result.error];
       } else if (write.sentAsNoop && !write.outcome) {
         failure ??= [write, this.#findNoopRefusal(write)!];
@@ -284,9 +286,11 @@ export class WriteWindow {
     problem: Problem,
     nodeIndex: number,
   ): Promise<BatchFailure["action"]> {
-    if (problem.code === "expired") {
-      this.setOutcome(write, { kind: "unknown", problem });
-    } else if (problem === this.#findNoopRefusal(write)) {
+    if (problem.code === "predecessor_refused") {
+      // As a batch's first failure, this follows a write whose verdict has expired.
+      return "resend";
+    }
+    if (problem === this.#findNoopRefusal(write)) {
       await this.#refuseWrite(write, "replaced", problem);
     } else if (problem.code === "sequence_reused") {
       if (write.sentAsNoop) {

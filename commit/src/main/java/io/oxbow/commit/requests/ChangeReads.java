@@ -9,6 +9,7 @@ import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.service.RoundRobinQueue;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.RecordResult;
@@ -39,11 +40,11 @@ public final class ChangeReads {
   private final Executor readers;
   private final ViewReads reads;
   private final FeedServer feed;
-  private final Queue<Runnable> waitingReads = new ArrayDeque<>();
+  private final RoundRobinQueue<Runnable> waitingReads = new RoundRobinQueue<>();
   private int runningReadCount;
 
   /** A request whose token has been resolved. */
-  private record Request(
+  private record Request(String principal,
       String partition,
       long afterCsn,
       int maxBytes,
@@ -76,14 +77,14 @@ public final class ChangeReads {
         (view, token, mayWait) ->
             _ ->
                 readAfter(
-                    new Request(partition, afterCsn, maxBytes, deadlineMillis, token, responder),
+                    new Request(context.caller().principal(), partition, afterCsn, maxBytes, deadlineMillis, token, responder),
                     afterCsn));
   }
 
   /** Reads on from {@code csn}, before which the request has found no change. */
   private void readAfter(Request request, long csn) {
     if (runningReadCount == MAX_RUNNING_READS) {
-      waitingReads.add(() -> readAfter(request, csn));
+      waitingReads.add(request.principal(), () -> readAfter(request, csn));
       return;
     }
     runningReadCount++;

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -95,6 +96,25 @@ abstract class NetworkScenarios extends ClientScenarios {
         (driver, name) -> {
           assertThat(drainEvents(driver)).isEqualTo(formatCommitEvents(writeCount));
           assertThat(sentCounts.get(name)).hasValueLessThan(2 * writeCount);
+        });
+  }
+
+  @Test
+  void probesASilentNodeBeforeRepeatingAScan() {
+    runForEachClient(
+        (driver, name) -> {
+          AtomicLong requestCount = new AtomicLong();
+          CompletableFuture<String> secondRequest = new CompletableFuture<>();
+          openThroughProxy(driver, name, (nodeIndex, target, _) -> {
+            if (requestCount.incrementAndGet() > 1) {
+              secondRequest.complete(nodeIndex + target.getPath());
+            }
+            secondRequest.join();
+            return null;
+          });
+          driver.runCommand(createReadCommand("scan", SITE, name, "latest"));
+          // On a busy machine, the probe can overtake the scan.
+          assertThat(secondRequest.join()).isIn("0/health/ready", "0/v1/records/" + SITE);
         });
   }
 

@@ -34,7 +34,11 @@ class HttpBudgetBenchmark {
 
   @Test
   void measureBudgets(@TempDir Path directory) throws Exception {
-    cluster = LocalCluster.start(new ClusterOptions(directory, 1).setBasePort(ClusterOptions.ANY_BASE_PORT).useGrowingHeaps());
+    cluster =
+        LocalCluster.start(
+            new ClusterOptions(directory, 1)
+                .setBasePort(ClusterOptions.ANY_BASE_PORT)
+                .useGrowingHeaps());
     try (var _ = cluster) {
       ClusterNode siteNode = cluster.getNodes(SITE).getFirst();
       ClusterNode member = cluster.getNodes("hq-1").getFirst();
@@ -42,13 +46,16 @@ class HttpBudgetBenchmark {
       String headers = " HTTP/1.1\r\nAuthorization: Bearer " + cluster.getAdminToken() + "\r\n\r\n";
       String scan = "/v1/records/" + SITE;
       String changes = "/v1/changes?after=0&limit=10000&wait_ms=1000&partition=" + SITE;
-      String unfinished = "POST /v1/writes/batch HTTP/1.1\r\nContent-Length: 4194304\r\n\r\n" + " ".repeat(4_194_303);
+      String unfinished =
+          "POST /v1/writes/batch HTTP/1.1\r\nContent-Length: 4194304\r\n\r\n"
+              + " ".repeat(4_194_303);
       Object batch = Map.of("writes", Collections.nCopies(1000, Map.of("procedure", "noop")));
 
       measureLoad("unfinished bodies", siteNode, 8, unfinished, "/v1/writes/batch", batch);
       measureLoad("idle connections", siteNode, 10_000, "", "/health/ready", null);
       measureLoad("unread scan pages", siteNode, PAGE_COUNT, "GET " + scan + headers, scan, null);
-      measureLoad("unread change pages", member, PAGE_COUNT, "GET " + changes + headers, changes, null);
+      measureLoad(
+          "unread change pages", member, PAGE_COUNT, "GET " + changes + headers, changes, null);
     }
   }
 
@@ -58,12 +65,16 @@ class HttpBudgetBenchmark {
       while (records.size() < 100) {
         records.put(writeIndex + "/" + records.size(), Map.of("text", "x".repeat(4000)));
       }
-      Object write = Map.of("procedure", "put_records", "args", Map.of("partition", SITE, "records", records));
-      assertThat(sendRequest(node, cluster.getAdminToken(), "/v1/writes?wait_ms=10000", write)).isEqualTo("HTTP 201");
+      Object write =
+          Map.of("procedure", "put_records", "args", Map.of("partition", SITE, "records", records));
+      assertThat(sendRequest(node, cluster.getAdminToken(), "/v1/writes?wait_ms=10000", write))
+          .isEqualTo("HTTP 201");
     }
   }
 
-  private void measureLoad(String name, ClusterNode node, int socketCount, String text, String target, Object body) throws IOException, InterruptedException {
+  private void measureLoad(
+      String name, ClusterNode node, int socketCount, String text, String target, Object body)
+      throws IOException, InterruptedException {
     long initialMebibytes = readResidentMebibytes(node);
     while (sockets.size() < socketCount) {
       sockets.add(new Socket(node.url().getHost(), node.url().getPort()));
@@ -75,7 +86,12 @@ class HttpBudgetBenchmark {
     String answer = sendRequest(node, token, target, body);
     System.out.printf(
         "%,d %s: resident memory %d MiB, then %d MiB; another client got %s in %d ms%n",
-        socketCount, name, initialMebibytes, readResidentMebibytes(node), answer, (System.nanoTime() - startNanos) / 1_000_000);
+        socketCount,
+        name,
+        initialMebibytes,
+        readResidentMebibytes(node),
+        answer,
+        (System.nanoTime() - startNanos) / 1_000_000);
     while (!sockets.isEmpty()) {
       // A reset leaves no local port in TIME_WAIT.
       sockets.getLast().setSoLinger(true, 0);
@@ -85,13 +101,19 @@ class HttpBudgetBenchmark {
   }
 
   /** Uses a new connection, and returns the status or the exception. */
-  private static String sendRequest(ClusterNode node, String token, String target, Object body) throws InterruptedException {
-    HttpRequest.Builder request = HttpRequest.newBuilder(node.url().resolve(target)).header("Authorization", "Bearer " + token).timeout(Commands.TIMEOUT);
+  private static String sendRequest(ClusterNode node, String token, String target, Object body)
+      throws InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(node.url().resolve(target))
+            .header("Authorization", "Bearer " + token)
+            .timeout(Commands.TIMEOUT);
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       if (body != null) {
-        request.POST(HttpRequest.BodyPublishers.ofByteArray(ApiJson.MAPPER.writeValueAsBytes(body)));
+        request.POST(
+            HttpRequest.BodyPublishers.ofByteArray(ApiJson.MAPPER.writeValueAsBytes(body)));
       }
-      return "HTTP " + http.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+      return "HTTP "
+          + http.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
     } catch (IOException e) {
       return e.toString();
     }

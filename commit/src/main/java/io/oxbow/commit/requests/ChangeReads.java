@@ -9,19 +9,17 @@ import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
-import io.oxbow.service.RoundRobinQueue;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
+import io.oxbow.service.RoundRobinQueue;
 import io.oxbow.service.SessionToken;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +42,8 @@ public final class ChangeReads {
   private int runningReadCount;
 
   /** A request whose token has been resolved. */
-  private record Request(String principal,
+  private record Request(
+      String principal,
       String partition,
       long afterCsn,
       int maxBytes,
@@ -77,7 +76,14 @@ public final class ChangeReads {
         (view, token, mayWait) ->
             _ ->
                 readAfter(
-                    new Request(context.caller().principal(), partition, afterCsn, maxBytes, deadlineMillis, token, responder),
+                    new Request(
+                        context.caller().principal(),
+                        partition,
+                        afterCsn,
+                        maxBytes,
+                        deadlineMillis,
+                        token,
+                        responder),
                     afterCsn));
   }
 

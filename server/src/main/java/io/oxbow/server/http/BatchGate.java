@@ -2,10 +2,6 @@ package io.oxbow.server.http;
 
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.RoundRobinQueue;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
-import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**

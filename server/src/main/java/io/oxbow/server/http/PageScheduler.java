@@ -36,7 +36,8 @@ final class PageScheduler {
     while (!waitingPages.isEmpty()) {
       long startNanos = nanoClock.getAsLong();
       waitingPages.remove().run();
-      long pauseMillis = TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - startNanos) / WORK_PER_PAUSE;
+      long pauseMillis =
+          TimeUnit.NANOSECONDS.toMillis(nanoClock.getAsLong() - startNanos) / WORK_PER_PAUSE;
       if (pauseMillis > 0) {
         mainLoop.schedule(pauseMillis, this::startPages);
         return;

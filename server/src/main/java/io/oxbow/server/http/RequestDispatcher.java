@@ -117,7 +117,9 @@ final class RequestDispatcher {
                   : QueryParameters.parse(uri.substring(queryStart + 1), route.queryParameters));
           admitRequest(exchange, route);
           if (isPageRequest(exchange, route)) {
-            pages.schedulePage(exchange.getCaller().principal(), () -> exchange.runStep(() -> serveRequest(exchange, route)));
+            pages.schedulePage(
+                exchange.getCaller().principal(),
+                () -> exchange.runStep(() -> serveRequest(exchange, route)));
           } else {
             serveRequest(exchange, route);
           }

@@ -2,7 +2,6 @@ package io.oxbow.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -10,9 +9,7 @@ import org.junit.jupiter.api.Test;
 final class BatchGateTest {
   private final List<Runnable> timers = new ArrayList<>();
   private final List<BatchGate.Permit> permits = new ArrayList<>();
-  private final BatchGate gate =
-      new BatchGate(
-          new ManualLoop(timers), 2);
+  private final BatchGate gate = new BatchGate(new ManualLoop(timers), 2);
 
   @Test
   void eachPermitOpensOneFurtherBatchWhetherReleasedOrExpired() {

@@ -29,9 +29,11 @@ final class PageSchedulerTest {
   }
 
   private void schedulePage(String principal, long costMillis) {
-    scheduler.schedulePage(principal, () -> {
-      servedPrincipals.add(principal);
-      nowNanos += costMillis * 1_000_000;
-    });
+    scheduler.schedulePage(
+        principal,
+        () -> {
+          servedPrincipals.add(principal);
+          nowNanos += costMillis * 1_000_000;
+        });
   }
 }

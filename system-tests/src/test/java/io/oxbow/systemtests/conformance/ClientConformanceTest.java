@@ -1,6 +1,5 @@
 package io.oxbow.systemtests.conformance;
 
-import static io.oxbow.systemtests.conformance.ClientDriver.DEFAULT_FAILOVER_TIMEOUT;
 import static io.oxbow.systemtests.conformance.ClientDriver.TIMEOUT;
 import static io.oxbow.systemtests.conformance.ClientDriver.createReadCommand;
 import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
@@ -20,7 +19,6 @@ import io.oxbow.client.Freight;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.ClusterNode;
-import io.oxbow.cluster.LocalCluster;
 import io.oxbow.cluster.fleet.Polling;
 import java.io.IOException;
 import java.io.Writer;
@@ -30,7 +28,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -329,5 +326,4 @@ class ClientConformanceTest extends ClientScenarios {
     runForEachClient(
         (driver, name) -> assertThat(readAvailable(driver, name, "latest")).isEqualTo(3));
   }
-
 }

@@ -34,7 +34,8 @@ import java.util.Map;
  *   <li>{@code abandon}: abandons the blocked write {@code sequence}
  *   <li>{@code set-token}: changes the bearer token of the open client to {@code token}
  *   <li>{@code export}: gives a copy of the stored outbox of {@code session}
- *   <li>{@code import}: closes the session, and replaces that outbox by {@code content} or deletes it
+ *   <li>{@code import}: closes the session, and replaces that outbox by {@code content} or deletes
+ *       it
  *   <li>{@code close}: closes the session
  * </ul>
  */

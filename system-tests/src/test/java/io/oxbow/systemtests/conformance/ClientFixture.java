@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.client.ProcedureCall;
+import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.fleet.Polling;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -40,7 +40,7 @@ final class ClientFixture implements AutoCloseable {
   ClientFixture(Path directory, List<String> nodeJvmOptions) throws IOException {
     ClusterOptions options =
         new ClusterOptions(directory.resolve("cluster"), 2)
-.putSetting("retention.acknowledged_verdict_millis", "0")
+            .putSetting("retention.acknowledged_verdict_millis", "0")
             .setBasePort(Integer.getInteger("oxbow.basePort", ClusterOptions.ANY_BASE_PORT));
     nodeJvmOptions.forEach(
         option ->
@@ -60,7 +60,8 @@ final class ClientFixture implements AutoCloseable {
   }
 
   static Map<String, ?> createReceipt(String partition, String sku, long quantity) {
-    return createCall("receive_stock", Map.of("partition", partition, "sku", sku, "quantity", quantity));
+    return createCall(
+        "receive_stock", Map.of("partition", partition, "sku", sku, "quantity", quantity));
   }
 
   static Map<String, ?> createPut(String key, Map<String, ?> value) {
@@ -81,10 +82,21 @@ final class ClientFixture implements AutoCloseable {
   /** Waits until no node of the first site has the verdict of the scanner's write. */
   void waitUntilExpired(String session, long sequence) {
     for (ClusterNode node : cluster.getNodes(SITE)) {
-      HttpRequest request = HttpRequest.newBuilder(node.url().resolve("/v1/writes/" + session + "/" + sequence))
-          .header("Authorization", "Bearer " + cluster.issueToken("scanner", SITE)).build();
-      boolean isExpired = Polling.waitUntil(TIMEOUT, () -> cluster.getHttpClient().sendAsync(request, HttpResponse.BodyHandlers.discarding()).join().statusCode() == 410);
- assertThat(isExpired).as("expired at %s", node.name()).isTrue();
+      HttpRequest request =
+          HttpRequest.newBuilder(node.url().resolve("/v1/writes/" + session + "/" + sequence))
+              .header("Authorization", "Bearer " + cluster.issueToken("scanner", SITE))
+              .build();
+      boolean isExpired =
+          Polling.waitUntil(
+              TIMEOUT,
+              () ->
+                  cluster
+                          .getHttpClient()
+                          .sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                          .join()
+                          .statusCode()
+                      == 410);
+      assertThat(isExpired).as("expired at %s", node.name()).isTrue();
     }
   }
 

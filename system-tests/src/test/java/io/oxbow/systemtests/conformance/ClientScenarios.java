@@ -1,34 +1,17 @@
 package io.oxbow.systemtests.conformance;
 
 import static io.oxbow.systemtests.conformance.ClientDriver.DEFAULT_FAILOVER_TIMEOUT;
-import static io.oxbow.systemtests.conformance.ClientDriver.TIMEOUT;
 import static io.oxbow.systemtests.conformance.ClientDriver.createReadCommand;
 import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
-import static io.oxbow.systemtests.conformance.ClientFixture.OTHER_SITE;
 import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
-import static io.oxbow.systemtests.conformance.ClientFixture.createCall;
-import static io.oxbow.systemtests.conformance.ClientFixture.createPut;
-import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.oxbow.api.ApiJson;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.fleet.Polling;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 
 /** The steps of a scenario, on the cluster that {@link ClientConformanceTest} starts. */
 abstract class ClientScenarios {

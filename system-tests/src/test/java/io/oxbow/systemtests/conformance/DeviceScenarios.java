@@ -6,28 +6,19 @@ import static io.oxbow.systemtests.conformance.ClientDriver.createReadCommand;
 import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
 import static io.oxbow.systemtests.conformance.ClientFixture.OTHER_SITE;
 import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
-import static io.oxbow.systemtests.conformance.ClientFixture.createCall;
 import static io.oxbow.systemtests.conformance.ClientFixture.createPut;
 import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
-import io.oxbow.cluster.LocalCluster;
 import io.oxbow.cluster.fleet.Polling;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Outboxes that are restored, reset, shared between principals and carried to another site. */
@@ -82,14 +73,17 @@ abstract class DeviceScenarios extends ClientScenarios {
           acknowledgeWrite(driver, createReceipt(name, 5));
           assertThat(openSessionAs(driver, "bo", name)).isZero();
           acknowledgeWrite(driver, createReceipt(name, 1));
-          assertThat(runListCommand(driver, "list")).containsExactlyInAnyOrder("ana 1 pending", "bo 1 pending");
+          assertThat(runListCommand(driver, "list"))
+              .containsExactlyInAnyOrder("ana 1 pending", "bo 1 pending");
         });
     healAndCheckStock(6);
     runForEachClient(
         (driver, name) -> {
           assertThat(runListCommand(driver, "list")).containsExactly("ana 1 pending");
-          driver.runCommand(Map.of("command", "set-token", "token", cluster.issueToken("ana", SITE)));
-          assertThat(commitWrite(driver, createReceipt(name, 1))).containsExactly("1 committed", "1 committed", "2 committed");
+          driver.runCommand(
+              Map.of("command", "set-token", "token", cluster.issueToken("ana", SITE)));
+          assertThat(commitWrite(driver, createReceipt(name, 1)))
+              .containsExactly("1 committed", "1 committed", "2 committed");
           assertThat(readAvailable(driver, name, "latest")).isEqualTo(7);
         });
   }
@@ -100,12 +94,14 @@ abstract class DeviceScenarios extends ClientScenarios {
     runForEachClient(
         (driver, name) -> {
           carryWritesToOtherSite(driver, name, Collections.nCopies(3, createReceipt(name, 1)));
-          driver.runCommand(createWriteCommand("commit", List.of(createReceipt(OTHER_SITE, name, 1))));
+          driver.runCommand(
+              createWriteCommand("commit", List.of(createReceipt(OTHER_SITE, name, 1))));
         });
     cluster.heal(SITE);
     runForEachClient(
         (driver, name) -> {
-          assertThat(drainEvents(driver)).containsExactly("4 committed", "1 committed", "2 committed", "3 committed");
+          assertThat(drainEvents(driver))
+              .containsExactly("4 committed", "1 committed", "2 committed", "3 committed");
           openSession(driver, SITE, name);
           assertThat(readAvailable(driver, name, "latest")).isEqualTo(3);
         });
@@ -116,7 +112,8 @@ abstract class DeviceScenarios extends ClientScenarios {
     cluster.cut(SITE);
     runForEachClient(
         (driver, name) -> {
-          carryWritesToOtherSite(driver, name, List.of(createReceipt(name, 5), createReceipt(REGION, name, 1)));
+          carryWritesToOtherSite(
+              driver, name, List.of(createReceipt(name, 5), createReceipt(REGION, name, 1)));
           driver.runCommand(Map.of("command", "abandon", "sequence", 1));
           assertThat(drainEvents(driver)).containsExactly("1 unknown", "2 committed");
           openSession(driver, SITE, name);
@@ -176,7 +173,8 @@ abstract class DeviceScenarios extends ClientScenarios {
           openSession(driver, SITE, name);
           failCallbacks(driver, 2);
           assertThat(commitWrite(driver, createReceipt(name, 1))).containsExactly("1 committed");
-          assertThat(runListCommand(driver, "errors")).anyMatch(error -> error.contains("callback failure"));
+          assertThat(runListCommand(driver, "errors"))
+              .anyMatch(error -> error.contains("callback failure"));
         });
   }
 
@@ -187,10 +185,15 @@ abstract class DeviceScenarios extends ClientScenarios {
         (driver, name) -> {
           openSession(driver, SITE, name);
           failCallbacks(driver, Integer.MAX_VALUE);
-          acknowledgeWrite(driver, createPut(name, Map.of("numbers", ApiJson.MAPPER.readTree(numbers))));
+          acknowledgeWrite(
+              driver, createPut(name, Map.of("numbers", ApiJson.MAPPER.readTree(numbers))));
           openSession(driver, SITE, name);
           assertThat(drainEvents(driver)).containsExactly("1 committed");
-          assertThat(driver.runCommand(createReadCommand("read", SITE, name, "latest")).at("/value/numbers")).hasToString(numbers);
+          assertThat(
+                  driver
+                      .runCommand(createReadCommand("read", SITE, name, "latest"))
+                      .at("/value/numbers"))
+              .hasToString(numbers);
         });
   }
 
@@ -207,7 +210,8 @@ abstract class DeviceScenarios extends ClientScenarios {
             assertThat(openSessionAs(driver, "bo", name)).isZero();
             assertThat(openSessionAs(driver, "ana", name)).isEqualTo(4);
             assertThat(commitWrite(driver, createReceipt(name, 100)))
-                .containsExactlyInAnyOrder("1 committed", "2 invalid", "3 committed", "4 committed", "5 committed");
+                .containsExactlyInAnyOrder(
+                    "1 committed", "2 invalid", "3 committed", "4 committed", "5 committed");
             assertThat(readAvailable(driver, name, "latest")).isEqualTo(5 + 7 + 11 + 100);
           }
         });
@@ -217,9 +221,15 @@ abstract class DeviceScenarios extends ClientScenarios {
     openSession(driver, SITE, name);
     driver.runCommand(createWriteCommand("write", calls));
     openSession(driver, OTHER_SITE, name);
-    Polling.waitUntil(TIMEOUT, () -> runListCommand(driver, "errors").contains("forbidden") || !driver.runCommand("events").isEmpty());
+    Polling.waitUntil(
+        TIMEOUT,
+        () ->
+            runListCommand(driver, "errors").contains("forbidden")
+                || !driver.runCommand("events").isEmpty());
     assertThat(driver.runCommand("events")).isEmpty();
-    assertThat(runListCommand(driver, "list")).hasSameSizeAs(calls).startsWith("scanner 1 forbidden");
+    assertThat(runListCommand(driver, "list"))
+        .hasSameSizeAs(calls)
+        .startsWith("scanner 1 forbidden");
   }
 
   private void healAndCheckStock(long expectedAvailable) {
@@ -238,7 +248,14 @@ abstract class DeviceScenarios extends ClientScenarios {
   }
 
   private static int openSessionAs(ClientDriver driver, String principal, String session) {
-    return driver.runCommand(ClientDriver.createOpenCommand(cluster.getNodes(SITE), cluster.issueToken(principal, SITE), session, DEFAULT_FAILOVER_TIMEOUT)).asInt();
+    return driver
+        .runCommand(
+            ClientDriver.createOpenCommand(
+                cluster.getNodes(SITE),
+                cluster.issueToken(principal, SITE),
+                session,
+                DEFAULT_FAILOVER_TIMEOUT))
+        .asInt();
   }
 
   private static void failCallbacks(ClientDriver driver, int count) {

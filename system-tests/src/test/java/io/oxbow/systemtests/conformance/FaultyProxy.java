@@ -18,16 +18,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 
 /** An HTTP proxy on loopback in front of each of a site's nodes. */
 final class FaultyProxy implements AutoCloseable {
-  private static final Set<String> CONNECTION_HEADERS = Set.of("connection", "content-length", "expect", "host", "transfer-encoding", "upgrade");
+  private static final Set<String> CONNECTION_HEADERS =
+      Set.of("connection", "content-length", "expect", "host", "transfer-encoding", "upgrade");
 
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<HttpServer> servers = new ArrayList<>();
   private final Fault fault;
 
@@ -35,14 +37,16 @@ final class FaultyProxy implements AutoCloseable {
 
   interface Fault {
     /** Returns the proxy's own answer to a request, or null to forward it. It may block. */
-    Answer interceptRequest(int nodeIndex, URI target, byte[] body) throws IOException, InterruptedException;
+    Answer interceptRequest(int nodeIndex, URI target, byte[] body)
+        throws IOException, InterruptedException;
   }
 
   FaultyProxy(List<ClusterNode> nodes, Fault fault) throws IOException {
     this.fault = fault;
     for (ClusterNode node : nodes) {
       int nodeIndex = servers.size();
-      HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+      HttpServer server =
+          HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
       server.createContext("/", exchange -> handleRequest(exchange, nodeIndex, node.url()));
       server.setExecutor(executor);
       server.start();
@@ -51,7 +55,9 @@ final class FaultyProxy implements AutoCloseable {
   }
 
   List<URI> getUrls() {
-    return servers.stream().map(server -> URI.create("http://127.0.0.1:" + server.getAddress().getPort())).toList();
+    return servers.stream()
+        .map(server -> URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
+        .toList();
   }
 
   @Override
@@ -65,7 +71,8 @@ final class FaultyProxy implements AutoCloseable {
     try (exchange) {
       byte[] body = exchange.getRequestBody().readAllBytes();
       boolean isPreflight = exchange.getRequestMethod().equals("OPTIONS");
-      Answer answer = isPreflight ? null : fault.interceptRequest(nodeIndex, exchange.getRequestURI(), body);
+      Answer answer =
+          isPreflight ? null : fault.interceptRequest(nodeIndex, exchange.getRequestURI(), body);
       if (answer == null) {
         forwardRequest(exchange, nodeUrl, body);
         return;
@@ -79,12 +86,14 @@ final class FaultyProxy implements AutoCloseable {
     }
   }
 
-  private void forwardRequest(HttpExchange exchange, URI nodeUrl, byte[] body) throws IOException, InterruptedException {
+  private void forwardRequest(HttpExchange exchange, URI nodeUrl, byte[] body)
+      throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(nodeUrl.resolve(exchange.getRequestURI()))
             .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body));
     copyHeaders(exchange.getRequestHeaders(), request::header);
-    HttpResponse<InputStream> response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+    HttpResponse<InputStream> response =
+        http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
     copyHeaders(response.headers().map(), exchange.getResponseHeaders()::add);
     try (InputStream input = response.body()) {
       exchange.sendResponseHeaders(response.statusCode(), response.statusCode() == 204 ? -1 : 0);
@@ -96,11 +105,13 @@ final class FaultyProxy implements AutoCloseable {
     }
   }
 
-  private static void copyHeaders(Map<String, List<String>> headers, BiConsumer<String, String> addHeader) {
-    headers.forEach((name, values) -> {
-      if (!CONNECTION_HEADERS.contains(name.toLowerCase(Locale.ROOT))) {
-        values.forEach(value -> addHeader.accept(name, value));
-      }
-    });
+  private static void copyHeaders(
+      Map<String, List<String>> headers, BiConsumer<String, String> addHeader) {
+    headers.forEach(
+        (name, values) -> {
+          if (!CONNECTION_HEADERS.contains(name.toLowerCase(Locale.ROOT))) {
+            values.forEach(value -> addHeader.accept(name, value));
+          }
+        });
   }
 }

@@ -8,6 +8,7 @@ import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.ClientOptions;
+import io.oxbow.client.OutboxEntry;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.RefusedException;
@@ -19,6 +20,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,13 +28,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.oxbow.client.OutboxEntry;
-import java.nio.file.Files;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The Java client's side of the protocol of {@link ClientDriver}. */
 final class JavaDriver {
@@ -77,10 +77,12 @@ final class JavaDriver {
       case "commit" -> submitWrites(command).awaitVerdict(ClientDriver.TIMEOUT);
       case "look-up" ->
           client.getWrite(sessionName, lastWrite.getSequence(), Duration.ZERO).orElseThrow();
-      case "drain" -> session.awaitVerdicts(ClientDriver.TIMEOUT) ? recorder.events : List.of("timeout");
+      case "drain" ->
+          session.awaitVerdicts(ClientDriver.TIMEOUT) ? recorder.events : List.of("timeout");
       case "events" -> recorder.events;
       case "errors" -> recorder.errors;
-      case "fail-callbacks" -> recorder.failingCallbackCount.getAndSet(command.path("count").asInt());
+      case "fail-callbacks" ->
+          recorder.failingCallbackCount.getAndSet(command.path("count").asInt());
       case "list" -> session.listPendingWrites().stream().map(JavaDriver::formatEntry).toList();
       case "abandon" -> {
         session.abandonWrite(command.path("sequence").asLong());
@@ -118,8 +120,7 @@ final class JavaDriver {
                 .setRequestTimeout(Duration.ofMillis(command.path("timeout_ms").asLong())));
     recorder = new EventRecorder();
     sessionName = command.path("session").asText();
-    session =
-        client.openSession(sessionName, getOutboxFile(command), recorder);
+    session = client.openSession(sessionName, getOutboxFile(command), recorder);
     return session.getPendingCount();
   }
 
@@ -171,7 +172,9 @@ final class JavaDriver {
   }
 
   private static String formatError(Exception error) {
-    return error instanceof RefusedException refused ? refused.getProblem().code() : error + ", cause: " + error.getCause();
+    return error instanceof RefusedException refused
+        ? refused.getProblem().code()
+        : error + ", cause: " + error.getCause();
   }
 
   private static final class EventRecorder implements SessionListener {

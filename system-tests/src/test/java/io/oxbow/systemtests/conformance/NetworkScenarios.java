@@ -1,33 +1,22 @@
 package io.oxbow.systemtests.conformance;
 
 import static io.oxbow.systemtests.conformance.ClientDriver.DEFAULT_FAILOVER_TIMEOUT;
-import static io.oxbow.systemtests.conformance.ClientDriver.TIMEOUT;
 import static io.oxbow.systemtests.conformance.ClientDriver.createReadCommand;
 import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
-import static io.oxbow.systemtests.conformance.ClientFixture.OTHER_SITE;
 import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
 import static io.oxbow.systemtests.conformance.ClientFixture.createCall;
 import static io.oxbow.systemtests.conformance.ClientFixture.createPut;
 import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
-import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.fleet.Polling;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -46,13 +35,20 @@ abstract class NetworkScenarios extends ClientScenarios {
   @Test
   void failsOverFromNodeThatRefusesTheToken() {
     FaultyProxy.Answer refusal =
-        new FaultyProxy.Answer(401, "application/problem+json", """
+        new FaultyProxy.Answer(
+            401,
+            "application/problem+json",
+            """
             {"title": "Unauthorized", "status": 401, "code": "unauthorized",
              "detail": "the token expired", "field": "Authorization", "retry_safe": false}
             """);
     runForEachClient(
         (driver, name) -> {
-          openThroughProxy(driver, name, (nodeIndex, target, _) -> nodeIndex == 0 && target.getPath().startsWith("/v1/") ? refusal : null);
+          openThroughProxy(
+              driver,
+              name,
+              (nodeIndex, target, _) ->
+                  nodeIndex == 0 && target.getPath().startsWith("/v1/") ? refusal : null);
           acknowledgeWrite(driver, createReceipt(name, 1));
           assertThat(drainEvents(driver)).isEqualTo(formatCommitEvents(1));
           assertThat(readAvailable(driver, name, "latest")).isEqualTo(1);
@@ -66,9 +62,17 @@ abstract class NetworkScenarios extends ClientScenarios {
     runForEachClient(
         (driver, name) -> {
           openThroughProxy(driver, name, (_, _, body) -> body.length > 4000 ? refusal : null);
-          driver.runCommand(createWriteCommand("submit", Collections.nCopies(100, createReceipt(name, 1))));
-          driver.runCommand(createWriteCommand("submit", List.of(createPut(name, Map.of("text", "x".repeat(4000))), createReceipt(name, 1))));
-          assertThat(drainEvents(driver)).hasSize(102).containsAll(formatCommitEvents(100)).contains("101 too_large", "102 committed");
+          driver.runCommand(
+              createWriteCommand("submit", Collections.nCopies(100, createReceipt(name, 1))));
+          driver.runCommand(
+              createWriteCommand(
+                  "submit",
+                  List.of(
+                      createPut(name, Map.of("text", "x".repeat(4000))), createReceipt(name, 1))));
+          assertThat(drainEvents(driver))
+              .hasSize(102)
+              .containsAll(formatCommitEvents(100))
+              .contains("101 too_large", "102 committed");
           assertThat(readAvailable(driver, name, "latest")).isEqualTo(101);
         });
   }
@@ -81,16 +85,21 @@ abstract class NetworkScenarios extends ClientScenarios {
         (driver, name) -> {
           AtomicLong sentCount = sentCounts.computeIfAbsent(name, _ -> new AtomicLong());
           Object link = new Object();
-          openThroughProxy(driver, name, (_, _, body) -> {
-            if (body.length > 0) {
-              sentCount.addAndGet(ApiJson.MAPPER.readTree(body).path("writes").size());
-              synchronized (link) {
-                Thread.sleep(body.length / SLOW_LINK_BYTES_PER_MILLISECOND);
-              }
-            }
-            return null;
-          });
-          driver.runCommand(createWriteCommand("submit", Collections.nCopies(writeCount, createCall("noop", Map.of()))));
+          openThroughProxy(
+              driver,
+              name,
+              (_, _, body) -> {
+                if (body.length > 0) {
+                  sentCount.addAndGet(ApiJson.MAPPER.readTree(body).path("writes").size());
+                  synchronized (link) {
+                    Thread.sleep(body.length / SLOW_LINK_BYTES_PER_MILLISECOND);
+                  }
+                }
+                return null;
+              });
+          driver.runCommand(
+              createWriteCommand(
+                  "submit", Collections.nCopies(writeCount, createCall("noop", Map.of()))));
         });
     runForEachClient(
         (driver, name) -> {
@@ -105,22 +114,27 @@ abstract class NetworkScenarios extends ClientScenarios {
         (driver, name) -> {
           AtomicLong requestCount = new AtomicLong();
           CompletableFuture<String> secondRequest = new CompletableFuture<>();
-          openThroughProxy(driver, name, (nodeIndex, target, _) -> {
-            if (requestCount.incrementAndGet() > 1) {
-              secondRequest.complete(nodeIndex + target.getPath());
-            }
-            secondRequest.join();
-            return null;
-          });
+          openThroughProxy(
+              driver,
+              name,
+              (nodeIndex, target, _) -> {
+                if (requestCount.incrementAndGet() > 1) {
+                  secondRequest.complete(nodeIndex + target.getPath());
+                }
+                secondRequest.join();
+                return null;
+              });
           driver.runCommand(createReadCommand("scan", SITE, name, "latest"));
           // On a busy machine, the probe can overtake the scan.
           assertThat(secondRequest.join()).isIn("0/health/ready", "0/v1/records/" + SITE);
         });
   }
 
-  private void openThroughProxy(ClientDriver driver, String name, FaultyProxy.Fault fault) throws IOException {
+  private void openThroughProxy(ClientDriver driver, String name, FaultyProxy.Fault fault)
+      throws IOException {
     proxies.put(name, new FaultyProxy(cluster.getNodes(SITE), fault));
-    Map<String, Object> command = new HashMap<>(fixture.createOpenCommand(SITE, name, DEFAULT_FAILOVER_TIMEOUT));
+    Map<String, Object> command =
+        new HashMap<>(fixture.createOpenCommand(SITE, name, DEFAULT_FAILOVER_TIMEOUT));
     command.put("node_urls", proxies.get(name).getUrls());
     driver.runCommand(command);
   }

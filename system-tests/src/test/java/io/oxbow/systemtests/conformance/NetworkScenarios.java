@@ -104,7 +104,7 @@ abstract class NetworkScenarios extends ClientScenarios {
     runForEachClient(
         (driver, name) -> {
           assertThat(drainEvents(driver)).isEqualTo(formatCommitEvents(writeCount));
-          assertThat(sentCounts.get(name)).hasValueLessThan(2 * writeCount);
+          assertThat(sentCounts.get(name)).hasValueLessThan(2L * writeCount);
         });
   }
 

@@ -20,7 +20,10 @@ final class CatchUp {
   private static final String PEER_REQUIRED_FILE = "peer-required";
   private static final int FORMAT_VERSION = 1;
 
-  /** A node passes through the states in order. One that kept its disk starts at the third. */
+  /**
+   * A node passes through the states in order. One that kept its disk, or is registered again,
+   * starts at the third.
+   */
   private enum State {
     AWAITING_PEER,
     SYNCING_PEER_WRITES,
@@ -33,6 +36,7 @@ final class CatchUp {
   private final List<PeerState> sitePeers;
   private final PeerLinks peerLinks;
   private final Durability durability;
+  private final long discoveryMillis;
   private State state;
   private long remainingDiscoveryMillis;
   private VersionVector peerWrites = VersionVector.EMPTY;
@@ -50,7 +54,8 @@ final class CatchUp {
     this.sitePeers = sitePeers;
     this.peerLinks = peerLinks;
     this.durability = durability;
-    remainingDiscoveryMillis = 2 * settings.siteFailureTimeoutMillis();
+    discoveryMillis = 2 * settings.siteFailureTimeoutMillis();
+    remainingDiscoveryMillis = discoveryMillis;
     if (!replica.hasState()) {
       disk.replaceSmallFile(PEER_REQUIRED_FILE, FORMAT_VERSION, new byte[0]);
     }
@@ -79,6 +84,14 @@ final class CatchUp {
     }
     clearPeerRequirement();
     return true;
+  }
+
+  /** Makes the node catch up again, because its peers refuse it while the catalog excludes it. */
+  void restartDiscovery() {
+    remainingDiscoveryMillis = discoveryMillis;
+    if (isComplete()) {
+      state = State.AWAITING_REACHABLE_PEERS;
+    }
   }
 
   void handleTick(long elapsedMillis) {

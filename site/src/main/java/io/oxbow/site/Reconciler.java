@@ -298,7 +298,11 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     uplink.appendFrames(isViewAwaited());
     scheduler.applyFrames();
     handoff.advance();
-    catchUp.updateState();
+    if (membership.findExclusion() == null) {
+      catchUp.updateState();
+    } else {
+      catchUp.restartDiscovery();
+    }
     peerLinks.exchange(
         new AntiEntropySession.Flags(
             catchUp.isComplete() && !peerLinks.isStalled() && !watchdog.isLogStalled(),

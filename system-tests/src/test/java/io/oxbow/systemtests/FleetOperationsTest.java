@@ -5,6 +5,7 @@ import static io.oxbow.systemtests.Commands.runForError;
 import static io.oxbow.systemtests.Commands.runForJson;
 import static io.oxbow.systemtests.Commands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.cluster.PortRanges;
@@ -13,6 +14,7 @@ import io.oxbow.cluster.fleet.ProcessGroup;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +54,7 @@ class FleetOperationsTest {
     addSite();
     changeSubscription();
     renewAndRevokeCredentials();
+    staleTopologyChangesNothing();
     supervisorRestartsKilledNode();
     replaceMember();
     restoreBackup();
@@ -112,8 +115,34 @@ class FleetOperationsTest {
                 .contains("unauthorized"));
   }
 
+  private void staleTopologyChangesNothing() throws IOException {
+    Map<String, ProcessHandle> processes = getProcesses();
+    Topology applied = Topology.read(getTopologyFile());
+    new Topology(
+            "fleet", nodes, List.of(new Topology.Site(SITE, SITE, List.of(SITE), List.of(SITE))))
+        .withRevision(applied.revision() - 1)
+        .write(getTopologyFile());
+    assertThat(runWithAdminToken("admin apply-topology --dry-run").errors())
+        .contains("catalog is at revision " + applied.revision(), "depot: unsubscribe from hq");
+    new Topology("fleet", nodes.subList(0, 1), List.of()).write(getTopologyFile());
+    waitUntil(
+        "the supervisor has read the file",
+        () ->
+            contentOf(directory.resolve("machine.log").toFile())
+                .contains("keeping the entries of [hq-2"));
+    assertThat(getProcesses()).isEqualTo(processes);
+    applied.write(getTopologyFile());
+  }
+
   private void supervisorRestartsKilledNode() throws IOException {
+    Topology applied = Topology.read(getTopologyFile());
+    Files.writeString(getTopologyFile(), "{\"format_version\"");
     ProcessGroup.killProcesses(List.of(getProcesses().get(SITE_NODE)));
+    String url = applied.getNode(SITE_NODE).formatUrl(/* tls= */ true);
+    waitUntil(
+        "the node restarts despite the truncated file",
+        () -> runWithAdminToken("admin status --url " + url).exitCode() == 0);
+    applied.write(getTopologyFile());
     waitUntilReady(SITE);
     assertThat(readStock(SITE, SITE)).contains("\"available\":1");
   }
@@ -128,6 +157,9 @@ class FleetOperationsTest {
         .contains("hq5 is not a voter");
     nodes.removeIf(node -> node.name().equals("hq-5"));
     writeTopology();
+    ProcessHandle formerMember = getProcesses().get("hq-5");
+    runAdmin("admin apply-topology");
+    waitUntil("hq-5 stops", () -> !ProcessGroup.isRunning(formerMember));
     waitUntilReady("hq");
     assertThat(readStock(SITE, "hq-6")).contains("\"available\":1");
   }
@@ -209,7 +241,9 @@ class FleetOperationsTest {
   }
 
   private void writeTopology() throws IOException {
-    new Topology("fleet", nodes, sites).write(getTopologyFile());
+    long revision =
+        Files.exists(getTopologyFile()) ? Topology.read(getTopologyFile()).revision() : 0;
+    new Topology("fleet", nodes, sites).withRevision(revision).write(getTopologyFile());
     runForJson("admin create-keys --topology %s --keys %s", getTopologyFile(), getKeys());
   }
 

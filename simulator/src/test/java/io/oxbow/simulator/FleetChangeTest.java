@@ -1,0 +1,207 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.Simulation;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The nodes' topology file makes {@link #SITE} and {@link #PEER} one replica set. */
+final class FleetChangeTest {
+  private static final String SITE = "site-002";
+  private static final String PEER = "site-003";
+  private static final List<String> NODES = SimulatedCluster.getNodeNames(SITE);
+  private static final List<String> PEER_NODES = SimulatedCluster.getNodeNames(PEER);
+  private static final String NODE = NODES.getFirst();
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, SiteSettings.DEFAULTS, CommitSettings.DEFAULTS, true);
+  private final Administrator administrator = startCommitGroup();
+  private int writeCount;
+
+  @Test
+  void writeOfACutSiteRunsInTheRegionThatTheSiteHasLeft() {
+    startSite(SITE, SITE, NODES);
+    simulation.getNetwork().isolate(NODES);
+    WriteRequest receipt = logReceipt(NODE);
+    putSite(SITE, SITE, "south", NODES);
+    assertThat(findPendingSeal().get("blocking_nodes")).isEqualTo(NODES);
+
+    simulation.getNetwork().healAll();
+    assertCommits(NODE, receipt);
+    assertThat(createScanner().listExceptions(NODE))
+        .extracting(entry -> Values.toJavaMap(entry.causes().getFirst()).get("code"))
+        .containsExactly("right_removed");
+    assertThat(findPendingSeal()).isNull();
+  }
+
+  @Test
+  void deadNodeBlocksTheSealUntilItIsRemoved() {
+    startSite(SITE, SITE, NODES);
+    simulation.getNode(NODES.getLast()).kill();
+    commitCall("revoke", Map.of("principal", "lost"));
+    assertThat(findPendingSeal().get("blocking_nodes")).isEqualTo(List.of(NODES.getLast()));
+    putSite(SITE, SITE, "north", NODES.subList(0, 2));
+    assertThat(findPendingSeal()).isNull();
+  }
+
+  @Test
+  void siteWithoutRegisteredNodesServesAndIsSealedOnceItHasThem() {
+    startSite(SITE, SITE, List.of());
+    commitCall("revoke", Map.of("principal", "lost"));
+    assertThat(createScanner().logWrite(NODE, createReceipt()).singleDisk()).isFalse();
+    assertThat(findPendingSeal().get("sites_without_nodes")).isEqualTo(List.of(SITE));
+    putSite(SITE, SITE, "north", NODES);
+    assertThat(findPendingSeal()).isNull();
+  }
+
+  @Test
+  void removedNodeUploadsItsTailAndServesAgainOnlyOnceItIsAdded() {
+    startSite(SITE, SITE, NODES);
+    simulation.getNetwork().isolate(List.of(NODE));
+    simulation.runFor(5000);
+    WriteRequest receipt = logReceipt(NODE);
+    putSite(SITE, SITE, "north", NODES.subList(1, 3));
+    simulation.runFor(5000);
+    simulation.getNetwork().healAll();
+    simulation.runFor(10_000);
+    assertThat(cluster.isReady(NODE)).isFalse();
+    assertCommits(NODES.getLast(), receipt);
+
+    putSite(SITE, SITE, "north", NODES);
+    simulation.runUntil(() -> cluster.isReady(NODE), ScriptedScanner.TIMEOUT_MILLIS);
+    assertThat(createScanner().logWrite(NODE, createReceipt()).singleDisk()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sitesThatOnlyTheFileMakesPeersExchangeNoWrites(boolean areNodesRegistered) {
+    startSite(SITE, SITE, areNodesRegistered ? NODES : List.of());
+    startSite(PEER, PEER, areNodesRegistered ? PEER_NODES : List.of());
+    cutUplink(NODES);
+    WriteRequest receipt = logReceipt(NODE);
+    simulation.runFor(10_000);
+    simulation.getNetwork().healAll();
+    assertCommits(NODE, receipt);
+    assertCommits(PEER_NODES.getFirst(), logReceipt(PEER_NODES.getFirst()));
+  }
+
+  @Test
+  void siteGetsVerdictsWhileALaterPeerSiteIsCutAndAfterItsRetirement() {
+    startSite(SITE, SITE, NODES);
+    startSite(PEER, SITE, PEER_NODES);
+    simulation.getNetwork().isolate(PEER_NODES);
+    assertCommits(NODE, logReceipt(NODE));
+    commitCall("remove_site", Map.of("site", PEER));
+    assertCommits(NODE, logReceipt(NODE));
+  }
+
+  @Test
+  void retiredPeerSitesWriteInTheTailBlocksNothing() {
+    startSite(SITE, SITE, NODES);
+    startSite(PEER, SITE, PEER_NODES);
+    cutUplink(NODES);
+    cutUplink(PEER_NODES);
+    simulation.runFor(10_000);
+    WriteRequest discarded = logReceipt(PEER_NODES.getFirst());
+    simulation.runFor(1000);
+    commitCall("remove_site", Map.of("site", PEER));
+    simulation.getNetwork().healAll();
+    assertCommits(NODE, logReceipt(NODE));
+    assertThat(createScanner().awaitVerdict(NODE, discarded).isRejected()).isTrue();
+  }
+
+  @Test
+  void retiredSiteStopsServingAlsoAfterARestartWithoutAnUplink() {
+    startSite(SITE, SITE, NODES);
+    simulation.getNetwork().isolate(NODES);
+    logReceipt(NODE);
+    commitCall("remove_site", Map.of("site", SITE));
+    simulation.getNetwork().healAll();
+    simulation.runFor(10_000);
+    assertThat(NODES).noneMatch(cluster::isReady);
+    assertThat(createScanner().readRecord("hq-1", "north", "stock/A")).isNull();
+
+    simulation.getNetwork().isolate(NODES);
+    NODES.forEach(name -> simulation.getNode(name).crash());
+    NODES.forEach(cluster::startNode);
+    simulation.runFor(10_000);
+    assertThat(NODES).noneMatch(cluster::isReady);
+  }
+
+  private Administrator startCommitGroup() {
+    SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
+    return new Administrator(cluster);
+  }
+
+  private void startSite(String site, String replicaSet, List<String> registeredNodes) {
+    putSite(site, replicaSet, "north", registeredNodes);
+    List<String> nodes = SimulatedCluster.getNodeNames(site);
+    nodes.forEach(cluster::startNode);
+    simulation.runUntil(
+        () -> nodes.stream().allMatch(cluster::isReady), ScriptedScanner.TIMEOUT_MILLIS);
+    simulation.runFor(3000);
+  }
+
+  private void putSite(String site, String replicaSet, String region, List<String> nodes) {
+    commitCall(
+        "put_site",
+        Map.of(
+            "site", site,
+            "replica_set", replicaSet,
+            "nodes", nodes,
+            "subscriptions", List.of(region),
+            "writable_partitions", List.of(region)));
+  }
+
+  private void commitCall(String procedure, Map<String, ?> arguments) {
+    administrator.submitCall(procedure, arguments, _ -> {});
+    simulation.runUntil(administrator::isIdle, ScriptedScanner.TIMEOUT_MILLIS);
+  }
+
+  private void cutUplink(List<String> nodes) {
+    for (String member : SimulatedCluster.COMMIT_NODES) {
+      nodes.forEach(node -> simulation.getNetwork().cut(node, member));
+    }
+  }
+
+  /** Gives the markers time to commit, and returns what the status then says about the site. */
+  private Map<?, ?> findPendingSeal() {
+    simulation.runFor(15_000);
+    List<?> sites = (List<?>) cluster.findService("hq-1").getStatus().details().get("sites");
+    return (Map<?, ?>) ((Map<?, ?>) sites.getFirst()).get("pending_seal");
+  }
+
+  private ScriptedScanner createScanner() {
+    return new ScriptedScanner(cluster);
+  }
+
+  private WriteRequest createReceipt() {
+    return WriteRequest.createCall(
+        "session-" + writeCount++,
+        1,
+        "receive_stock",
+        Map.of("partition", "north", "sku", "A", "quantity", 1));
+  }
+
+  private WriteRequest logReceipt(String node) {
+    WriteRequest receipt = createReceipt();
+    createScanner().logWrite(node, receipt);
+    return receipt;
+  }
+
+  private void assertCommits(String node, WriteRequest request) {
+    WriteStatus verdict = createScanner().awaitVerdict(node, request);
+    assertThat(verdict.outcome()).isEqualTo(Outcome.APPLIED);
+  }
+}

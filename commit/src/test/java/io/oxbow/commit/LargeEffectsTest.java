@@ -44,7 +44,14 @@ final class LargeEffectsTest {
     site.addEntry(createCopies().stream().map(site::createWrite).toArray(Write[]::new));
     site.waitUntilDrained();
 
-    assertThat(site.closedUploadCount).isEqualTo(WRITE_COUNT / 3);
+    assertThat(
+            group
+                .simulation
+                .getNode(group.getLeader())
+                .getMetrics()
+                .getCount("commit_interrupted_sections"))
+        .isEqualTo(WRITE_COUNT / 3);
+    assertThat(site.closedUploadCount).isZero();
     assertThat(site.listVerdicts("s"))
         .extracting(Verdict::sequence)
         .isEqualTo(LongStream.rangeClosed(1, WRITE_COUNT).boxed().toList());

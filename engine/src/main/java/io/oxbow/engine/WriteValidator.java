@@ -53,6 +53,11 @@ public final class WriteValidator {
     }
   }
 
+  /** Returns the evaluator steps of all checks so far. */
+  public long getTotalCostSteps() {
+    return transaction.getFrame().getTotalCostSteps();
+  }
+
   /** Checks {@code request} as a node of {@code site} receives it, and resolves its version. */
   public Write validate(
       Catalog catalog, WriteRequest request, Caller caller, String site, long acceptTimeMillis)

@@ -18,6 +18,9 @@ abstract class AbstractView implements TentativeView {
   /** An append adds one step to a running pass, so paying for two makes the pass end. */
   private static final int STEPS_PER_APPEND = 2;
 
+  /** An append pays for replays as if it had cost at least this much. */
+  private static final long MIN_APPEND_COST_STEPS = 4096;
+
   private final WriteRunner runner;
   private RecordReader publishedBase;
   private @Nullable Rebase rebase;
@@ -27,6 +30,11 @@ abstract class AbstractView implements TentativeView {
 
   private @Nullable Execution predictedExecution;
   private Stamp greatestStamp = new Stamp(0, 0, 0);
+  private long predictionCostSteps;
+
+  /** The cost of replays that appends have run and not yet paid for. */
+  private long unpaidCostSteps;
+
   private long executionCount;
   private long replayCount;
   private long stepCount;
@@ -74,7 +82,9 @@ abstract class AbstractView implements TentativeView {
 
   @Override
   public final Execution predict(Write write) {
+    long startCostSteps = runner.getTotalCostSteps();
     predictedExecution = runWrite(write, openPublishedReader(), false);
+    predictionCostSteps = runner.getTotalCostSteps() - startCostSteps;
     return predictedExecution;
   }
 
@@ -90,8 +100,16 @@ abstract class AbstractView implements TentativeView {
     greatestStamp = stamp;
     appendWrite(stamp, write, execution);
     if (passEdits != null) {
-      advancePass(STEPS_PER_APPEND);
+      advancePassForAppend();
     }
+  }
+
+  /** Spreads a costly replay over many cheap appends, so that few of them wait for one. */
+  private void advancePassForAppend() {
+    unpaidCostSteps -= STEPS_PER_APPEND * Math.max(MIN_APPEND_COST_STEPS, predictionCostSteps);
+    long startCostSteps = runner.getTotalCostSteps();
+    advancePass(STEPS_PER_APPEND, -unpaidCostSteps);
+    unpaidCostSteps = Math.max(0, unpaidCostSteps + runner.getTotalCostSteps() - startCostSteps);
   }
 
   @Override
@@ -128,7 +146,7 @@ abstract class AbstractView implements TentativeView {
       startPass(rebase, passEdits);
     }
     passEdits.refill();
-    if (!advancePass(remainingBudget)) {
+    if (!advancePass(remainingBudget, WriteRunner.SLICE_COST_STEPS)) {
       return false;
     }
     publishPass();
@@ -146,8 +164,9 @@ abstract class AbstractView implements TentativeView {
   }
 
   /** Returns whether the pass is ready to publish. */
-  private boolean advancePass(int stepBudget) {
-    for (int step = 0; step < stepBudget; step++) {
+  private boolean advancePass(int stepBudget, long maxCostSteps) {
+    long endCostSteps = runner.getTotalCostSteps() + maxCostSteps;
+    for (int step = 0; step < stepBudget && runner.getTotalCostSteps() < endCostSteps; step++) {
       if (!stepPass()) {
         return true;
       }

@@ -55,7 +55,8 @@ public interface TentativeView extends AutoCloseable {
   boolean isRebasing();
 
   /**
-   * Does at most {@code stepBudget} steps, starting with any cleanup left from the last rebase.
+   * Does at most {@code stepBudget} steps, starting with any cleanup left from the last rebase. It
+   * stops early once its writes have cost {@link WriteRunner#SLICE_COST_STEPS}.
    *
    * @return true if this call published the rebase; the old base is then never read again
    */

@@ -7,6 +7,9 @@ import io.oxbow.engine.Write;
 /** Executes tentative writes for a {@link TentativeView}. */
 @FunctionalInterface
 public interface WriteRunner {
+  /** The cost after which work on a view yields its thread: about 1.5 ms of execution. */
+  long SLICE_COST_STEPS = 250_000;
+
   /**
    * Runs {@code write} without side effects and without calling the view. The view applies the
    * returned effects whatever the outcome.
@@ -16,4 +19,9 @@ public interface WriteRunner {
    * {@link Rebase#isFullReplay}.
    */
   Execution run(Write write, RecordReader reader);
+
+  /** Returns the evaluator steps of all runs so far, or 0 if they are not counted. */
+  default long getTotalCostSteps() {
+    return 0;
+  }
 }

@@ -1,12 +1,17 @@
 package io.oxbow.site;
 
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
+import io.oxbow.replay.WriteRunner;
 import io.oxbow.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts the requests that arrive in one turn of the loop together, so that their writes share
@@ -14,7 +19,10 @@ import java.util.List;
  * timer, and the server's limit on requests in flight bounds it.
  *
  * <p>Requests of more than one entry take the loop one after another, for one entry in each turn,
- * so however many there are, a small request waits for at most one entry. Owned by the main loop.
+ * so however many there are, a small request waits for at most one entry. An entry also ends after
+ * a slice of evaluator steps, and its request then goes behind those of other sessions. Calls of a
+ * procedure that was costly the last time are treated like large requests from the start. Owned by
+ * the main loop.
  */
 final class AcceptanceQueue {
   private static final int MAX_ENTRY_BYTES = 64 << 10;
@@ -25,11 +33,17 @@ final class AcceptanceQueue {
    */
   private static final int MAX_YIELDED_TURNS = 256;
 
+  private static final long MIN_COSTLY_STEPS = WriteRunner.SLICE_COST_STEPS / 10;
+
   private final Replica replica;
   private final EventLoop mainLoop;
   private final Runnable onEntryClosed;
   private List<WriteAcceptance> requests = new ArrayList<>();
   private final ArrayDeque<WriteAcceptance> largeRequests = new ArrayDeque<>();
+
+  /** The names of the procedures whose last call was costly; null stands for inline writes. */
+  private final Set<@Nullable String> costlyProcedures = new HashSet<>();
+
   private int entryBytes;
   private int yieldedTurnCount;
 
@@ -62,6 +76,18 @@ final class AcceptanceQueue {
     return isFull;
   }
 
+  boolean isCostly(@Nullable String procedure) {
+    return !costlyProcedures.isEmpty() && costlyProcedures.contains(procedure);
+  }
+
+  void recordCost(@Nullable String procedure, long costSteps) {
+    if (costSteps >= MIN_COSTLY_STEPS) {
+      costlyProcedures.add(procedure);
+    } else if (costSteps > 0 && isCostly(procedure)) {
+      costlyProcedures.remove(procedure);
+    }
+  }
+
   void closeEntry() {
     if (entryBytes > 0) {
       replica.closeEntry();
@@ -73,7 +99,7 @@ final class AcceptanceQueue {
   private void acceptRequests() {
     List<WriteAcceptance> current = requests;
     requests = new ArrayList<>();
-    current.forEach(WriteAcceptance::acceptNextWrites);
+    current.forEach(request -> request.acceptNextWrites(/* isOwnTurn= */ false));
     // A reply's token and its wait for durability name the closed entries only.
     closeEntry();
     for (WriteAcceptance request : current) {
@@ -91,6 +117,7 @@ final class AcceptanceQueue {
   }
 
   private void advanceLargeRequest() {
+    long costSteps = 0;
     if (replica.getView().isRebasing() && yieldedTurnCount < MAX_YIELDED_TURNS) {
       yieldedTurnCount++;
     } else {
@@ -98,14 +125,25 @@ final class AcceptanceQueue {
         yieldedTurnCount = 0;
       }
       WriteAcceptance request = largeRequests.getFirst();
-      request.acceptNextWrites();
+      costSteps = request.acceptNextWrites(/* isOwnTurn= */ true);
       closeEntry();
       if (request.replyOrWait()) {
         largeRequests.removeFirst();
+      } else if (costSteps >= WriteRunner.SLICE_COST_STEPS) {
+        moveSessionToEnd(request.getNextSessionKey());
       }
     }
     if (!largeRequests.isEmpty()) {
-      mainLoop.schedule(0, this::advanceLargeRequest);
+      mainLoop.schedule(CostPacing.computePauseMillis(costSteps), this::advanceLargeRequest);
     }
+  }
+
+  private void moveSessionToEnd(SessionKey session) {
+    List<WriteAcceptance> moved =
+        largeRequests.stream()
+            .filter(request -> request.getNextSessionKey().equals(session))
+            .toList();
+    largeRequests.removeAll(moved);
+    largeRequests.addAll(moved);
   }
 }

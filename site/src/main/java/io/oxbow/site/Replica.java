@@ -7,6 +7,7 @@ import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.TentativeView;
+import io.oxbow.replay.WriteRunner;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.wire.Position;
 import java.util.ArrayList;
@@ -183,6 +184,10 @@ final class Replica implements AutoCloseable {
     }
   }
 
+  long getTotalCostSteps() {
+    return runner.getTotalCostSteps();
+  }
+
   /** Runs {@code write} on the published view, and changes nothing. */
   Execution predictWrite(Write write) {
     return view.predict(write);
@@ -258,7 +263,10 @@ final class Replica implements AutoCloseable {
       return false;
     }
     int writeCount = 0;
-    while (writeCount < writeBudget && !publishedVector.dominates(tail.getReceivedVector())) {
+    long endCostSteps = getTotalCostSteps() + WriteRunner.SLICE_COST_STEPS;
+    while (writeCount < writeBudget
+        && getTotalCostSteps() < endCostSteps
+        && !publishedVector.dominates(tail.getReceivedVector())) {
       Entry entry = tail.readEntryAfter(publishedVector);
       if (entry == null || entry.getStamp(0).compareTo(lastStamp) <= 0) {
         break;

@@ -65,6 +65,11 @@ final class TentativeRunner implements WriteRunner {
   }
 
   @Override
+  public long getTotalCostSteps() {
+    return executor.getTotalCostSteps();
+  }
+
+  @Override
   public Execution run(Write write, RecordReader reader) {
     long awaitedCsn = write.getAwaitedCsn();
     Execution execution;

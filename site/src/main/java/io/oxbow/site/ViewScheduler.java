@@ -1,5 +1,6 @@
 package io.oxbow.site;
 
+import io.oxbow.replay.WriteRunner;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -150,6 +151,7 @@ final class ViewScheduler {
     sliceQueued = false;
     long initialReplayCount = getReplayCount();
     long startNanos = clock.getMonotonicNanos();
+    long startCostSteps = replica.getTotalCostSteps();
     boolean busy;
     int callCount = 0;
     do {
@@ -160,6 +162,7 @@ final class ViewScheduler {
       }
     } while (busy
         && ++callCount < CALLS_PER_SLICE
+        && replica.getTotalCostSteps() - startCostSteps < WriteRunner.SLICE_COST_STEPS
         && clock.getMonotonicNanos() - startNanos < SLICE_NANOS);
     if (getReplayCount() - initialReplayCount >= settings.siteReplaySteps()) {
       pauseDebtNanos += clock.getMonotonicNanos() - startNanos;
@@ -167,6 +170,9 @@ final class ViewScheduler {
     if (busy) {
       sliceQueued = true;
       long pauseMillis = owner.isReady() && pauseDebtNanos > 0 ? PAUSE_MILLIS : 0;
+      if (owner.isReady()) {
+        pauseMillis += CostPacing.computePauseMillis(replica.getTotalCostSteps() - startCostSteps);
+      }
       pauseDebtNanos -= TimeUnit.MILLISECONDS.toNanos(pauseMillis);
       mainLoop.schedule(pauseMillis, this::runSlice);
     }

@@ -2,12 +2,14 @@ package io.oxbow.site;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.value.Values;
+import io.oxbow.replay.WriteRunner;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.WriteResult;
@@ -75,22 +77,50 @@ final class WriteAcceptance {
     remoteVerdicts = new RemoteVerdicts(support, context);
   }
 
-  /** Accepts writes until an entry is full or a write must wait. Only the queue calls it. */
-  void acceptNextWrites() {
+  /**
+   * Accepts writes until an entry is full, a write must wait, or they have cost a slice. Only the
+   * queue calls it.
+   *
+   * @param isOwnTurn whether no other request waits in this turn, so that costly procedures may run
+   * @return the cost in evaluator steps
+   */
+  long acceptNextWrites(boolean isOwnTurn) {
+    long costSteps = 0;
     nextWait = Wait.NONE;
     entryFull = false;
-    while (nextWait == Wait.NONE && !entryFull && reply.getResultCount() < submissions.size()) {
+    while (nextWait == Wait.NONE
+        && !entryFull
+        && costSteps < WriteRunner.SLICE_COST_STEPS
+        && reply.getResultCount() < submissions.size()) {
       WriteSubmission submission = submissions.get(reply.getResultCount());
+      String procedure = submission.request().procedure();
+      if (!isOwnTurn && queue.isCostly(procedure)) {
+        break;
+      }
       Session session = getSession(submission);
       if (reply.isRefused(session.getKey(), submission.request().link())) {
         reply.addResult(session.getKey(), submission, Refusal.createPredecessorRefused());
       } else {
         nextWait = findWait(session, submission);
         if (nextWait == Wait.NONE) {
+          long startSteps = getTotalCostSteps();
           acceptWrite(session, submission);
+          long writeSteps = getTotalCostSteps() - startSteps;
+          queue.recordCost(procedure, writeSteps);
+          costSteps += writeSteps;
         }
       }
     }
+    return costSteps;
+  }
+
+  SessionKey getNextSessionKey() {
+    return SessionKey.of(
+        context.caller().principal(), submissions.get(reply.getResultCount()).request().session());
+  }
+
+  private long getTotalCostSteps() {
+    return validator.getTotalCostSteps() + replica.getTotalCostSteps();
   }
 
   int getRemainingWriteCount() {

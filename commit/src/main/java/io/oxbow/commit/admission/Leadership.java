@@ -108,7 +108,8 @@ final class Leadership {
 
   /** Queues a section of a commit node, unless too many wait already. A large one is backlog. */
   boolean submitSection(Command.Section section) {
-    if (memberQueue.getQueuedBytes() >= settings.backlogTotalBytes()) {
+    if (memberQueue.getQueuedBytes() + proposer.getCostlyDirectBytes()
+        >= settings.backlogTotalBytes()) {
       return false;
     }
     int sizeBytes = section.payload().length;
@@ -119,18 +120,20 @@ final class Leadership {
 
   void onApplied(CommandResult result) {
     if (result.term() == term) {
-      for (long linkId : result.skippedLinkIds()) {
-        UploadLink upload = uploadsById.get(linkId);
-        if (upload != null) {
-          closeUpload(upload);
-        }
-      }
-      proposer.completeProposal();
+      proposer.completeProposal(
+          result.sections(),
+          linkId -> {
+            UploadLink upload = uploadsById.get(linkId);
+            if (upload != null) {
+              closeUpload(upload);
+            }
+          });
     }
   }
 
   void end() {
     List.copyOf(uploadsById.values()).forEach(this::closeUpload);
     proposer.withdraw(memberQueue);
+    proposer.withdrawCostlyLane();
   }
 }

@@ -2,9 +2,12 @@ package io.oxbow.commit.admission;
 
 import io.oxbow.commit.admission.SubmissionQueue.Submission;
 import io.oxbow.commit.execution.Command;
+import io.oxbow.commit.execution.CommandResult.SectionResult;
+import io.oxbow.commit.execution.CommandResult.Status;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Invariants;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,12 +16,16 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Decides, for one term, which queued submissions enter the log next. The live lane goes first. The
  * backlog lane takes what the {@link PipelineBudget} leaves, by start-time fair queuing, so that
- * sites get bytes in proportion to their weights, whatever their block sizes. Owned by the main
- * loop.
+ * sites get bytes in proportion to their weights, whatever their block sizes.
+ *
+ * <p>Evaluator steps are known only after execution. A queue whose steps far exceed its bytes moves
+ * to the costly lane, which has one command in flight at a time and queues fairly by steps. So
+ * other writes wait for one step budget, however many queues are costly. Owned by the main loop.
  */
 final class Proposer {
   /**
@@ -40,7 +47,11 @@ final class Proposer {
   /** How often a backlog that waits for the store or the followers looks again. */
   private static final long LAG_POLL_MILLIS = 5;
 
-  private record Proposal(long costBytes, long timeMillis) {}
+  /** The queue of a proposed section, and its epoch at that time. */
+  private record SectionSource(SubmissionQueue queue, int epoch) {}
+
+  private record Proposal(
+      long costBytes, long timeMillis, List<SectionSource> sources, boolean isCostly) {}
 
   private final Clock clock;
   private final EventLoop loop;
@@ -55,13 +66,21 @@ final class Proposer {
   private final Queue<SubmissionQueue> liveLane = new ArrayDeque<>();
   private final Queue<SubmissionQueue> backlogLane =
       new PriorityQueue<>(Comparator.comparingLong(queue -> queue.virtualTime));
+  private final Queue<SubmissionQueue> costlyLane =
+      new PriorityQueue<>(Comparator.comparingLong(queue -> queue.virtualSteps));
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private List<Command.Section> sections = new ArrayList<>();
+  private List<SectionSource> sources = new ArrayList<>();
   private long sectionBytes;
   private final List<byte[]> roundCommands = new ArrayList<>();
 
   /** The virtual time at which the last backlog submission started. */
   private long virtualTime;
+
+  /** The same for the costly lane. */
+  private long virtualSteps;
+
+  private boolean isCostlyCommandInFlight;
 
   private long roundIntervalMillis = MIN_ROUND_INTERVAL_MILLIS;
   private long lastRoundMillis;
@@ -99,22 +118,75 @@ final class Proposer {
 
   /** Drops what a closed link has queued. Its site resends from the committed vector. */
   void withdraw(SubmissionQueue queue) {
-    if (!queue.isEmpty()) {
-      (isLive(queue) ? liveLane : backlogLane).remove(queue);
-      queue.clear();
-    }
+    leaveLane(queue);
+    queue.clear();
   }
 
-  /** Records that the oldest proposal has been executed. */
-  void completeProposal() {
+  void withdrawCostlyLane() {
+    costlyLane.clear();
+  }
+
+  /**
+   * Returns the size of the commit nodes' sections that are first in a queue of the costly lane.
+   */
+  long getCostlyDirectBytes() {
+    return costlyLane.stream()
+        .map(SubmissionQueue::getFirst)
+        .filter(first -> first.section().kind() == Command.Kind.DIRECT)
+        .mapToLong(Submission::getCostBytes)
+        .sum();
+  }
+
+  /**
+   * Records that the oldest proposal has been executed, and reports the submitters of skipped
+   * sections.
+   */
+  void completeProposal(List<SectionResult> results, LongConsumer onSkipped) {
     Proposal proposal = proposals.remove();
+    Invariants.check(
+        results.size() == proposal.sources().size(),
+        "a proposal of %s sections has %s results",
+        proposal.sources().size(),
+        results.size());
+    for (int index = 0; index < results.size(); index++) {
+      SectionSource source = proposal.sources().get(index);
+      if (source.epoch() == source.queue().getEpoch()) {
+        completeSection(source.queue(), results.get(index), onSkipped);
+      }
+    }
+    isCostlyCommandInFlight &= !proposal.isCostly();
     long latencyMillis = clock.getMonotonicMillis() - proposal.timeMillis();
     budget.recordExecution(proposal.costBytes(), latencyMillis);
     roundIntervalMillis =
         Math.clamp(
             latencyMillis / ROUNDS_IN_FLIGHT, MIN_ROUND_INTERVAL_MILLIS, MAX_ROUND_INTERVAL_MILLIS);
-    if (!liveLane.isEmpty() || !backlogLane.isEmpty()) {
+    if (!liveLane.isEmpty() || !backlogLane.isEmpty() || !costlyLane.isEmpty()) {
       scheduleDispatch();
+    }
+  }
+
+  private void completeSection(
+      SubmissionQueue queue, SectionResult result, LongConsumer onSkipped) {
+    if (result.status() == Status.COMPLETED && result.excessSteps() == 0 && !queue.isCostly()) {
+      // The queue stays in its lane.
+      var _ = queue.recordExecution(result);
+      return;
+    }
+    leaveLane(queue);
+    Submission submission = queue.recordExecution(result);
+    if (result.status() == Status.INTERRUPTED
+        && submission.section().kind() == Command.Kind.UPLOAD) {
+      queue.repeatFrom(submission);
+    } else if (result.status() == Status.INTERRUPTED) {
+      // The other batches of the commit nodes' queue need not wait for this one.
+      SubmissionQueue ownQueue = new SubmissionQueue(_ -> {});
+      ownQueue.virtualSteps = queue.virtualSteps + submission.getCostBytes();
+      ownQueue.repeatFrom(submission);
+      enterLane(ownQueue);
+    }
+    reenterLane(queue);
+    if (result.status() == Status.SKIPPED) {
+      onSkipped.accept(submission.section().submitterId());
     }
   }
 
@@ -165,8 +237,9 @@ final class Proposer {
     return proposals.size() < maxCommandCount && (budget.hasLiveCapacity() || !settings.enabled());
   }
 
-  /** Adds backlog to the round, and proposes the round. */
+  /** Adds the costly lane and backlog to the round, and proposes the round. */
   private void dispatchBacklog() {
+    dispatchCostly();
     while (!backlogLane.isEmpty()
         && proposals.size() < maxCommandCount
         && budget.hasBacklogCapacity()) {
@@ -191,14 +264,38 @@ final class Proposer {
     }
   }
 
+  private void dispatchCostly() {
+    if (costlyLane.isEmpty() || isCostlyCommandInFlight || proposals.size() >= maxCommandCount) {
+      return;
+    }
+    if (isLaterStageLagging.getAsBoolean()) {
+      scheduleLagPoll();
+      return;
+    }
+    SubmissionQueue queue = costlyLane.remove();
+    virtualSteps = queue.virtualSteps;
+    do {
+      addSection(queue);
+    } while (!queue.isEmpty() && sectionBytes < settings.commandBytes());
+    queue.virtualSteps += sectionBytes;
+    reenterLane(queue);
+    isCostlyCommandInFlight = true;
+    closeCommand(/* isCostly= */ true);
+  }
+
   private void takeSubmission(SubmissionQueue queue) {
-    Submission submission = queue.removeFirst();
-    sections.add(submission.section());
-    sectionBytes += submission.getCostBytes();
-    budget.recordProposal(submission.getCostBytes());
+    addSection(queue);
     if (sectionBytes >= settings.commandBytes()) {
       closeCommand();
     }
+  }
+
+  private void addSection(SubmissionQueue queue) {
+    sources.add(new SectionSource(queue, queue.getEpoch()));
+    Submission submission = queue.proposeFirst();
+    sections.add(submission.section());
+    sectionBytes += submission.getCostBytes();
+    budget.recordProposal(submission.getCostBytes());
   }
 
   private void reenterLane(SubmissionQueue queue) {
@@ -209,7 +306,21 @@ final class Proposer {
 
   private void enterLane(SubmissionQueue queue) {
     queue.virtualTime = Math.max(queue.virtualTime, virtualTime);
-    (isLive(queue) ? liveLane : backlogLane).add(queue);
+    queue.virtualSteps = Math.max(queue.virtualSteps, virtualSteps);
+    getLane(queue).add(queue);
+  }
+
+  private void leaveLane(SubmissionQueue queue) {
+    if (!queue.isEmpty()) {
+      getLane(queue).remove(queue);
+    }
+  }
+
+  private Queue<SubmissionQueue> getLane(SubmissionQueue queue) {
+    if (queue.isCostly()) {
+      return costlyLane;
+    }
+    return isLive(queue) ? liveLane : backlogLane;
   }
 
   private boolean isLive(SubmissionQueue queue) {
@@ -217,8 +328,13 @@ final class Proposer {
   }
 
   private void closeCommand() {
+    closeCommand(/* isCostly= */ false);
+  }
+
+  private void closeCommand(boolean isCostly) {
     if (!sections.isEmpty()) {
-      proposals.add(new Proposal(sectionBytes, clock.getMonotonicMillis()));
+      proposals.add(new Proposal(sectionBytes, clock.getMonotonicMillis(), sources, isCostly));
+      sources = new ArrayList<>();
       roundCommands.add(
           new Command(clock.getWallClockMillis(), settings.commandMemoryBytes(), sections)
               .encode());

@@ -54,7 +54,14 @@ final class CommandJob implements PreparedCommand {
   /** Runs the command against a recent state. {@code onSpeculated} may run on another thread. */
   void speculate(StoreFetcher fetcher, Runnable onSpeculated) {
     AppliedState applied = state.getApplied();
-    new CommandPass(records, runner, sessions, null, applied.catalog(), applied.csn())
+    new CommandPass(
+            records,
+            runner,
+            new StepBudget(/* isEnforced= */ formatVersion > 1),
+            sessions,
+            null,
+            applied.catalog(),
+            applied.csn())
         .run(sections);
     records.loadAssumedSlots(
         fetcher,
@@ -80,7 +87,14 @@ final class CommandJob implements PreparedCommand {
     records.endSpeculation();
     VerdictWriter verdicts = new VerdictWriter(state, records, timeMillis, formatVersion);
     CommandPass pass =
-        new CommandPass(records, runner, sessions, verdicts, applied.catalog(), applied.csn());
+        new CommandPass(
+            records,
+            runner,
+            new StepBudget(/* isEnforced= */ formatVersion > 1),
+            sessions,
+            verdicts,
+            applied.catalog(),
+            applied.csn());
     pass.run(sections);
     records.install(generation);
 

@@ -2,6 +2,8 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.execution.CommandResult.DirectResult;
+import io.oxbow.commit.execution.CommandResult.SectionResult;
+import io.oxbow.commit.execution.CommandResult.Status;
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.commit.state.SessionRecord;
@@ -21,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,12 +40,13 @@ final class CommandPass {
 
   private final WorkingSet records;
   private final WriteRunner runner;
+  private final StepBudget steps;
   private final CommandSessions sessions;
 
   /** Null in a speculative pass. */
   private final @Nullable VerdictWriter verdicts;
 
-  private final List<Long> skippedLinkIds = new ArrayList<>();
+  private final List<SectionResult> sectionResults = new ArrayList<>();
   private final List<DirectResult> directResults = new ArrayList<>();
   private Catalog catalog;
   private long csn;
@@ -52,12 +56,14 @@ final class CommandPass {
   CommandPass(
       WorkingSet records,
       WriteRunner runner,
+      StepBudget steps,
       CommandSessions sessions,
       @Nullable VerdictWriter verdicts,
       Catalog catalog,
       long csn) {
     this.records = records;
     this.runner = runner;
+    this.steps = steps;
     this.sessions = sessions;
     this.verdicts = verdicts;
     this.catalog = catalog;
@@ -71,19 +77,28 @@ final class CommandPass {
         verdictCount,
         duplicateCount,
         records.getStoreReadCount(),
-        skippedLinkIds,
+        sectionResults,
         directResults);
   }
 
   void run(List<DecodedSection> sections) {
     records.startPass();
     for (DecodedSection section : sections) {
-      switch (section) {
-        case DecodedSection.Upload upload -> runUpload(upload);
-        case DecodedSection.Direct direct -> runDirect(direct);
-        case DecodedSection.Expiry expiry -> runExpiry(expiry);
-        case DecodedSection.Malformed malformed -> skipMalformed(malformed);
-      }
+      sectionResults.add(
+          switch (section) {
+            case DecodedSection.Upload upload ->
+                measureSection(upload.source(), () -> runUpload(upload));
+            case DecodedSection.Direct direct ->
+                measureSection(direct.source(), () -> runDirect(direct));
+            case DecodedSection.Expiry expiry -> {
+              runExpiry(expiry);
+              yield new SectionResult(Status.COMPLETED, 0);
+            }
+            case DecodedSection.Malformed malformed -> {
+              logMalformed(malformed);
+              yield new SectionResult(Status.SKIPPED, 0);
+            }
+          });
     }
     sessions.finishPass(/* isFinal= */ verdicts != null);
     if (verdicts != null) {
@@ -91,7 +106,16 @@ final class CommandPass {
     }
   }
 
-  private void runUpload(DecodedSection.Upload upload) {
+  private SectionResult measureSection(Source source, Supplier<Status> section) {
+    long startSteps = steps.getExcessSteps(source.replicaSet());
+    Status status = section.get();
+    if (status == Status.INTERRUPTED && verdicts == null) {
+      records.markInterrupted(source.replicaSet());
+    }
+    return new SectionResult(status, steps.getExcessSteps(source.replicaSet()) - startSteps);
+  }
+
+  private Status runUpload(DecodedSection.Upload upload) {
     Source source = upload.source();
     VersionVector base = upload.base();
     for (int index = 0; index < base.size(); index++) {
@@ -99,13 +123,17 @@ final class CommandPass {
           readTimestamp(source, base.getOriginIdAt(index)) < base.getTimestampAt(index);
       // A speculative pass may run before the command that holds the predecessor is applied.
       if (lacksPredecessor && verdicts != null) {
-        // A predecessor was lost in a leader change; these writes must not commit ahead of it.
-        skippedLinkIds.add(source.submitterId());
-        return;
+        // A predecessor was lost or interrupted; these writes must not commit ahead of it.
+        return Status.SKIPPED;
+      }
+      if (lacksPredecessor && records.followsInterruption(source.replicaSet())) {
+        // The final pass will skip the block, and later commands would wait for its speculation.
+        return Status.INTERRUPTED;
       }
     }
     Map<Long, Long> committed = new LinkedHashMap<>();
     long startCsn = csn;
+    Status status = Status.COMPLETED;
     for (StampedWrites entry : upload.entries()) {
       long timestamp =
           committed.computeIfAbsent(entry.originId(), origin -> readTimestamp(source, origin));
@@ -113,8 +141,9 @@ final class CommandPass {
         continue;
       }
       if (!runEntry(source, entry)) {
-        // The site sends the whole entry again, and its executed writes are then duplicates.
-        skippedLinkIds.add(source.submitterId());
+        // The leader proposes the block again, and this entry's executed writes are then
+        // duplicates.
+        status = Status.INTERRUPTED;
         break;
       }
       committed.put(entry.originId(), entry.timestamp());
@@ -122,15 +151,16 @@ final class CommandPass {
     if (csn > startCsn) {
       committed.forEach((originId, timestamp) -> writeTimestamp(source, originId, timestamp));
     }
+    return status;
   }
 
-  /** Returns false if the memory budget ended before the entry did. */
+  /** Returns false if a budget ended before the entry did. */
   private boolean runEntry(Source source, StampedWrites entry) {
     if (entry.writes().isEmpty()) {
       csn++;
     }
     for (PendingWrite pending : entry.writes()) {
-      if (records.getBudget().isExhausted()) {
+      if (records.getBudget().isExhausted() || steps.isExhausted(source.replicaSet())) {
         return false;
       }
       runStampedWrite(source, pending);
@@ -151,10 +181,14 @@ final class CommandPass {
     }
   }
 
-  private void runDirect(DecodedSection.Direct direct) {
+  private Status runDirect(DecodedSection.Direct direct) {
     List<WriteResult> results = new ArrayList<>(direct.writes().size());
     Set<SessionProgress> refusedSessions = new HashSet<>();
     for (PendingWrite pending : direct.writes()) {
+      if (steps.isExhausted(direct.source().replicaSet())) {
+        // The pass that completes the batch reports the stored verdicts of its earlier writes.
+        return Status.INTERRUPTED;
+      }
       WriteResult result =
           refusedSessions.contains(pending.session)
               ? Refusal.createPredecessorRefused()
@@ -167,6 +201,7 @@ final class CommandPass {
       }
     }
     directResults.add(new DirectResult(direct.source().submitterId(), results));
+    return Status.COMPLETED;
   }
 
   /** Returns the write's result, which a speculative pass may not know. */
@@ -212,6 +247,7 @@ final class CommandPass {
     boolean mispredicted;
     if (execution == null) {
       execution = runner.run(pending, catalog, source.replicaSet(), csn);
+      steps.chargeWrite(source.replicaSet(), pending);
       mispredicted = pending.mispredicted;
       sessions.markPartitions(pending.session, execution, catalog, source.replicaSet());
       catalog = catalog.withEffects(execution, csn);
@@ -243,8 +279,7 @@ final class CommandPass {
     }
   }
 
-  private void skipMalformed(DecodedSection.Malformed malformed) {
-    skippedLinkIds.add(malformed.source().submitterId());
+  private void logMalformed(DecodedSection.Malformed malformed) {
     if (verdicts != null) {
       LOG.warn(
           "skipped a malformed submission of replica set {}: {}",

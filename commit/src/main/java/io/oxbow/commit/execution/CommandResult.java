@@ -7,10 +7,24 @@ import java.util.List;
  * What the submitters of an executed command need to know.
  *
  * @param term the term in which the command was proposed; 0 for an entry of Raft's own
- * @param skippedLinkIds the upload links whose blocks were skipped
+ * @param sections in order; empty at a follower that installed the leader's effects
  */
 public record CommandResult(
-    long term, List<Long> skippedLinkIds, List<DirectResult> directResults) {
+    long term, List<SectionResult> sections, List<DirectResult> directResults) {
+
+  /** How a section ended. */
+  public enum Status {
+    COMPLETED,
+
+    /** A budget ended first. Proposed again, the section continues with its remaining writes. */
+    INTERRUPTED,
+
+    /** It is malformed, or builds on writes that have not run. */
+    SKIPPED
+  }
+
+  /** A section's status, and its evaluator steps beyond those that its bytes pay for. */
+  public record SectionResult(Status status, long excessSteps) {}
 
   /** The results of a direct section's writes, in order. */
   public record DirectResult(long submitterId, List<WriteResult> results) {}

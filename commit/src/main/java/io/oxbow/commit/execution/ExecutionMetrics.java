@@ -11,6 +11,7 @@ record ExecutionMetrics(
     Counter serialExecutions,
     Counter storeReads,
     Counter skippedBlocks,
+    Counter interruptedSections,
     Counter sharedCommands,
     Counter stalls) {
 
@@ -22,7 +23,17 @@ record ExecutionMetrics(
         metrics.getCounter("commit_serial_executions", "Runs of a write on the executor loop"),
         metrics.getCounter("commit_store_reads", "Reads that missed the write-back cache"),
         metrics.getCounter("commit_skipped_blocks", "Blocks that were out of order or malformed"),
+        metrics.getCounter(
+            "commit_interrupted_sections", "Blocks and batches that a budget interrupted"),
         metrics.getCounter("commit_shared_commands", "Commands whose effects came from the leader"),
         metrics.getCounter("commit_flush_stalls", "Times that execution waited for a flush"));
+  }
+
+  void recordSection(CommandResult.SectionResult result) {
+    switch (result.status()) {
+      case COMPLETED -> {}
+      case INTERRUPTED -> interruptedSections.increment();
+      case SKIPPED -> skippedBlocks.increment();
+    }
   }
 }

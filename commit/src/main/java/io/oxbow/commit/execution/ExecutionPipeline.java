@@ -270,13 +270,13 @@ public final class ExecutionPipeline {
     metrics.storeReads().add(summary.storeReadCount());
     metrics.verdicts().add(summary.verdictCount());
     metrics.duplicates().add(summary.duplicateCount());
-    metrics.skippedBlocks().add(summary.skippedLinkIds().size());
+    summary.sections().forEach(metrics::recordSection);
     components
         .onApplied()
         .accept(
             new CommandResult(
                 queued.command.sections().isEmpty() ? 0 : queued.term,
-                summary.skippedLinkIds(),
+                summary.sections(),
                 summary.directResults()));
   }
 

@@ -28,6 +28,7 @@ final class PendingWrite {
   int accessIndex;
 
   int readCount;
+  long costSteps;
   boolean mispredicted;
 
   PendingWrite(Write write, SessionProgress session) {

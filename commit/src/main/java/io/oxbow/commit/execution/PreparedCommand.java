@@ -14,7 +14,7 @@ interface PreparedCommand {
       int verdictCount,
       int duplicateCount,
       int storeReadCount,
-      List<Long> skippedLinkIds,
+      List<CommandResult.SectionResult> sections,
       List<DirectResult> directResults) {}
 
   /** Adds the command's changes to the cache and to {@code generation}, on the executor loop. */

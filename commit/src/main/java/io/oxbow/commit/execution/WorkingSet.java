@@ -9,7 +9,9 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,11 @@ final class WorkingSet {
 
   /** Earlier commands that were not applied when this one started, newest first. */
   private List<WorkingSet> predecessors;
+
+  /**
+   * The replica sets with a block that speculation did not finish. Later commands' workers read it.
+   */
+  private final Set<String> interruptedSets = new HashSet<>();
 
   private @Nullable Slot[] table;
 
@@ -96,6 +103,15 @@ final class WorkingSet {
       budget.chargeAccess(slot.key.getEncoded());
     }
     budget.chargeAccess(value);
+  }
+
+  /** Only a speculative pass may call this. */
+  void markInterrupted(String replicaSet) {
+    interruptedSets.add(replicaSet);
+  }
+
+  boolean followsInterruption(String replicaSet) {
+    return predecessors.stream().anyMatch(earlier -> earlier.interruptedSets.contains(replicaSet));
   }
 
   /** Forgets the previous pass's writes. */

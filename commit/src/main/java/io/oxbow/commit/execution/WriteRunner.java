@@ -86,6 +86,7 @@ final class WriteRunner implements RecordReader {
     executionCount++;
     Write write = pending.write;
     pending.accessIndex = accessCount;
+    long startSteps = executor.getTotalCostSteps();
     Execution execution =
         isAcceptedBy(catalog, write, replicaSet)
             ? executor.execute(catalog, write, this)
@@ -98,6 +99,7 @@ final class WriteRunner implements RecordReader {
       recordAccess(records.getSlot(execution.getEffectKey(index)), execution.getEffectValue(index));
     }
     pending.execution = execution;
+    pending.costSteps = executor.getTotalCostSteps() - startSteps;
     pending.catalog = catalog;
     pending.mispredicted = isMispredicted(write, execution);
     return execution;

@@ -11,6 +11,7 @@ import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
+import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Clock;
 import io.oxbow.service.Refusal;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates the writes that a commit node receives, and answers with verdicts. Main loop. */
 public final class CommitWrites {
+  /** Bounds the time for which one batch's preconditions hold the main loop. */
+  private static final long MAX_VALIDATION_STEPS = ExecutionLimits.MAX_STEPS;
+
   private final Clock clock;
   private final CommitState state;
   private final CommitReads reads;
@@ -92,12 +96,13 @@ public final class CommitWrites {
     List<@Nullable Refusal> refusals = new ArrayList<>(submissions.size());
     Set<String> refusedSessions = new HashSet<>();
     int forwardedCount = 0;
+    long endCostSteps = validator.getTotalCostSteps() + MAX_VALIDATION_STEPS;
     for (WriteSubmission submission : submissions) {
       String session = submission.request().session();
       Refusal refusal =
           refusedSessions.contains(session)
               ? Refusal.createPredecessorRefused()
-              : appendWrite(context, submission, payload);
+              : appendWrite(context, submission, payload, endCostSteps);
       refusals.add(refusal);
       if (refusal == null) {
         forwardedCount++;
@@ -116,7 +121,12 @@ public final class CommitWrites {
   }
 
   private @Nullable Refusal appendWrite(
-      RequestContext context, WriteSubmission submission, ByteWriter payload) {
+      RequestContext context, WriteSubmission submission, ByteWriter payload, long endCostSteps) {
+    if (validator.getTotalCostSteps() >= endCostSteps) {
+      return new Refusal(
+          ErrorCode.OVERLOADED,
+          "checking the batch's earlier writes took " + MAX_VALIDATION_STEPS + " steps");
+    }
     Write write;
     try {
       write =

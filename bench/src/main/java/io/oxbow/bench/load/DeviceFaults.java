@@ -5,6 +5,7 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.bench.http.HttpEndpoint;
 import io.oxbow.bench.http.HttpReply;
 import io.oxbow.bench.measure.WallClock;
+import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.client.core.Request;
 import io.oxbow.client.core.SessionCore;
@@ -33,6 +34,7 @@ public final class DeviceFaults {
   private static final List<String> PRINCIPALS = List.of("day-shift", "night-shift");
   private static final long STEP_MICROS = 20_000;
   private static final double FAULT_RATIO = 0.05;
+  private static final double ANY_SITE_RATIO = 0.1;
   private static final long DRAIN_TIMEOUT_MICROS = 120_000_000;
   private static final long LOOKUP_TIMEOUT_MILLIS = 10_000;
   private static final int MAX_LOOKUP_ATTEMPTS = 10;
@@ -149,7 +151,8 @@ public final class DeviceFaults {
         applyFault(
             Fault.values()[random.nextInt(Fault.values().length)], random.nextInt(DEVICE_COUNT));
       } else {
-        devices.get(random.nextInt(DEVICE_COUNT)).submitReceipt();
+        FaultyDevice device = devices.get(random.nextInt(DEVICE_COUNT));
+        device.submitReceipt(choosePartition(device));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -211,6 +214,14 @@ public final class DeviceFaults {
       }
     }
     return waiting;
+  }
+
+  /** Only a site itself may write its partition, so some writes are refused or blocked. */
+  private String choosePartition(FaultyDevice device) {
+    if (worker.random().nextDouble() < ANY_SITE_RATIO) {
+      return chooseSite();
+    }
+    return worker.random().nextBoolean() ? device.getSite().name() : WorkloadShape.GLOBAL_PARTITION;
   }
 
   private String chooseSite() {

@@ -24,8 +24,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
- * A scanner whose device fails. It runs the Java client's core, and receives stock into the shared
- * partition and into that of the site where it is, which other sites refuse. Owned by one loop.
+ * A scanner whose device fails. It runs the Java client's core, and receives stock. Owned by one
+ * loop.
  */
 final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
   private static final double DEPENDENCY_RATIO = 0.2;
@@ -88,9 +88,9 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
     return core.listPendingWrites();
   }
 
-  void submitReceipt() throws IOException {
+  void submitReceipt(String partition) throws IOException {
     SplittableRandom random = site.worker().random();
-    String partition = random.nextBoolean() ? site.name() : WorkloadShape.GLOBAL_PARTITION;
+
     Operation operation =
         new Operation(
             "receive_stock",

@@ -92,7 +92,7 @@ final class SessionRecorder implements ScannerTransport.Recorder {
   void addForegroundWrite(String serverSession, WorkloadWrite write, long dueMicros) {
     addWrite(serverSession, write);
     scheduledMicros.put(write.sequence(), dueMicros);
-    waitingMicros = waitingMicros == 0 ? WallClock.getMicros() : waitingMicros;
+    startWaiting();
   }
 
   void acceptAcknowledgement(long sequence, WriteReply reply) {
@@ -125,6 +125,7 @@ final class SessionRecorder implements ScannerTransport.Recorder {
   void acceptVerdict(WriteReply verdict) {
     int sequence = (int) verdict.sequence();
     verdictCount++;
+    endWaitForResend();
     site.worker().incrementCount(LoadCounter.VERDICTS);
     if (predictions[sequence] != summarizeReply(verdict)) {
       site.worker().incrementCount(LoadCounter.CHANGED_OUTCOMES);
@@ -172,7 +173,13 @@ final class SessionRecorder implements ScannerTransport.Recorder {
   public void recordSubmission(StoredWrite write) {
     if (write.sequence() <= acknowledgedSequence) {
       site.worker().incrementCount(LoadCounter.RESENT_WRITES);
+      startWaiting();
     }
+  }
+
+  @Override
+  public void recordAcceptance(StoredWrite write, WriteReply reply) {
+    endWaitForResend();
   }
 
   @Override
@@ -218,6 +225,19 @@ final class SessionRecorder implements ScannerTransport.Recorder {
     session = serverSession;
     issuedSequence = write.sequence();
     site.recordEvent(ApiMessages.toEvent(write, session));
+  }
+
+  private void startWaiting() {
+    if (waitingMicros == 0) {
+      waitingMicros = WallClock.getMicros();
+    }
+  }
+
+  private void endWaitForResend() {
+    if (acknowledgedSequence == issuedSequence) {
+      recordStall();
+      waitingMicros = 0;
+    }
   }
 
   private static byte summarizeReply(WriteReply reply) {

@@ -13,6 +13,7 @@ import io.oxbow.replication.wire.Position;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,7 @@ final class Replica implements AutoCloseable {
 
   private long lastCommittedTimestamp;
   private @Nullable Pass pass;
+  private final MergePolicy mergePolicy = new MergePolicy();
   private boolean cleaning;
 
   /**
@@ -256,6 +258,10 @@ final class Replica implements AutoCloseable {
     return appended || cleaning;
   }
 
+  void handleTick(long elapsedMillis) {
+    mergePolicy.handleTick(elapsedMillis);
+  }
+
   /** Appends about {@code writeBudget} received writes to the view. Returns whether it had any. */
   boolean appendReceivedEntries(int writeBudget) {
     // Entries that a rebase inserts may be in the causal past of the next one.
@@ -301,7 +307,8 @@ final class Replica implements AutoCloseable {
 
   private void beginRebase(FrameApplier.@Nullable Batch batch) {
     CommittedPrefix target = batch == null ? prefix : batch.prefix();
-    if (batch == null && publishedVector.dominates(tail.getReceivedVector())) {
+    if (batch == null
+        && (publishedVector.dominates(tail.getReceivedVector()) || !checkInsertionDue())) {
       return;
     }
     List<Stamp> removals = new ArrayList<>();
@@ -312,7 +319,9 @@ final class Replica implements AutoCloseable {
     List<Rebase.Insertion> insertions = new ArrayList<>();
     boolean defersInsertions = batch != null && tail.getWriteCount() > maxInsertionCount;
     VersionVector insertedVector =
-        defersInsertions ? VersionVector.EMPTY : collectInsertions(target, insertions, removals);
+        defersInsertions
+            ? VersionVector.EMPTY
+            : collectInsertions(target.getVector(), insertions, removals);
     if (batch != null || !insertedVector.isEmpty()) {
       insertionsDeferred = defersInsertions;
       pass = new Pass(batch, insertedVector);
@@ -324,14 +333,45 @@ final class Replica implements AutoCloseable {
               /* isFullReplay= */ !isSameLineage(prefix.getPosition(), target.getPosition()),
               target.getVector(),
               removals,
-              insertions));
+              insertions,
+              batch == null && insertions.size() >= maxInsertionCount
+                  ? this::continueInsertions
+                  : null));
     }
+  }
+
+  private boolean checkInsertionDue() {
+    Entry first =
+        tail.getWriteCount() > maxInsertionCount ? tail.readEntryAfter(publishedVector) : null;
+    if (first == null) {
+      return true;
+    }
+    VersionVector preceding = VersionVector.EMPTY;
+    for (int index = 0; index < publishedVector.size(); index++) {
+      preceding =
+          preceding.advance(
+              publishedVector.getOriginIdAt(index),
+              Math.min(publishedVector.getTimestampAt(index), first.timestamp()));
+    }
+    long receivedCount = tail.countWritesAfter(publishedVector);
+    return mergePolicy.checkInsertionDue(
+        receivedCount, tail.countWritesAfter(preceding) - receivedCount);
+  }
+
+  /** Extends the running rebase by the next received entries. */
+  private boolean continueInsertions(
+      Collection<Rebase.Insertion> insertions, Collection<Stamp> removals) {
+    VersionVector inserted = Objects.requireNonNull(pass).insertedVector();
+    pass = new Pass(null, inserted.merge(collectInsertions(inserted, insertions, removals)));
+    return insertions.size() >= maxInsertionCount;
   }
 
   /** Collects the received entries that sort before the view's end, and returns their vector. */
   private VersionVector collectInsertions(
-      CommittedPrefix target, List<Rebase.Insertion> insertions, List<Stamp> removals) {
-    VersionVector cursor = tail.mergeHeldOrigins(publishedVector, target.getVector());
+      VersionVector excludedVector,
+      Collection<Rebase.Insertion> insertions,
+      Collection<Stamp> removals) {
+    VersionVector cursor = tail.mergeHeldOrigins(publishedVector, excludedVector);
     VersionVector insertedVector = VersionVector.EMPTY;
     for (int writeCount = 0; writeCount < maxInsertionCount; ) {
       Entry entry = tail.readEntryAfter(cursor);

@@ -107,6 +107,7 @@ final class ViewScheduler {
 
   void handleTick(long elapsedMillis) {
     tickElapsed = true;
+    replica.handleTick(elapsedMillis);
     viewUseMillis = Math.max(0, viewUseMillis - elapsedMillis);
   }
 

@@ -146,9 +146,28 @@ final class CommitRulesTest {
   }
 
   @Test
-  void writeOfAnotherSiteIsRejected() {
+  void entryOfAnotherReplicaSetIsSkippedAndCommitsThroughItsOwn() {
     ScriptedSite other = group.addSite("site-2");
-    site.addEntry(createReceipt(other, 1, 5));
+    BlockBuilder builder = new BlockBuilder(VersionVector.EMPTY);
+    builder.addEntry(Entry.fromWrites(other.originId, 1, List.of(createReceipt(other, 1, 5))));
+    site.sendBlock(builder.build(/* allowCompression= */ false));
+    group.waitUntil(() -> site.closedUploadCount == 1);
+    assertThat(site.listRecords(RecordKey.of("global", ""))).isEmpty();
+
+    other.addEntry(createReceipt(other, 1, 5));
+    other.waitUntilDrained();
+    assertThat(other.listVerdicts("s"))
+        .extracting(Verdict::outcome)
+        .containsExactly(Outcome.APPLIED);
+    assertThat(site.listVerdicts("s")).isEmpty();
+  }
+
+  @Test
+  void writeOfAnotherSiteInAnOwnEntryIsRejected() {
+    ScriptedSite other = group.addSite("site-2");
+    site.addEntry(
+        site.createWrite(WriteRequest.createCall("own", 1, "noop", Map.of())),
+        createReceipt(other, 1, 5));
     site.waitUntilDrained();
 
     assertThat(site.listVerdicts("s"))

@@ -84,12 +84,9 @@ public final class WriteValidator {
     }
     ProcedureRecord record = findProcedure(catalog, name, request.version());
     if (request.version() != WriteRequest.LATEST_VERSION
+        && !site.equals(Catalog.HEADQUARTERS)
         && !catalog.isVersionOpen(name, record.version())) {
-      throw new WriteRefusedException(
-          Kind.FORBIDDEN,
-          Catalog.VERSION_CLOSED,
-          "version",
-          CutoffRule.describeClosedVersion(name, record.version()));
+      throw createVersionClosed(name, record.version());
     }
     try {
       record.checkCallable();
@@ -101,6 +98,24 @@ public final class WriteValidator {
         Write.create(clamped.withVersion(record.version()), caller, site, acceptTimeMillis);
     checkArguments(catalog, write, record.procedure(), null);
     return write;
+  }
+
+  /**
+   * Returns the refusal of a write whose version was closed when a commit node validated it, or
+   * null. This check follows that for a retry, which must get its first verdict.
+   */
+  public static @Nullable WriteRefusedException findClosedVersion(Catalog catalog, Write write) {
+    return catalog.getVersionState(write).cutoffCsn() <= write.getAcceptedCsn()
+        ? createVersionClosed(write.getProcedure(), write.getProcedureVersion())
+        : null;
+  }
+
+  private static WriteRefusedException createVersionClosed(String name, int version) {
+    return new WriteRefusedException(
+        Kind.FORBIDDEN,
+        Catalog.VERSION_CLOSED,
+        "version",
+        CutoffRule.describeClosedVersion(name, version));
   }
 
   private void checkArguments(

@@ -2,6 +2,7 @@ package io.oxbow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
@@ -137,6 +138,29 @@ final class FleetChangeTest {
     NODES.forEach(cluster::startNode);
     simulation.runFor(10_000);
     assertThat(NODES).noneMatch(cluster::isReady);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hq-1", SITE + "-a"})
+  void closedVersionRefusesANewWriteButAnswersARetry(String node) {
+    startSite(SITE, SITE, NODES);
+    commitCall("register_procedure", describeConstant(1));
+    simulation.runFor(2000);
+    WriteRequest first = WriteRequest.createCall("s", 1, "constant", Map.of()).withVersion(1);
+    long csn = createScanner().decideWrite(node, first).csn();
+    commitCall("register_procedure", describeConstant(2));
+    simulation.runFor(2000);
+
+    assertThat(createScanner().logWrite(node, first).csn()).isEqualTo(csn);
+    WriteRequest second = WriteRequest.createCall("s", 2, "constant", Map.of());
+    assertThat(createScanner().submitWrite(node, second.withVersion(1)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_CLOSED);
+    assertThat(createScanner().decideWrite(node, second).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  private static Map<String, ?> describeConstant(int result) {
+    return Map.of(
+        "definition", Map.of("name", "constant", "update", List.of(Map.of("result", result))));
   }
 
   private Administrator startCommitGroup() {

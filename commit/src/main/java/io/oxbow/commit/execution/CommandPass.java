@@ -10,7 +10,10 @@ import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.WriteValidator;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.Effect;
@@ -140,6 +143,15 @@ final class CommandPass {
       if (entry.timestamp() <= timestamp) {
         continue;
       }
+      SiteRecord foreignSite = findForeignSite(source, entry);
+      if (foreignSite != null) {
+        // A rejection would use up the ids of writes that their own replica set has yet to upload.
+        status = Status.SKIPPED;
+        logMalformed(
+            new DecodedSection.Malformed(
+                source, "it holds an entry of site " + foreignSite.name()));
+        break;
+      }
       if (!runEntry(source, entry)) {
         // The leader proposes the block again, and this entry's executed writes are then
         // duplicates.
@@ -152,6 +164,16 @@ final class CommandPass {
       committed.forEach((originId, timestamp) -> writeTimestamp(source, originId, timestamp));
     }
     return status;
+  }
+
+  /** Returns the site that accepted {@code entry}, if it is in another replica set. */
+  private @Nullable SiteRecord findForeignSite(Source source, StampedWrites entry) {
+    // The commands of release 0.1.0, which had no revisions, must reject such writes again.
+    if (entry.writes().isEmpty() || catalog.getTopologyRevision() == 0) {
+      return null;
+    }
+    SiteRecord site = catalog.getAcceptingSite(entry.writes().getFirst().write);
+    return site == null || site.replicaSet().equals(source.replicaSet()) ? null : site;
   }
 
   /** Returns false if a budget ended before the entry did. */
@@ -213,6 +235,11 @@ final class CommandPass {
     SessionRecord record = sessions.getRecord(pending.session);
     Verdict verdict = null;
     if (!record.isDecided(pending.sequence)) {
+      WriteRefusedException closedVersion =
+          WriteValidator.findClosedVersion(catalog, pending.write);
+      if (closedVersion != null) {
+        return Refusal.fromException(closedVersion);
+      }
       Refusal gap = sessions.checkPredecessor(pending);
       if (gap != null) {
         return gap;

@@ -2,6 +2,7 @@ package io.oxbow.engine;
 
 import io.oxbow.engine.value.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -84,6 +85,18 @@ public final class Execution {
     List<ExceptionCause> extended = new ArrayList<>(causes);
     extended.addAll(addedCauses);
     return new Execution(outcome, resultOrReason, keys, values, List.copyOf(extended), observed);
+  }
+
+  /** Returns a copy that also puts {@code value}, unless it has an effect on {@code key}. */
+  public Execution withEffectIfAbsent(RecordKey key, byte[] value) {
+    if (Arrays.asList(keys).contains(key)) {
+      return this;
+    }
+    RecordKey[] allKeys = Arrays.copyOf(keys, keys.length + 1);
+    byte[][] allValues = Arrays.copyOf(values, keys.length + 1);
+    allKeys[keys.length] = key;
+    allValues[keys.length] = value;
+    return new Execution(outcome, resultOrReason, allKeys, allValues, causes, observed);
   }
 
   Execution withObserved(byte[] observedValues) {

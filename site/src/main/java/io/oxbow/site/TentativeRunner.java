@@ -3,7 +3,6 @@ package io.oxbow.site;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
@@ -12,9 +11,7 @@ import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.replication.Dependencies;
-import java.util.LinkedHashMap;
 import java.util.NavigableSet;
-import java.util.SequencedMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +73,7 @@ final class TentativeRunner implements WriteRunner {
     if (awaitedCsn != 0 && reader.read(VirtualRecords.createCsnKey(awaitedCsn)) == null) {
       watchCsn(awaitedCsn);
       execution =
-          addEffect(
-              Execution.DEFERRED,
+          Execution.DEFERRED.withEffectIfAbsent(
               VirtualRecords.createAwaitingKey(write.getSessionKey()),
               VirtualRecords.encodeCsn(awaitedCsn));
     } else {
@@ -113,16 +109,13 @@ final class TentativeRunner implements WriteRunner {
     return switch (execution.getOutcome()) {
       case APPLIED, MERGED -> execution;
       case DEFERRED ->
-          addEffect(
-              execution,
-              VirtualRecords.createDeferredKey(write.getSessionKey()),
-              VirtualRecords.PRESENT);
+          execution.withEffectIfAbsent(
+              VirtualRecords.createDeferredKey(write.getSessionKey()), VirtualRecords.PRESENT);
       // Such a client would take a conflict for binding, and the commit group does not.
       case CONFLICT ->
           write.isRejectOnPredictedConflict() && write.getPredictedOutcome() == Outcome.DEFERRED
               ? Execution.DEFERRED
-              : addEffect(
-                  execution,
+              : execution.withEffectIfAbsent(
                   VirtualRecords.createRejectionKey(write.getSessionKey(), write.getSequence()),
                   VirtualRecords.PRESENT);
     };
@@ -136,19 +129,10 @@ final class TentativeRunner implements WriteRunner {
     byte[] awaited = reader.read(VirtualRecords.createAwaitingKey(previousSession));
     Execution result = execution;
     if (deferred != null) {
-      result = addEffect(result, VirtualRecords.createDeferredKey(session), deferred);
+      result = result.withEffectIfAbsent(VirtualRecords.createDeferredKey(session), deferred);
     }
     return awaited == null
         ? result
-        : addEffect(result, VirtualRecords.createAwaitingKey(session), awaited);
-  }
-
-  private static Execution addEffect(Execution execution, RecordKey key, byte[] value) {
-    SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
-    for (int index = 0; index < execution.getEffectCount(); index++) {
-      effects.put(execution.getEffectKey(index), execution.getEffectValue(index));
-    }
-    effects.putIfAbsent(key, value);
-    return Execution.createSuccess(execution.getOutcome(), execution.getDetail(), effects);
+        : result.withEffectIfAbsent(VirtualRecords.createAwaitingKey(session), awaited);
   }
 }

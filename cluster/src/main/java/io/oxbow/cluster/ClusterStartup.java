@@ -49,9 +49,10 @@ final class ClusterStartup {
     Process proxy = startProxy();
     startNodes(cluster.getNodes(ClusterNames.HEADQUARTERS));
     waitUntil("the link proxy", () -> isListening(manifest.basePort()));
-    waitUntilReady(cluster.getNodes(ClusterNames.HEADQUARTERS), 0);
     long catalogCsn = 0;
+    // Only a new group is awaited here, since a restored one needs the sites to become ready.
     if (manifest.phase() != Phase.COMPLETE) {
+      waitUntilReady(cluster.getNodes(ClusterNames.HEADQUARTERS), 0);
       catalogCsn = registerCatalog();
       manifest.withPhase(Phase.COMPLETE).writeTo(files.directory());
     }
@@ -90,7 +91,8 @@ final class ClusterStartup {
 
   private void startNodes(List<ClusterNode> nodes) {
     for (int index = 0; index < nodes.size(); index++) {
-      if (index >= MAX_STARTING_NODES) {
+      if (index >= MAX_STARTING_NODES
+          && !nodes.get(index).site().equals(ClusterNames.HEADQUARTERS)) {
         ClusterNode earlier = nodes.get(index - MAX_STARTING_NODES);
         waitUntil(earlier.name(), () -> isListening(earlier.url().getPort()));
       }

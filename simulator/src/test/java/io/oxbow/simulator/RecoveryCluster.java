@@ -32,6 +32,7 @@ final class RecoveryCluster {
   static final String NODE_C = SITE + "-c";
   static final long TIMEOUT_MILLIS = 60_000;
 
+  private static final long POLL_INTERVAL_MILLIS = 50;
   private static final RecordKey STOCK_KEY = RecordKey.of("global", "stock/bolt");
 
   final Simulation simulation;
@@ -82,8 +83,14 @@ final class RecoveryCluster {
     return cluster.findService(name).getStatus();
   }
 
+  /** Polls, because a node's status is too costly to read after every event. */
   void waitUntil(BooleanSupplier condition) {
-    simulation.runUntil(condition, TIMEOUT_MILLIS);
+    for (long waitedMillis = 0; !condition.getAsBoolean(); waitedMillis += POLL_INTERVAL_MILLIS) {
+      assertThat(waitedMillis)
+          .as("wait with seed %d", simulation.getSeed())
+          .isLessThan(TIMEOUT_MILLIS);
+      simulation.runFor(POLL_INTERVAL_MILLIS);
+    }
   }
 
   static WriteRequest createReceipt(String session, long sequence, long quantity) {
@@ -127,7 +134,7 @@ final class RecoveryCluster {
   <T> T sendRequest(String name, BiConsumer<NodeService, Responder<T>> request) {
     List<SimulatedCluster.Answer<T>> answers = new ArrayList<>();
     cluster.sendRequest(name, TIMEOUT_MILLIS - 1, request, answers::add);
-    waitUntil(() -> !answers.isEmpty());
+    simulation.runUntil(() -> !answers.isEmpty(), TIMEOUT_MILLIS);
     assertThat(answers.getFirst().value()).as("%s", answers).isNotNull();
     return answers.getFirst().value();
   }

@@ -191,6 +191,21 @@ class OutboxTest {
     assertThat(events).containsExactly("the outcome of sequence 1 is unknown: past retention");
   }
 
+  @Test
+  void replyWithoutResultsKeepsWrite() throws Exception {
+    resultJson = "";
+    try (Session session = openSession("ana")) {
+      SubmittedWrite write = session.submitWrite(FREIGHT.receiveStock("A", 1));
+      while (events.isEmpty()) {
+        Thread.sleep(5);
+      }
+      commitWrites();
+
+      assertThat(write.awaitVerdict(TIMEOUT).status()).isEqualTo(WriteReply.Status.COMMITTED);
+      assertThat(events.get(0)).endsWith("did not return 1 results");
+    }
+  }
+
   private void commitWrites() {
     resultJson = "{\"status\":\"committed\",\"outcome\":\"applied\"}";
   }

@@ -172,6 +172,9 @@ final class BatchSender {
     try {
       if (result.value() == null) {
         handleFailure(batch, result);
+      } else if (result.value().results() == null
+          || result.value().results().size() != batch.writes().size()) {
+        handleMalformedReply(batch, result.nodeIndex());
       } else {
         budget.recordAnswer(batch.bytes(), result.latencyNanos());
         handleReply(batch, result.value().results(), result.nodeIndex());
@@ -201,6 +204,17 @@ final class BatchSender {
     } else if (chain.findUnresolvedWrite(batch.getFirst().sequence) != null) {
       handleProblem(batch.getFirst(), problem, result.nodeIndex());
     }
+  }
+
+  /** A proxy may have answered in place of the node, or changed its answer. */
+  private void handleMalformedReply(Batch batch, int nodeIndex) {
+    batch.writes().forEach(PendingWrite::markOutcomeUnknown);
+    queue.markHeld(batch.getLastSequence());
+    rewindTo(batch.getFirst().sequence);
+    pool.switchToNextNode(nodeIndex);
+    String message =
+        pool.nodeNames.get(nodeIndex) + " did not return " + batch.writes().size() + " results";
+    retryLater(new Failure(message, null, null));
   }
 
   private void handleReply(Batch batch, List<BatchReply.Result> results, int nodeIndex)

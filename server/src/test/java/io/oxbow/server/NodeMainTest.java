@@ -8,6 +8,9 @@ import io.oxbow.api.ApiJson;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.config.SettingsBinder;
+import io.oxbow.storage.DirectoryLabel;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +52,15 @@ final class NodeMainTest extends FleetTestBase {
     assertThat(lastRecord.get("message").asText()).isEqualTo("stopped");
     assertThat(lastRecord.get("node").asText()).isEqualTo(SITE_NODE);
     assertThat(Files.readString(log)).doesNotContain(scanner.bearerToken());
+  }
+
+  @Test
+  void refusesTheDirectoryOfAnotherCluster() throws Exception {
+    try (Disk disk = LocalDisk.open(fleet.createConfiguration(SITE_NODE, null).dataDirectory())) {
+      DirectoryLabel.CLUSTER.writeOwner(disk, "staging");
+    }
+
+    assertRefusesToStart("belongs to cluster staging");
   }
 
   @Test

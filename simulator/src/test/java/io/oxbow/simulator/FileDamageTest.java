@@ -45,12 +45,10 @@ final class FileDamageTest {
     fleet.cluster.getCsnMonitor().recordDiskLoss(name);
     fleet.startSite(SITE);
     commitReceipt(name);
+    fleet.simulation.runFor(2L * CommitSettings.DEFAULTS.pipeline().durableMillis());
 
     for (String path : node.getDisk().getFileSizes("").keySet()) {
-      if (damage == SimulatedDisk.Damage.DELETION && path.equals("raft/metadata")) {
-        // An interrupted restore looks the same, so the node asks the operator.
-        continue;
-      }
+
       node.kill();
       failures.clear();
       node.getDisk().damageRandomFile(path, damage);
@@ -68,6 +66,5 @@ final class FileDamageTest {
 
   private void commitReceipt(String name) {
     fleet.commitWrite(name, createReceipt("s", ++receiptCount, 1));
-    fleet.simulation.runFor(2L * CommitSettings.DEFAULTS.pipeline().durableMillis());
   }
 }

@@ -63,6 +63,21 @@ final class RestoreTest {
   }
 
   @Test
+  void startingNodeLearnsOfACommitThatTheRestoreHasLost() {
+    startFleetAndBackUp(1);
+    fleet.submitWrite(NODE_C, createReceipt("s", 2, 10), 0);
+    fleet.killNodes(List.of(NODE_C));
+    fleet.simulation.runFor(3000);
+    fleet.killNodes(List.of(NODE_A, NODE_B));
+    authorizeHistory(restoreGroup());
+
+    fleet.startNodes(List.of(NODE_A, NODE_C));
+
+    fleet.startNodes(SITE_NODES);
+    assertThat(waitForCommonStock()).isEqualTo(100);
+  }
+
+  @Test
   void sitesFollowOnlyAnAuthorizedHistory() {
     startFleetAndBackUp(1);
     fleet.commitWrite(NODE_A, createReceipt("s", 2, 10));

@@ -99,6 +99,7 @@ final class CatchUp {
   }
 
   void updateState() {
+    peerWrites = peerWrites.subtract(replica.getCommittedVector());
     if (isComplete() || !replica.hasState() || !replica.isRecovered()) {
       return;
     }
@@ -118,10 +119,7 @@ final class CatchUp {
       state = State.SYNCING_PEER_WRITES;
     }
     if (state == State.SYNCING_PEER_WRITES
-        && replica
-            .getTail()
-            .getDurableVector()
-            .dominates(peerWrites.subtract(replica.getCommittedVector()))) {
+        && replica.getTail().getDurableVector().dominates(peerWrites)) {
       clearPeerRequirement();
     }
     if (state == State.AWAITING_REACHABLE_PEERS && durability.isCsnStable(replica.getCsn())) {

@@ -47,8 +47,8 @@ final class Replica implements AutoCloseable {
   private final int maxInsertionCount;
   private final Listener listener;
 
-  /** What the tail held at start-up. */
-  private final VersionVector recoveredVector;
+  /** What the tail held at start-up, less what has committed, which a restore may lose again. */
+  private VersionVector recoveredVector;
 
   /** Volatile, because any thread may ask for its catalog. */
   private volatile CommittedPrefix prefix;
@@ -410,6 +410,7 @@ final class Replica implements AutoCloseable {
       prefix.close();
       prefix = batch.prefix();
       tail.removeCommitted(prefix.getVector());
+      recoveredVector = recoveredVector.subtract(prefix.getVector());
       lastCommittedTimestamp =
           Math.max(lastCommittedTimestamp, prefix.getVector().getMaxTimestamp());
     }

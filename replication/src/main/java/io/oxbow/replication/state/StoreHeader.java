@@ -20,7 +20,8 @@ record StoreHeader(Position position, long tombstoneHorizon, byte[] metadata, by
   /** Sorts after the rows of the tombstone index. */
   private static final byte[] KEY = {0, 'h'};
 
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 has the same layout, but its reader would misjudge the catalog of version 2. */
+  private static final int FORMAT_VERSION = 2;
 
   static StoreHeader read(KeyValueReader store) {
     byte[] stored = store.get(KEY);
@@ -29,9 +30,9 @@ record StoreHeader(Position position, long tombstoneHorizon, byte[] metadata, by
     }
     ByteReader input = new ByteReader(stored);
     int version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new UnusableDirectoryException(
-          "committed state has format version %d, but this release reads version %d"
+          "committed state has format version %d, but this release reads versions 1 to %d"
               .formatted(version, FORMAT_VERSION));
     }
     try {

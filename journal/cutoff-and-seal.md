@@ -35,6 +35,11 @@ Members restart from different flushed positions, so a replayed command must wri
 version 1 therefore store the old records. A revocation without `cutoff_csn` rejects every pending write, as it did. A version that 0.1.0 superseded counts as closed
 at its successor's CSN, but its late writes are not listed, since the replay would then add exceptions.
 
+## Checks
+
+`PermissionChanges` moves sites, closes versions and revokes principals in every simulated run. Seeds 1 to 40 passed. Two planted bugs fail `AcknowledgedWriteSurvives`:
+`judge-rights-at-commit`, the fault of 0.1.0, at seed 9, and `seal-with-one-marker` at seed 6.
+
 ## Limits
 
 A node whose disk is rolled back to before a change, and which reaches no peer, can acknowledge a write after the seal. That write is rejected and listed.

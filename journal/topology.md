@@ -38,5 +38,6 @@ reach members that have all moved. A file of the current revision may therefore 
 
 Refusing the links of a node that the catalog no longer lists would strand writes that only it holds, and it would never learn to stop acknowledging.
 It keeps its uplink, drains, and reports that it is not ready. Revoking its certificate is what locks it out.
+At first such a node was ready as soon as it was added again, before its peers had accepted its links, and answered `single_disk`. A scripted test caught that; it now catches up first.
 
 A block with another set's entry is skipped. An entry of a *retired* peer site is not: it can be in the remaining site's tail, which it would block for ever. It is rejected.

@@ -30,6 +30,7 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
+import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
@@ -85,7 +86,8 @@ public final class CommitNode implements NodeService {
       Disk disk,
       String nodeName,
       Supplier<List<String>> commitNodeNames,
-      CommitSettings settings) {
+      CommitSettings settings,
+      CallerVerifier callerVerifier) {
     CommitRepair.claimDirectory(disk, nodeName);
     CommitRepair.setDamagedFilesAside(disk, environment.getMetrics());
     this.environment = environment;
@@ -121,7 +123,7 @@ public final class CommitNode implements NodeService {
                 readiness,
                 readers,
                 this::runAfterFlush,
-                new QueryServer(this)));
+                new QueryServer(this, callerVerifier)));
     pipeline =
         new ExecutionPipeline(
             environment,

@@ -10,6 +10,7 @@ import io.oxbow.freight.FreightPack;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
+import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
@@ -64,7 +65,10 @@ final class TestGroup {
   void startMember(String name) {
     SimulatedNode node = simulation.getNode(name);
     CommitSettings drawn = settings.drawSettings(simulation.getRandom());
-    nodes.put(name, new CommitNode(node.start(), node.getDisk(), name, () -> MEMBERS, drawn));
+    nodes.put(
+        name,
+        new CommitNode(
+            node.start(), node.getDisk(), name, () -> MEMBERS, drawn, CallerVerifier.TRUSTING));
   }
 
   CommitNode getMember(String name) {

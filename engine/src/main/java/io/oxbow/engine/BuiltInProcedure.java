@@ -79,6 +79,8 @@ abstract class BuiltInProcedure {
               new AuthorizeHistory(),
               new RecordProcedures.Noop(),
               new PutRecords(),
+              new DeviceBlocks.SetBlock("block_device", true),
+              new DeviceBlocks.SetBlock("unblock_device", false),
               new RecordProcedures.ClearException(),
               new CatalogProcedures.RegisterProcedure(),
               new CatalogProcedures.SetVersionState("open_procedure_version", true),

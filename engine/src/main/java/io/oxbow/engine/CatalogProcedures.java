@@ -150,29 +150,20 @@ final class CatalogProcedures {
   /** A procedure whose arguments name one credential or one principal. */
   abstract static class RevocationProcedure extends CatalogProcedure {
     RevocationProcedure(String name, String furtherParametersJson) {
-      super(
-          name,
-          """
-          {%s "credential_id": {"type": "name", "optional": true},
-           "principal": {"type": "name", "optional": true}}
-          """
-              .formatted(furtherParametersJson));
+      super(name, CredentialSelector.createParametersJson(furtherParametersJson));
     }
 
     @Override
     final void checkArguments(Catalog catalog, Write write) {
-      ValueNode arguments = decodeArguments(write);
-      if (arguments.getField("credential_id").isPresent()
-          == arguments.getField("principal").isPresent()) {
-        throw arguments.createError("must have exactly one of credential_id and principal");
-      }
+      CredentialSelector.fromArguments(decodeArguments(write));
     }
 
     static String getRecordName(ValueNode arguments) {
-      ValueNode principal = arguments.getField("principal");
-      return principal.isPresent()
-          ? Catalog.REVOKED_PRINCIPAL_PREFIX + principal.getString()
-          : Catalog.REVOKED_CREDENTIAL_PREFIX + arguments.getField("credential_id").getString();
+      CredentialSelector selector = CredentialSelector.fromArguments(arguments);
+      return (selector.isPrincipal()
+              ? Catalog.REVOKED_PRINCIPAL_PREFIX
+              : Catalog.REVOKED_CREDENTIAL_PREFIX)
+          + selector.name();
     }
   }
 

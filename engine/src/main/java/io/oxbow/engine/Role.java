@@ -4,7 +4,9 @@ import java.util.Locale;
 
 /** What a credential may do. Each role includes the ones before it. */
 public enum Role {
-  /** Calls stored procedures. */
+  /** Reads records, status and metrics. No write can have this role. */
+  READER(-1),
+  /** Also calls stored procedures. */
   SCANNER(0),
   /** Also lists and clears the site's exceptions. */
   SUPERVISOR(1),

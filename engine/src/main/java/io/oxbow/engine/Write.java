@@ -51,7 +51,7 @@ public final class Write {
   private static final int HAS_LINK = 4;
   private static final int HAS_OBSERVED = 8;
 
-  private static final Role[] ROLES_BY_RANK = Role.values();
+  private static final Role[] ROLES_BY_RANK = {Role.SCANNER, Role.SUPERVISOR, Role.ADMIN};
   private static final long[] NO_SEQUENCES = {};
 
   private final byte[] buffer;

@@ -167,7 +167,11 @@ public final class WriteValidator {
     }
     if (!caller.isValidAt(site)) {
       throw createForbidden(
-          "the credential is valid at site '" + caller.site() + "', not at '" + site + "'");
+          "the credential is valid at site '"
+              + String.join("', '", caller.sites())
+              + "', not at '"
+              + site
+              + "'");
     }
     if (catalog.isRevoked(caller)) {
       throw createForbidden("the credential or its principal is revoked");

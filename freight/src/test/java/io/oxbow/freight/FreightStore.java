@@ -95,7 +95,7 @@ final class FreightStore {
   }
 
   Execution executeRequest(WriteRequest request) throws WriteRefusedException {
-    Write write = validator.validate(catalog, request, caller, caller.site(), 0);
+    Write write = validator.validate(catalog, request, caller, caller.sites().getFirst(), 0);
     Execution execution = applyWrite(write);
     acceptedWrites.add(write.withPrediction(execution));
     return execution;

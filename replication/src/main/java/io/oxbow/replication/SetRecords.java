@@ -12,6 +12,7 @@ import java.util.Arrays;
  * frames and snapshots carry it atomically with the data.
  *
  * <ul>
+ *   <li>{@code "blocks/" site}: the site's {@link io.oxbow.engine.DeviceBlocks}.
  *   <li>{@code 'e' csn}: an {@link ExceptionRecord}.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.
  *   <li>{@code 'v' session 0x00 lastSequence}: a {@link VerdictRun}.

@@ -1,6 +1,7 @@
 package io.oxbow.server;
 
 import io.netty.channel.Channel;
+import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Environment;
 import io.oxbow.server.config.AddressCache;
@@ -18,7 +19,9 @@ import io.oxbow.server.process.ProcessEnvironment;
 import io.oxbow.server.security.TlsContexts;
 import io.oxbow.server.security.TokenVerifier;
 import io.oxbow.server.transport.SocketNetwork;
+import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.Refusal;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DirectoryLabel;
 import io.oxbow.storage.Disk;
@@ -63,13 +66,17 @@ public final class NodeServer {
   private final Disk disk;
   private final NodeThreads threads;
   private volatile @Nullable NodeService service;
-  private @Nullable HttpServer httpServer;
+  private volatile @Nullable HttpServer httpServer;
   private volatile Topology lastTopology;
 
   /** Creates a node's role. It is called on the main loop. */
   public interface RoleFactory {
     RunningRole createRole(
-        Environment environment, Disk disk, Topology.Node self, Supplier<Topology> topology);
+        Environment environment,
+        Disk disk,
+        Topology.Node self,
+        Supplier<Topology> topology,
+        CallerVerifier callerVerifier);
 
     /** Starts work that must precede {@link #createRole}. The node accepts links meanwhile. */
     default CompletableFuture<Void> prepareRole(
@@ -164,14 +171,15 @@ public final class NodeServer {
       listener.close().awaitUninterruptibly();
     }
     RunningRole role =
-        callOnMainLoop(() -> roleFactory.createRole(environment, disk, self, topology));
+        callOnMainLoop(
+            () -> roleFactory.createRole(environment, disk, self, topology, this::verifyCaller));
     // Only now, because a directory that the role refuses must keep its owner.
     if (!hasClusterLabel) {
       DirectoryLabel.CLUSTER.writeOwner(disk, lastTopology.clusterId());
     }
     service = role.service();
     registerGauges(role.service());
-    listeners.add(network.bind(linkAddress));
+
     httpServer =
         new HttpServer(
             new ApiContext(
@@ -184,6 +192,7 @@ public final class NodeServer {
                 settings.http(),
                 threads,
                 metrics));
+    listeners.add(network.bind(linkAddress));
     listeners.add(httpServer.bind(httpAddress));
     scheduleReload(threads.createWorkerPool("reload", 1));
   }
@@ -226,6 +235,14 @@ public final class NodeServer {
           scheduleReload(worker);
         };
     threads.getMainLoop().schedule(RELOAD_INTERVAL_MILLIS, () -> worker.execute(reloadFiles));
+  }
+
+  /** No query arrives before {@link #httpServer} is set, since links are accepted only then. */
+  private void verifyCaller(
+      Caller claim, Consumer<Caller> onVerified, Consumer<Refusal> onRefusal) {
+    Objects.requireNonNull(httpServer)
+        .getCallerVerifier()
+        .verifyCaller(claim, onVerified, onRefusal);
   }
 
   private Catalog getCatalog() {

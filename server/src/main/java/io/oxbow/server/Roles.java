@@ -8,6 +8,7 @@ import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.process.HeapLimiter;
 import io.oxbow.server.process.ThreadPriority;
+import io.oxbow.service.CallerVerifier;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteNode;
 import io.oxbow.site.SiteSettings;
@@ -37,12 +38,17 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
 
   @Override
   public NodeServer.RunningRole createRole(
-      Environment environment, Disk disk, Topology.Node self, Supplier<Topology> topology) {
+      Environment environment,
+      Disk disk,
+      Topology.Node self,
+      Supplier<Topology> topology,
+      CallerVerifier callerVerifier) {
     Supplier<List<String>> commitNodeNames =
         () -> topology.get().listCommitNodes().stream().map(Topology.Node::name).toList();
     if (self.isCommitNode()) {
       CommitNode node =
-          new CommitNode(environment, disk, self.name(), commitNodeNames, commitSettings);
+          new CommitNode(
+              environment, disk, self.name(), commitNodeNames, commitSettings, callerVerifier);
       return new NodeServer.RunningRole(node, node::runAdminCommand);
     }
     HeapLimiter.start();

@@ -21,6 +21,8 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -231,6 +233,21 @@ final class LinkTest extends FleetTestBase {
 
     connected.expectClose();
     accepted.expectNoEvent();
+  }
+
+  @Test
+  void closesTheLinksOfACertificateWhoseAuthorityIsRemoved() throws Exception {
+    Path trustFile = fleet.directory.resolve("trusted.crt");
+    TlsFiles files = issueFiles(COMMIT_NODE);
+    startCommitNode(new TlsFiles(Files.copy(files.caCertificate(), trustFile), files.identity()));
+    connectLink(fleet.startNode(SITE_NODE, issueFiles(SITE_NODE)), Channel.FEED);
+    connected.expectOpen();
+    accepted.expectOpen();
+
+    Files.write(trustFile, Files.readAllBytes(fleet.openAuthority("next").getCertificateFile()));
+
+    connected.expectClose();
+    accepted.expectClose();
   }
 
   private void startCommitNode(TlsFiles files) {

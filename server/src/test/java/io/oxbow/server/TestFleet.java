@@ -125,7 +125,7 @@ final class TestFleet {
     servers.add(server);
     AtomicReference<FakeService> service = new AtomicReference<>();
     server.start(
-        (environment, _, self, _) -> {
+        (environment, _, self, _, _) -> {
           service.set(new FakeService(environment));
           return new NodeServer.RunningRole(
               service.get(),

@@ -1,6 +1,7 @@
 package io.oxbow.service;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.replication.ExceptionRecord;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,6 +47,11 @@ public interface NodeService extends ReadService, AutoCloseable {
       Responder<ChangePage> responder);
 
   NodeStatus getStatus();
+
+  /** Returns the blocks of the node's site, tentative ones included. Headquarters has none. */
+  default DeviceBlocks getDeviceBlocks() {
+    return DeviceBlocks.NONE;
+  }
 
   /** Returns the catalog of the node's committed prefix. Any thread may call this. */
   Catalog getCatalog();

@@ -105,6 +105,12 @@ public final class QueryClient implements ReadService {
     query.writeByte(QueryCodec.FORMAT_VERSION);
     query.writeByte(kind);
     query.writeString(context.caller().principal());
+    // The site's own rights decide the other queries, so they need not carry the token's bytes.
+    boolean isSessionQuery =
+        kind == QueryCodec.GET_WRITE
+            || kind == QueryCodec.GET_SESSION
+            || kind == QueryCodec.LIST_VERDICTS;
+    query.writeString(isSessionQuery ? context.caller().bearerToken() : "");
     query.writeString(context.token().encode());
     return query;
   }

@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The payloads that {@link QueryClient} and {@link QueryServer} exchange. A query is a version, a
- * kind, the principal, the token and the arguments. A reply is a flag and then a refusal, or the
- * token and the value.
+ * kind, the principal, its bearer token, the session token and the arguments. A reply is a flag and
+ * then a refusal, or the token and the value.
  */
 final class QueryCodec {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   static final int GET_RECORD = 1;
   static final int SCAN_RECORDS = 2;

@@ -8,6 +8,7 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -21,8 +22,10 @@ public final class QueryServer {
   private static final int SMALL_REPLY_BYTES = 4 << 10;
 
   private final NodeService service;
+  private final CallerVerifier callerVerifier;
 
-  public QueryServer(NodeService service) {
+  public QueryServer(NodeService service, CallerVerifier callerVerifier) {
+    this.callerVerifier = callerVerifier;
     this.service = service;
   }
 
@@ -34,7 +37,8 @@ public final class QueryServer {
     ByteReader input = new ByteReader(payload);
     input.expectVersion(QueryCodec.FORMAT_VERSION, "query");
     int kind = input.readByte();
-    Caller caller = new Caller(input.readString(), "", Role.SCANNER, site);
+    Caller caller =
+        new Caller(input.readString(), "", Role.READER, List.of(site), input.readString());
     RequestContext context = new RequestContext(caller, SessionToken.decode(input.readString()));
     if (ForkCheck.findFork(service.getCatalog().getRestores(), context.token()) != null) {
       // An answer would advance the token past the fork point, which the site does not know yet.
@@ -66,26 +70,36 @@ public final class QueryServer {
           service.scanRecords(context, request, responder);
         }
       }
-      case QueryCodec.GET_WRITE ->
-          service.getWrite(
-              context,
-              readSession(input, caller),
-              SessionToken.readCounter(input),
-              Math.clamp(input.readVarint(), 0, MAX_WAIT_MILLIS),
-              createResponder(onReply, QueryCodec::writeStatus));
-      case QueryCodec.GET_SESSION ->
-          service.getSession(
-              context,
-              readSession(input, caller),
-              createResponder(onReply, QueryCodec::writeSession));
-      case QueryCodec.LIST_VERDICTS ->
-          service.listVerdicts(
-              context,
-              readSession(input, caller),
-              SessionToken.readCounter(input),
-              Math.clamp(input.readVarint(), 1, MAX_LIMIT),
-              Math.clamp(input.readVarint(), 0, MAX_WAIT_MILLIS),
-              createResponder(onReply, QueryCodec::writeStatuses));
+      case QueryCodec.GET_WRITE -> {
+        String session = readSession(input, caller);
+        long sequence = SessionToken.readCounter(input);
+        int waitMillis = Math.clamp(input.readVarint(), 0, MAX_WAIT_MILLIS);
+        Responder<WriteStatus> responder = createResponder(onReply, QueryCodec::writeStatus);
+        runVerified(
+            context,
+            responder,
+            verified -> service.getWrite(verified, session, sequence, waitMillis, responder));
+      }
+      case QueryCodec.GET_SESSION -> {
+        String session = readSession(input, caller);
+        Responder<SessionStatus> responder = createResponder(onReply, QueryCodec::writeSession);
+        runVerified(
+            context, responder, verified -> service.getSession(verified, session, responder));
+      }
+      case QueryCodec.LIST_VERDICTS -> {
+        String session = readSession(input, caller);
+        long afterSequence = SessionToken.readCounter(input);
+        int limit = Math.clamp(input.readVarint(), 1, MAX_LIMIT);
+        int waitMillis = Math.clamp(input.readVarint(), 0, MAX_WAIT_MILLIS);
+        Responder<List<WriteStatus>> responder =
+            createResponder(onReply, QueryCodec::writeStatuses);
+        runVerified(
+            context,
+            responder,
+            verified ->
+                service.listVerdicts(
+                    verified, session, afterSequence, limit, waitMillis, responder));
+      }
       case QueryCodec.RESOLVE_TOKEN ->
           service.resolveToken(context, createResponder(onReply, ByteWriter::writeVarint));
       default ->
@@ -102,6 +116,15 @@ public final class QueryServer {
     String message =
         queuedBytes + " bytes of replies await the site's link; the limit is " + MAX_QUEUED_BYTES;
     return encodeRefusal(new Refusal(ErrorCode.OVERLOADED, message));
+  }
+
+  /** Runs {@code query} as the caller that the forwarded token proves, or refuses it. */
+  private void runVerified(
+      RequestContext claimed, Responder<?> responder, Consumer<RequestContext> query) {
+    callerVerifier.verifyCaller(
+        claimed.caller(),
+        caller -> query.accept(new RequestContext(caller, claimed.token())),
+        responder::refuse);
   }
 
   private static String readPartition(ByteReader input) {

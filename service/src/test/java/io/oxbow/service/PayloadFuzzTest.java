@@ -50,7 +50,7 @@ final class PayloadFuzzTest {
   void fuzzQuery(byte[] payload) {
     List<byte[]> replies = new ArrayList<>();
     try {
-      new QueryServer(createRefusingService())
+      new QueryServer(createRefusingService(), CallerVerifier.TRUSTING)
           .answerQuery(Catalog.HEADQUARTERS, payload == null ? new byte[0] : payload, replies::add);
     } catch (MalformedDataException expected) {
       assertThat(replies).isEmpty();

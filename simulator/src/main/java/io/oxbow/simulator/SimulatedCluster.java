@@ -5,6 +5,7 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.GenerationClaimant;
 import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Environment;
+import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.Responder;
@@ -202,7 +203,12 @@ final class SimulatedCluster {
   private NodeService createService(SimulatedNode node, Environment environment) {
     if (node.getSite().equals(Catalog.HEADQUARTERS)) {
       return new CommitNode(
-          environment, node.getDisk(), node.getName(), this::getMemberNames, commitSettings);
+          environment,
+          node.getDisk(),
+          node.getName(),
+          this::getMemberNames,
+          commitSettings,
+          CallerVerifier.TRUSTING);
     }
     List<SiteIdentity.Peer> peers = new ArrayList<>();
     for (String site : SITES) {

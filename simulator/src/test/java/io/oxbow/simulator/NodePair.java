@@ -8,6 +8,7 @@ import io.oxbow.commit.GenerationClaimant;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.freight.FreightPack;
+import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
@@ -81,7 +82,14 @@ final class NodePair implements AutoCloseable {
 
   void startCommitNode(CommitSettings settings) {
     SimulatedNode node = simulation.getNode(COMMIT_NODE);
-    commitNode = new CommitNode(node.start(), commitDisk, COMMIT_NODE, () -> MEMBERS, settings);
+    commitNode =
+        new CommitNode(
+            node.start(),
+            commitDisk,
+            COMMIT_NODE,
+            () -> MEMBERS,
+            settings,
+            CallerVerifier.TRUSTING);
     simulation.runUntil(
         () -> commitNode.getStatus().ready() && commitNode.getStatus().leader(), TIMEOUT_MILLIS);
   }

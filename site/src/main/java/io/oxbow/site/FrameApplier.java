@@ -2,6 +2,7 @@ package io.oxbow.site;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
@@ -170,7 +171,9 @@ final class FrameApplier {
   }
 
   private static boolean isReadByWrites(RecordKey key) {
-    return key.isInternal() ? Catalog.isSystemKey(key) : !SessionMarks.isMark(key);
+    return key.isInternal()
+        ? Catalog.isSystemKey(key) || DeviceBlocks.isBlocksKey(key)
+        : !SessionMarks.isMark(key);
   }
 
   private static void addRejections(ChangeList changes, SessionKey session, VerdictRun run) {

@@ -2,6 +2,7 @@ package io.oxbow.site;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteValidator;
@@ -43,6 +44,7 @@ public final class SiteNode implements NodeService {
   private final Replica replica;
   private final RequestSupport support;
   private final ExceptionReads exceptionReads;
+  private final DeviceBlockReads deviceBlockReads;
   private final RecordReads recordReads;
   private final SessionReads sessionReads;
   private final PredictionWatchers watchers = new PredictionWatchers();
@@ -71,6 +73,7 @@ public final class SiteNode implements NodeService {
             new QueryClient(reconciler.getQueries()));
     acceptanceQueue = new AcceptanceQueue(replica, environment.getMainLoop(), this::handleEntry);
     exceptionReads = new ExceptionReads(support);
+    deviceBlockReads = new DeviceBlockReads(replica, identity.siteName());
     recordReads = new RecordReads(support);
     sessionReads = new SessionReads(support);
     writeCounters = new WriteReply.Counters(environment.getMetrics());
@@ -209,6 +212,11 @@ public final class SiteNode implements NodeService {
   @Override
   public Catalog getCatalog() {
     return replica.getPrefix().getCatalog();
+  }
+
+  @Override
+  public DeviceBlocks getDeviceBlocks() {
+    return deviceBlockReads.readBlocks();
   }
 
   /** Returns the published view for inspection. It reads the whole tail from the disk. */

@@ -199,7 +199,7 @@ final class CommandPass {
     csn++;
     duplicateCount++;
     if (verdicts != null) {
-      verdicts.addDuplicate(source, pending, record, csn);
+      verdicts.addDuplicate(catalog, source, pending, record, csn);
     }
   }
 

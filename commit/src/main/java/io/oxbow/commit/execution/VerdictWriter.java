@@ -3,6 +3,8 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.ArgumentRights;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
@@ -104,7 +106,8 @@ final class VerdictWriter {
    * Makes sure that the replica set of a duplicate holds its first verdict, which it lacks if the
    * scanner made the first attempt at another site.
    */
-  void addDuplicate(Source source, PendingWrite pending, SessionRecord record, long csn) {
+  void addDuplicate(
+      Catalog catalog, Source source, PendingWrite pending, SessionRecord record, long csn) {
     VerdictRun ownRun = findRun(source.replicaSet(), pending);
     Verdict first =
         ownRun == null || ownRun.isExpired()
@@ -130,6 +133,11 @@ final class VerdictWriter {
                   + " was already used, and its expired verdict cannot show whether by the same content",
               Map.of());
       addExceptions(source, pending, createVerdict(pending, unverifiable, csn), true, List.of());
+    } else if (first != null
+        && ownRun == null
+        && commandVersion > 1
+        && !ArgumentRights.canReadPartitions(catalog, pending.write.getSite(), pending.write)) {
+      verdict = first.withholdDetail();
     }
     if (ownRun == null) {
       OpenRun run = extendRun(source, pending, verdict == null, csn);

@@ -23,6 +23,7 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
 import io.oxbow.service.WriteStatus;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The reads of a commit node, which has no tentative writes. A look-up of a session's verdicts does
@@ -68,6 +69,7 @@ public final class CommitReads implements ReadService {
       long sequence,
       long waitMillis,
       Responder<WriteStatus> responder) {
+    Predicate<String> isReadableSet = createSetFilter(context);
     SessionKey key = SessionKey.of(context.caller().principal(), session);
     reads.read(
         SessionToken.fromCsn(context.token().csn()),
@@ -84,7 +86,9 @@ public final class CommitReads implements ReadService {
             Verdict verdict =
                 new SetReader(state, new SetRecords(replicaSet)).findVerdict(key, sequence);
             if (verdict != null) {
-              first = Verdict.selectEarlier(first, verdict);
+              first =
+                  Verdict.selectEarlier(
+                      first, isReadableSet.test(replicaSet) ? verdict : verdict.withholdDetail());
             }
           }
           return first == null
@@ -121,6 +125,7 @@ public final class CommitReads implements ReadService {
       int limit,
       long waitMillis,
       Responder<List<WriteStatus>> responder) {
+    Predicate<String> isReadableSet = createSetFilter(context);
     SessionKey key = SessionKey.of(context.caller().principal(), session);
     reads.read(
         SessionToken.fromCsn(context.token().csn()),
@@ -132,7 +137,8 @@ public final class CommitReads implements ReadService {
           List<Verdict> verdicts =
               afterSequence >= record.getHighWaterMark()
                   ? List.of()
-                  : StoredVerdicts.listVerdicts(state, key, record, afterSequence, limit);
+                  : StoredVerdicts.listVerdicts(
+                      state, key, record, afterSequence, limit, isReadableSet);
           return verdicts.isEmpty() && mayWait
               ? null
               : Answer.createResponse(
@@ -174,6 +180,11 @@ public final class CommitReads implements ReadService {
         (state, token, mayWait) ->
             Answer.createResponse(
                 new SetReader(state, HEADQUARTERS_RECORDS).listExceptions(afterCsn, limit), token));
+  }
+
+  private Predicate<String> createSetFilter(RequestContext context) {
+    Catalog catalog = reads.getCatalog();
+    return replicaSet -> context.caller().canReadReplicaSet(catalog, replicaSet);
   }
 
   private static SessionToken advanceToken(

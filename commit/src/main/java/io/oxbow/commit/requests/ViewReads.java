@@ -7,6 +7,7 @@ import io.oxbow.commit.state.Readiness;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.Effect;
@@ -79,6 +80,10 @@ public final class ViewReads {
     this.state = state;
     this.log = log;
     this.readiness = readiness;
+  }
+
+  Catalog getCatalog() {
+    return state.getApplied().catalog();
   }
 
   static Refusal createNotReady() {

@@ -12,6 +12,7 @@ import io.oxbow.replication.state.StateView;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Reads a session's verdicts, which lie in the partitions of the replica sets that it has used. */
 public final class StoredVerdicts {
@@ -28,14 +29,29 @@ public final class StoredVerdicts {
     return VerdictRun.decode(SetRecords.getKeyNumber(record.key()), record.getLiveValue());
   }
 
-  /** Returns up to {@code limit} retained verdicts after {@code afterSequence}. */
+  /** Lists verdicts with all their details. */
   public static List<Verdict> listVerdicts(
       StateView view, SessionKey session, SessionRecord record, long afterSequence, int limit) {
+    return listVerdicts(view, session, record, afterSequence, limit, _ -> true);
+  }
+
+  /**
+   * Returns up to {@code limit} retained verdicts after {@code afterSequence}, with details only
+   * from the replica sets that pass {@code isReadableSet}.
+   */
+  public static List<Verdict> listVerdicts(
+      StateView view,
+      SessionKey session,
+      SessionRecord record,
+      long afterSequence,
+      int limit,
+      Predicate<String> isReadableSet) {
     NavigableMap<Long, Verdict> verdicts = new TreeMap<>();
     // Beyond the sequence at which one set's page ends, the result could have a gap.
     long lastSequence = Long.MAX_VALUE;
     for (String replicaSet : record.getReplicaSets()) {
       SetRecords set = new SetRecords(replicaSet);
+      boolean isReadable = isReadableSet.test(replicaSet);
       RecordKey after = set.createVerdictRunKey(session, afterSequence);
       KeyRange range = KeyRange.ofPrefix(set.createSessionPrefix(session)).startAfter(after);
       try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
@@ -45,7 +61,10 @@ public final class StoredVerdicts {
           bytes += run.getSizeBytes();
           for (Verdict verdict : decodeRun(run).verdicts()) {
             if (verdict.sequence() > afterSequence) {
-              verdicts.merge(verdict.sequence(), verdict, Verdict::selectEarlier);
+              verdicts.merge(
+                  verdict.sequence(),
+                  isReadable ? verdict : verdict.withholdDetail(),
+                  Verdict::selectEarlier);
               count++;
             }
           }

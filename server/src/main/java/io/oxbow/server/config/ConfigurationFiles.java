@@ -59,7 +59,7 @@ public final class ConfigurationFiles {
     replaceFile(file, content, "rw-------");
   }
 
-  static <T> T readJson(Path file, Class<T> type) {
+  public static <T> T readJson(Path file, Class<T> type) {
     try {
       return requireField(MAPPER.readValue(readBytes(file), type), "the top-level object");
     } catch (UnrecognizedPropertyException e) {
@@ -75,7 +75,7 @@ public final class ConfigurationFiles {
     }
   }
 
-  static void writeJson(Path file, Object value) throws IOException {
+  public static void writeJson(Path file, Object value) throws IOException {
     writePublicFile(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
   }
 
@@ -86,7 +86,7 @@ public final class ConfigurationFiles {
     return value;
   }
 
-  static void checkFormatVersion(int actual, int expected) {
+  public static void checkFormatVersion(int actual, int expected) {
     if (actual != expected) {
       throw new ConfigurationException("format_version is " + actual + ", expected " + expected);
     }

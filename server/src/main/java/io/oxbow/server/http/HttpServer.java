@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.process.IoThreads;
+import io.oxbow.service.CallerVerifier;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
@@ -63,6 +64,10 @@ public final class HttpServer {
   /** Refuses further requests, and calls {@code onDrained} when no write awaits its response. */
   public void drainRequests(Runnable onDrained) {
     api.threads().getMainLoop().execute(() -> dispatcher.drainRequests(onDrained));
+  }
+
+  public CallerVerifier getCallerVerifier() {
+    return authenticator;
   }
 
   ApiContext getApi() {

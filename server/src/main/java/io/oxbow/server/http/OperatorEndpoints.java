@@ -3,12 +3,19 @@ package io.oxbow.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.ArgumentRights;
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.Verdict;
 import io.oxbow.server.process.NodeMetrics;
 import io.oxbow.server.process.PrometheusExporter;
+import io.oxbow.server.security.TlsContexts;
 import io.oxbow.service.NodeStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +23,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +35,15 @@ final class OperatorEndpoints {
   private static final Logger LOG = LoggerFactory.getLogger(OperatorEndpoints.class);
 
   private final ApiContext api;
+  private final Authenticator authenticator;
   private final Executor metricsWorker;
 
   /** Created by the first scrape, on {@link #metricsWorker}. */
   private volatile @Nullable PrometheusExporter exporter;
 
-  OperatorEndpoints(ApiContext api) {
+  OperatorEndpoints(ApiContext api, Authenticator authenticator) {
     this.api = api;
+    this.authenticator = authenticator;
     metricsWorker = api.threads().createWorkerPool("metrics", 1);
   }
 
@@ -66,8 +76,43 @@ final class OperatorEndpoints {
     fields.put("csn", status.csn());
     fields.put("tentative_count", status.tentativeCount());
     fields.put("commit_urls", api.getCommitUrls());
-    fields.put("details", status.details());
+    Map<String, Object> details = new LinkedHashMap<>(status.details());
+    details.put("keys", describeKeys());
+    fields.put("details", details);
     exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, fields));
+  }
+
+  /** Describes the loaded keys, from which a rotation learns whether its next step is safe. */
+  private Map<String, List<String>> describeKeys() {
+    Map<String, List<String>> keys = new LinkedHashMap<>();
+    keys.put("token_key_ids", api.tokenVerifier().get().listKeyIds());
+    if (api.tls() != null) {
+      TlsContexts tls = api.tls().get();
+      keys.put("trusted_authorities", tls.authorityNames());
+      keys.put("certificate_issuers", tls.issuerNames());
+    }
+    return keys;
+  }
+
+  void listDevices(Exchange exchange) {
+    DeviceBlocks blocks = api.service().getDeviceBlocks();
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("blocked_credential_ids", blocks.credentialIds());
+    fields.put("blocked_principals", blocks.principals());
+    fields.put(
+        "seen",
+        authenticator.listSeenCallers().stream().map(OperatorEndpoints::describeCaller).toList());
+    exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, fields));
+  }
+
+  private static Map<String, String> describeCaller(Caller caller) {
+    return Map.of(
+        "principal",
+        caller.principal(),
+        "credential_id",
+        caller.credentialId(),
+        "role",
+        caller.role().name().toLowerCase(Locale.ROOT));
   }
 
   void getMetrics(Exchange exchange) {
@@ -116,7 +161,8 @@ final class OperatorEndpoints {
                   json.writeStartObject();
                   json.writeArrayFieldStart("exceptions");
                   for (ExceptionRecord exception : exceptions) {
-                    writeException(json, exception);
+                    writeException(
+                        json, exception, canReadWrite(exchange.getCaller(), exception.write()));
                   }
                   json.writeEndArray();
                   json.writeNumberField(
@@ -125,8 +171,18 @@ final class OperatorEndpoints {
                 }));
   }
 
-  private static void writeException(JsonGenerator json, ExceptionRecord exception)
-      throws IOException {
+  /** A write of another replica set may also have used partitions that this site cannot read. */
+  private boolean canReadWrite(Caller caller, Write write) {
+    Catalog catalog = api.service().getCatalog();
+    SiteRecord site = catalog.getAcceptingOrRetiredSite(write);
+    return caller.canReadReplicaSet(
+            catalog, site == null ? Catalog.HEADQUARTERS : site.replicaSet())
+        || caller.isValidAt(write.getSite())
+        || ArgumentRights.canReadPartitions(catalog, api.self().site(), write);
+  }
+
+  private static void writeException(
+      JsonGenerator json, ExceptionRecord exception, boolean isReadable) throws IOException {
     Write write = exception.write();
     json.writeStartObject();
     json.writeNumberField("csn", exception.verdict().csn());
@@ -138,16 +194,19 @@ final class OperatorEndpoints {
         "accepted_at", Instant.ofEpochMilli(write.getAcceptTimeMillis()).toString());
     if (!write.isInline()) {
       json.writeStringField("procedure", write.getProcedure());
-      ResponseJson.writeValueField(json, "args", write.getArgs());
+      ResponseJson.writeValueField(
+          json, "args", isReadable ? write.getArgs() : Verdict.encodeWithheld());
     }
     Outcome predicted = write.getPredictedOutcome();
     json.writeObjectFieldStart("predicted");
     ResponseJson.writeOutcomeFields(
-        json, predicted == null ? Outcome.DEFERRED : predicted, write.getPredictedResult());
+        json,
+        predicted == null ? Outcome.DEFERRED : predicted,
+        isReadable ? write.getPredictedResult() : null);
     json.writeEndObject();
+    Verdict verdict = isReadable ? exception.verdict() : exception.verdict().withholdDetail();
     json.writeObjectFieldStart("verdict");
-    ResponseJson.writeOutcomeFields(
-        json, exception.verdict().outcome(), exception.verdict().detail());
+    ResponseJson.writeOutcomeFields(json, verdict.outcome(), verdict.detail());
     json.writeEndObject();
     json.writeArrayFieldStart("causes");
     for (byte[] cause : exception.causes()) {

@@ -46,7 +46,7 @@ final class RequestDispatcher {
     writes = new WriteEndpoints(api);
     sessions = new SessionEndpoints(api, authenticator);
     records = new RecordEndpoints(api.service());
-    operators = new OperatorEndpoints(api);
+    operators = new OperatorEndpoints(api, authenticator);
     staticFiles = new StaticFiles(api);
   }
 
@@ -186,6 +186,7 @@ final class RequestDispatcher {
       case SCAN_RECORDS -> records.scanRecords(exchange);
       case LIST_CHANGES -> records.listChanges(exchange);
       case LIST_EXCEPTIONS -> operators.listExceptions(exchange);
+      case LIST_DEVICES -> operators.listDevices(exchange);
       case GET_STATUS -> operators.getStatus(exchange);
       case RUN_ADMIN_COMMAND -> operators.runAdminCommand(exchange);
       case GET_READINESS -> operators.getReadiness(exchange);
@@ -225,6 +226,7 @@ final class RequestDispatcher {
   /** A request that waits reserves nothing meanwhile. Its page is charged when it is sent. */
   private static boolean isPageRequest(Exchange exchange, Route route) {
     return route == Route.SCAN_RECORDS
+        || route == Route.LIST_DEVICES
         || route == Route.LIST_EXCEPTIONS
         || (route == Route.LIST_CHANGES && exchange.getQuery().getWaitMillis() == 0);
   }

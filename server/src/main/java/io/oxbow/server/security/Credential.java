@@ -16,8 +16,4 @@ public record Credential(
   public static final List<String> ALL_SITES = List.of("*");
 
   static final String ROLE_CLAIM = "role";
-
-  public boolean isValidAt(String site) {
-    return sites.contains(site) || sites.equals(ALL_SITES);
-  }
 }

@@ -21,7 +21,11 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.HexFormat;
+import java.util.List;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -33,6 +37,7 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
@@ -43,6 +48,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /**
@@ -52,6 +58,8 @@ import org.bouncycastle.util.IPAddress;
 public final class FleetAuthority {
   public static final Duration DEFAULT_CERTIFICATE_LIFETIME = Duration.ofDays(365);
 
+  private static final String CERTIFICATE_FILE = "ca.crt";
+  private static final String KEY_FILE = "ca.key";
   private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(20 * 365);
 
   /** Certificates are backdated, so that a node whose clock is slow accepts a new one. */
@@ -74,34 +82,66 @@ public final class FleetAuthority {
 
   /** Opens the CA in {@code directory}, and creates it first if there is none. */
   public static FleetAuthority openOrCreate(Path directory, String clusterId) throws IOException {
-    Path certificateFile = directory.resolve("ca.crt");
-    Path keyFile = directory.resolve("ca.key");
+    Path certificateFile = directory.resolve(CERTIFICATE_FILE);
     if (!Files.exists(certificateFile)) {
       KeyPair keys = generateKeyPair();
-      X500Name name =
-          new X500NameBuilder()
-              .addRDN(BCStyle.O, clusterId)
-              .addRDN(BCStyle.CN, "Oxbow fleet CA")
-              .build();
-      X509v3CertificateBuilder builder =
-          startCertificate(name, name, keys.getPublic(), AUTHORITY_LIFETIME)
-              .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-              .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
       // The certificate goes last: its presence means that the CA is complete.
-      ConfigurationFiles.writeSecretFile(
-          keyFile, encodePem(new JcaPKCS8Generator(keys.getPrivate(), null)));
+      writePrivateKey(directory.resolve(KEY_FILE), keys);
       ConfigurationFiles.writePublicFile(
-          certificateFile, encodePem(signCertificate(builder, keys.getPrivate())));
+          certificateFile, encodePem(createAuthorityCertificate(keys, clusterId)));
     }
-    return new FleetAuthority(
-        directory,
-        readPem(certificateFile, X509CertificateHolder.class),
-        new JcaPEMKeyConverter().getPrivateKey(readPem(keyFile, PrivateKeyInfo.class)));
+    return open(directory);
   }
 
-  /** Returns the certificate that nodes and clients trust. */
+  /** Opens the CA whose key is {@code ca.key}. During a rotation, {@code ca.crt} holds two CAs. */
+  public static FleetAuthority open(Path directory) throws IOException {
+    Path keyFile = directory.resolve(KEY_FILE);
+    Path certificateFile = directory.resolve(CERTIFICATE_FILE);
+    PrivateKey key =
+        new JcaPEMKeyConverter().getPrivateKey(readPem(keyFile, PrivateKeyInfo.class).getFirst());
+    for (X509CertificateHolder certificate :
+        readPem(certificateFile, X509CertificateHolder.class)) {
+      if (isCertificateOfKey(certificate, key)) {
+        return new FleetAuthority(directory, certificate, key);
+      }
+    }
+    throw new ConfigurationException(certificateFile + " has no certificate for " + keyFile);
+  }
+
+  /** Returns the certificates that nodes and clients trust. */
   public Path getCertificateFile() {
-    return directory.resolve("ca.crt");
+    return directory.resolve(CERTIFICATE_FILE);
+  }
+
+  /** Returns this CA's subject, as a node's status reports it. */
+  public String getName() throws IOException {
+    return formatSubject(certificate);
+  }
+
+  /** Returns the subjects of the CAs in {@code ca.crt}. */
+  public List<String> listTrustedNames() throws IOException {
+    List<String> names = new ArrayList<>();
+    for (X509CertificateHolder trusted :
+        readPem(getCertificateFile(), X509CertificateHolder.class)) {
+      names.add(formatSubject(trusted));
+    }
+    return names;
+  }
+
+  /** Creates another CA with its key in {@code keyFile}, and adds it to {@code ca.crt}. */
+  public void addSuccessor(Path keyFile, String clusterId) throws IOException {
+    KeyPair keys = generateKeyPair();
+    List<X509CertificateHolder> trusted =
+        readPem(getCertificateFile(), X509CertificateHolder.class);
+    trusted.add(createAuthorityCertificate(keys, clusterId));
+    // The key goes last: its presence means that ca.crt holds its certificate.
+    ConfigurationFiles.writePublicFile(getCertificateFile(), encodePem(trusted.toArray()));
+    writePrivateKey(keyFile, keys);
+  }
+
+  /** Removes all other CAs from {@code ca.crt}. */
+  public void removeOtherAuthorities() throws IOException {
+    ConfigurationFiles.writePublicFile(getCertificateFile(), encodePem(certificate));
   }
 
   /** Issues a certificate with a new key, and replaces the node's earlier file, if any. */
@@ -194,14 +234,54 @@ public final class FleetAuthority {
     return text.toString().getBytes(US_ASCII);
   }
 
-  private static <T> T readPem(Path file, Class<T> type) throws IOException {
-    String text = new String(ConfigurationFiles.readBytes(file), US_ASCII);
-    try (PEMParser parser = new PEMParser(new StringReader(text))) {
-      Object parsed = parser.readObject();
-      if (!type.isInstance(parsed)) {
-        throw new ConfigurationException(file + " does not hold a PEM " + type.getSimpleName());
-      }
-      return type.cast(parsed);
+  /** Each CA has a subject of its own, by which links and rotations tell it from its successor. */
+  private static X509CertificateHolder createAuthorityCertificate(KeyPair keys, String clusterId)
+      throws IOException {
+    X500Name name =
+        new X500NameBuilder()
+            .addRDN(BCStyle.O, clusterId)
+            .addRDN(BCStyle.CN, "Oxbow fleet CA " + HexFormat.of().toHexDigits(RANDOM.nextInt()))
+            .build();
+    return signCertificate(
+        startCertificate(name, name, keys.getPublic(), AUTHORITY_LIFETIME)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
+        keys.getPrivate());
+  }
+
+  private static void writePrivateKey(Path file, KeyPair keys) throws IOException {
+    ConfigurationFiles.writeSecretFile(
+        file, encodePem(new JcaPKCS8Generator(keys.getPrivate(), null)));
+  }
+
+  private static boolean isCertificateOfKey(X509CertificateHolder certificate, PrivateKey key) {
+    try {
+      return signCertificate(new X509v3CertificateBuilder(certificate), key)
+          .isSignatureValid(new JcaContentVerifierProviderBuilder().build(certificate));
+    } catch (CertException | OperatorCreationException | GeneralSecurityException e) {
+      // The certificate's key is of another algorithm.
+      return false;
     }
+  }
+
+  private static String formatSubject(X509CertificateHolder certificate) throws IOException {
+    return new X500Principal(certificate.getSubject().getEncoded()).getName();
+  }
+
+  /** Returns the one or more objects of {@code type} in {@code file}. */
+  private static <T> List<T> readPem(Path file, Class<T> type) throws IOException {
+    String text = new String(ConfigurationFiles.readBytes(file), US_ASCII);
+    List<T> objects = new ArrayList<>();
+    try (PEMParser parser = new PEMParser(new StringReader(text))) {
+      for (Object parsed = parser.readObject(); parsed != null; parsed = parser.readObject()) {
+        if (type.isInstance(parsed)) {
+          objects.add(type.cast(parsed));
+        }
+      }
+    }
+    if (objects.isEmpty()) {
+      throw new ConfigurationException(file + " does not hold a PEM " + type.getSimpleName());
+    }
+    return objects;
   }
 }

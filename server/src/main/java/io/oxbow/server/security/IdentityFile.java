@@ -25,7 +25,7 @@ import org.bouncycastle.openssl.PEMParser;
  * that, from signed jars, which was a fifth of a node's start-up.
  */
 record IdentityFile(PrivateKey key, List<X509Certificate> chain) {
-  static IdentityFile parsePem(byte[] pem) throws GeneralSecurityException, IOException {
+  static List<X509Certificate> parseCertificates(byte[] pem) throws CertificateException {
     String text = new String(pem, ISO_8859_1);
     CertificateFactory factory = CertificateFactory.getInstance("X.509");
     List<X509Certificate> chain = new ArrayList<>();
@@ -35,6 +35,12 @@ record IdentityFile(PrivateKey key, List<X509Certificate> chain) {
     if (chain.isEmpty()) {
       throw new CertificateException("no PEM certificate found");
     }
+    return chain;
+  }
+
+  static IdentityFile parsePem(byte[] pem) throws GeneralSecurityException, IOException {
+    String text = new String(pem, ISO_8859_1);
+    List<X509Certificate> chain = parseCertificates(pem);
     List<byte[]> keys = decodeBlocks(text, "PRIVATE KEY");
     byte[] pkcs8Key = keys.isEmpty() ? TraditionalKeys.convertToPkcs8(text) : keys.getFirst();
     KeyFactory keyFactory = KeyFactory.getInstance(chain.getFirst().getPublicKey().getAlgorithm());

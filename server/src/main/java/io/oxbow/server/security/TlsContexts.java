@@ -14,16 +14,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.List;
 
 /**
  * A node's TLS contexts. Netty chooses BoringSSL where its native library loads, else the JDK.
  *
+ * @param authorityNames the subjects of the trusted CA certificates
+ * @param issuerNames the issuers in this node's certificate chain
  * @param linkServer requires a certificate from the fleet CA
  * @param linkClient leaves the name check to the link handshake, since a node is identified by its
  *     name and not by its address
  */
 public record TlsContexts(
-    NodeIdentity identity, SslContext httpServer, SslContext linkServer, SslContext linkClient) {
+    NodeIdentity identity,
+    List<String> authorityNames,
+    List<String> issuerNames,
+    SslContext httpServer,
+    SslContext linkServer,
+    SslContext linkClient) {
   private static final String LINK_PROTOCOL = "TLSv1.3";
 
   /** The key store stays in memory. The default type would derive a key, in 10,000 rounds. */
@@ -36,7 +45,7 @@ public record TlsContexts(
     try {
       checkPrivate(files.identity());
       IdentityFile own = IdentityFile.parsePem(pem);
-      NodeIdentity identity = NodeIdentity.fromCertificate(own.chain().getFirst());
+      NodeIdentity identity = NodeIdentity.fromChain(own.chain());
       if (!identity.name().equals(node.name()) || !identity.site().equals(node.site())) {
         throw new ConfigurationException(
             "%s is the certificate of node %s at site %s, expected node %s at site %s"
@@ -45,6 +54,10 @@ public record TlsContexts(
       }
       return new TlsContexts(
           identity,
+          IdentityFile.parseCertificates(authority).stream()
+              .map(ca -> ca.getSubjectX500Principal().getName())
+              .toList(),
+          listIssuerNames(own.chain()),
           SslContextBuilder.forServer(own.key(), own.chain())
               .keyStoreType(KEY_STORE_TYPE)
               .protocols(LINK_PROTOCOL, "TLSv1.2")
@@ -68,6 +81,15 @@ public record TlsContexts(
               .formatted(files.identity(), files.caCertificate(), e.getMessage()),
           e);
     }
+  }
+
+  /** Returns whether the CA of {@code chain}, which a handshake has verified, is still trusted. */
+  public boolean trustsIssuerOf(List<X509Certificate> chain) {
+    return listIssuerNames(chain).stream().anyMatch(authorityNames::contains);
+  }
+
+  private static List<String> listIssuerNames(List<X509Certificate> chain) {
+    return chain.stream().map(each -> each.getIssuerX500Principal().getName()).toList();
   }
 
   private static void checkPrivate(Path file) throws IOException {

@@ -8,6 +8,7 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -23,6 +24,8 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -54,7 +57,11 @@ public final class TokenIssuer {
   /** Creates an issuer with a new key. */
   public static TokenIssuer generate() {
     try {
-      return new TokenIssuer(new ECKeyGenerator(Curve.P_256).keyIDFromThumbprint(true).generate());
+      return new TokenIssuer(
+          new ECKeyGenerator(Curve.P_256)
+              .keyIDFromThumbprint(true)
+              .issueTime(Date.from(Instant.now()))
+              .generate());
     } catch (JOSEException e) {
       throw new IllegalStateException("the JDK cannot generate a P-256 key", e);
     }
@@ -80,8 +87,43 @@ public final class TokenIssuer {
 
   /** Writes the file that a node's {@code token_public_key} names. */
   public void writePublicKey(Path file) throws IOException {
-    String keySet = new JWKSet(signingKey.toPublicJWK()).toString();
-    ConfigurationFiles.writePublicFile(file, keySet.getBytes(UTF_8));
+    writeKeySet(file, List.of(signingKey.toPublicJWK()));
+  }
+
+  /** Adds this issuer's public key to the key set in {@code file}. */
+  public void addPublicKey(Path file) throws IOException {
+    List<JWK> keys = readOtherKeys(file);
+    keys.add(signingKey.toPublicJWK());
+    writeKeySet(file, keys);
+  }
+
+  /** Removes this issuer's public key from {@code file}, and keeps the other keys. */
+  public void removePublicKey(Path file) throws IOException {
+    writeKeySet(file, readOtherKeys(file));
+  }
+
+  /** Returns the key's thumbprint. */
+  public String getKeyId() {
+    return signingKey.getKeyID();
+  }
+
+  /** Returns false for a key from release 0.1.0, which kept no inventory of its tokens. */
+  public boolean hasCompleteInventory() {
+    return signingKey.getIssueTime() != null;
+  }
+
+  private List<JWK> readOtherKeys(Path file) throws IOException {
+    try {
+      List<JWK> keys = new ArrayList<>(JWKSet.load(file.toFile()).getKeys());
+      keys.removeIf(key -> getKeyId().equals(key.getKeyID()));
+      return keys;
+    } catch (ParseException e) {
+      throw new ConfigurationException(file + " is not a JSON Web Key Set", e);
+    }
+  }
+
+  private static void writeKeySet(Path file, List<JWK> keys) throws IOException {
+    ConfigurationFiles.writePublicFile(file, new JWKSet(keys).toString().getBytes(UTF_8));
   }
 
   /** Issues a token that the nodes of {@code sites} accept; {@code "hq"} names the commit nodes. */

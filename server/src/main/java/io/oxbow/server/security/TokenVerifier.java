@@ -17,30 +17,31 @@ import io.oxbow.server.config.ConfigurationFiles;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies the signatures of access tokens against a set of public keys. Thread-safe. */
 public final class TokenVerifier {
-  private final List<JWSVerifier> verifiers;
+  private final Map<String, JWSVerifier> verifiersByKeyId;
 
-  private TokenVerifier(List<JWSVerifier> verifiers) {
-    this.verifiers = verifiers;
+  private TokenVerifier(Map<String, JWSVerifier> verifiersByKeyId) {
+    this.verifiersByKeyId = verifiersByKeyId;
   }
 
   /** Reads a JSON Web Key Set. It holds two keys while the signing key is being replaced. */
   public static TokenVerifier read(Path file) {
     String errorMessage = file + " is not a JSON Web Key Set of public EC keys";
-    List<JWSVerifier> verifiers = new ArrayList<>();
+    Map<String, JWSVerifier> verifiers = new LinkedHashMap<>();
     try {
       for (JWK key :
           JWKSet.parse(new String(ConfigurationFiles.readBytes(file), UTF_8)).getKeys()) {
         if (key.isPrivate() || !(key instanceof ECKey publicKey)) {
           throw new ConfigurationException(errorMessage);
         }
-        verifiers.add(new ECDSAVerifier(publicKey));
+        verifiers.put(publicKey.computeThumbprint().toString(), new ECDSAVerifier(publicKey));
       }
     } catch (ParseException | JOSEException e) {
       throw new ConfigurationException(errorMessage, e);
@@ -51,14 +52,19 @@ public final class TokenVerifier {
     return new TokenVerifier(verifiers);
   }
 
+  /** Returns the thumbprints of the keys. */
+  public List<String> listKeyIds() {
+    return List.copyOf(verifiersByKeyId.keySet());
+  }
+
   /**
-   * Returns the claims of a well-formed token that one of the keys signed, otherwise null. Expiry,
-   * site and revocation are the caller's to check, on each use.
+   * Returns the claims of a well-formed token that one of the keys signed, otherwise null. Validity
+   * period, site and revocation are the caller's to check, on each use.
    */
-  public @Nullable Credential verifyToken(String bearerToken) {
+  public @Nullable VerifiedToken verifyToken(String bearerToken) {
     try {
       SignedJWT token = SignedJWT.parse(bearerToken);
-      for (JWSVerifier verifier : verifiers) {
+      for (JWSVerifier verifier : verifiersByKeyId.values()) {
         if (token.verify(verifier)) {
           return readClaims(token.getJWTClaimsSet());
         }
@@ -70,7 +76,7 @@ public final class TokenVerifier {
     }
   }
 
-  private static @Nullable Credential readClaims(JWTClaimsSet claims) throws ParseException {
+  private static @Nullable VerifiedToken readClaims(JWTClaimsSet claims) throws ParseException {
     String role = claims.getStringClaim(Credential.ROLE_CLAIM);
     if (role == null
         || claims.getExpirationTime() == null
@@ -79,12 +85,14 @@ public final class TokenVerifier {
       return null;
     }
     Instant expiresAt = claims.getExpirationTime().toInstant();
-    return new Credential(
-        claims.getJWTID(),
-        claims.getSubject(),
-        Role.valueOf(role.toUpperCase(Locale.ROOT)),
-        claims.getAudience(),
-        expiresAt);
+    return new VerifiedToken(
+        new Credential(
+            claims.getJWTID(),
+            claims.getSubject(),
+            Role.valueOf(role.toUpperCase(Locale.ROOT)),
+            claims.getAudience(),
+            expiresAt),
+        claims);
   }
 
   private static boolean isValidName(@Nullable String name) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One socket's handshake, and afterwards the delivery of its messages. Owned by the socket's
- * thread. An open link is checked again periodically, so that a revocation closes it.
+ * thread. An open link is checked again periodically, so that a revocation, an expiry or the
+ * removal of a CA closes it.
  */
 final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
   private static final long RECHECK_INTERVAL_MILLIS = 2000;

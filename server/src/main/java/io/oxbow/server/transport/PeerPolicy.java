@@ -7,14 +7,21 @@ import io.oxbow.engine.Role;
 import io.oxbow.runtime.Channel;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.security.NodeIdentity;
+import io.oxbow.server.security.TlsContexts;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which nodes may be at the other end of a link. Thread-safe. */
-record PeerPolicy(Topology.Node self, Supplier<Topology> topology, Supplier<Catalog> catalog) {
+record PeerPolicy(
+    Topology.Node self,
+    Supplier<Topology> topology,
+    Supplier<Catalog> catalog,
+    @Nullable Supplier<TlsContexts> tlsContexts) {
 
   /** Returns the verified identity behind {@code tls}, or null for a plaintext link. */
   static @Nullable NodeIdentity readIdentity(@Nullable SslHandler tls) {
@@ -22,8 +29,10 @@ record PeerPolicy(Topology.Node self, Supplier<Topology> topology, Supplier<Cata
       return null;
     }
     try {
-      return NodeIdentity.fromCertificate(
-          (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
+      return NodeIdentity.fromChain(
+          Arrays.stream(tls.engine().getSession().getPeerCertificates())
+              .map(X509Certificate.class::cast)
+              .toList());
     } catch (SSLPeerUnverifiedException | CertificateException e) {
       throw new LinkRefusedException(String.valueOf(e.getMessage()));
     }
@@ -65,6 +74,16 @@ record PeerPolicy(Topology.Node self, Supplier<Topology> topology, Supplier<Cata
       throw new LinkRefusedException(
           "the certificate names node %s at site %s, expected node %s at site %s"
               .formatted(identity.name(), identity.site(), name, site));
+    }
+    if (Instant.now().isAfter(identity.expiresAt())) {
+      throw new LinkRefusedException(
+          "certificate %s of node %s expired at %s"
+              .formatted(identity.credentialId(), name, identity.expiresAt()));
+    }
+    if (tlsContexts != null && !tlsContexts.get().trustsIssuerOf(identity.chain())) {
+      throw new LinkRefusedException(
+          "certificate %s of node %s is from a CA that is no longer trusted"
+              .formatted(identity.credentialId(), name));
     }
     Caller caller =
         new Caller(

@@ -72,7 +72,7 @@ public final class SocketNetwork implements Network {
 
   public SocketNetwork(Options options, NodeThreads threads, Metrics metrics) {
     this.options = options;
-    policy = new PeerPolicy(options.self(), options.topology(), options.catalog());
+    policy = new PeerPolicy(options.self(), options.topology(), options.catalog(), options.tls());
     resources =
         new LinkResources(
             threads,

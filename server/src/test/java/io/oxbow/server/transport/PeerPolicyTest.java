@@ -24,7 +24,7 @@ class PeerPolicyTest {
         RecordKey.of(Catalog.SYSTEM_PARTITION, "retired_site/depot"),
         1,
         Values.fromJava(Map.of("site", "depot", "nodes", List.of("moved", "unlisted", "hq-1"))));
-    PeerPolicy policy = new PeerPolicy(self, () -> topology, catalog::build);
+    PeerPolicy policy = new PeerPolicy(self, () -> topology, catalog::build, null);
 
     assertThat(policy.checkPeer("moved", null)).isEqualTo("depot");
     assertThat(policy.checkPeer("unlisted", null)).isEqualTo("depot");

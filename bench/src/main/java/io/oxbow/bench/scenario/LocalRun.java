@@ -46,6 +46,10 @@ public final class LocalRun {
   public interface Script {
     /** Applies load and faults, and adds its figures. It must leave every node running. */
     void runScript(LocalRun run) throws IOException;
+
+    default ClusterOptions configureCluster(ClusterOptions options) {
+      return options;
+    }
   }
 
   private LocalRun(
@@ -81,7 +85,9 @@ public final class LocalRun {
     report.putField("processor_count", Runtime.getRuntime().availableProcessors());
     ProgressLog.printMessage("starting a cluster in " + directory + " with seed " + seed);
     try (LocalCluster cluster =
-            LocalCluster.start(setup.createOptions(clusterDirectory, load.shape().siteCount()));
+            LocalCluster.start(
+                script.configureCluster(
+                    setup.createOptions(clusterDirectory, load.shape().siteCount())));
         LoadDriver driver =
             new LoadDriver(
                 Fleet.fromCluster(cluster),

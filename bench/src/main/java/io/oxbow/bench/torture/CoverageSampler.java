@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 
 /**
  * Counts rare events from the nodes' metrics and status, across restarts, on a thread of its own.
@@ -17,6 +18,8 @@ import java.util.concurrent.Executors;
 final class CoverageSampler implements AutoCloseable {
   private static final String SNAPSHOTS = "site_installed_snapshots";
   private static final String DUPLICATES = "commit_duplicates";
+  private static final String SITE_REPAIRS = "site_repairs";
+  private static final String COMMIT_REPAIRS = "commit_repairs";
   private static final double INTERVAL_SECONDS = 0.5;
 
   private record Series(Fleet.Node node, String metric) {}
@@ -50,6 +53,14 @@ final class CoverageSampler implements AutoCloseable {
         getIncreases(DUPLICATES).stream().mapToDouble(Double::doubleValue).max().orElse(0);
   }
 
+  long getRepairCount() {
+    return (long)
+        Stream.of(SITE_REPAIRS, COMMIT_REPAIRS)
+            .flatMap(metric -> getIncreases(metric).stream())
+            .mapToDouble(Double::doubleValue)
+            .sum();
+  }
+
   long getLeaderChangeCount() {
     return leaderChangeCount;
   }
@@ -71,7 +82,7 @@ final class CoverageSampler implements AutoCloseable {
     List<Fleet.Node> nodes = observer.getFleet().nodes();
     List<Map<String, Double>> metrics = ParallelTasks.mapAll(nodes, observer::fetchMetrics);
     for (int index = 0; index < nodes.size(); index++) {
-      for (String metric : List.of(SNAPSHOTS, DUPLICATES)) {
+      for (String metric : List.of(SNAPSHOTS, DUPLICATES, SITE_REPAIRS, COMMIT_REPAIRS)) {
         Double value = metrics.get(index).get(metric);
         if (value != null) {
           Series series = new Series(nodes.get(index), metric);

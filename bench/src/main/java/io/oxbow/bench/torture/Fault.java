@@ -14,7 +14,11 @@ enum Fault {
   KILL_TWO_NODES,
   KILL_ALL_NODES,
   WIPE_NODE,
-  OLD_DISK;
+  OLD_DISK,
+  DAMAGE_FILE,
+  SLOW_NODE,
+  CUT_ONE_WAY,
+  SPLIT_TWO_NODES;
 
   static final List<Fault> UPLINK_FAULTS =
       List.of(CUT_UPLINK, CUT_UPLINK, FLAP_UPLINK, SLOW_UPLINK);
@@ -27,13 +31,17 @@ enum Fault {
           KILL_TWO_NODES,
           KILL_ALL_NODES,
           WIPE_NODE,
-          OLD_DISK);
+          OLD_DISK,
+          DAMAGE_FILE,
+          SLOW_NODE,
+          CUT_ONE_WAY,
+          SPLIT_TWO_NODES);
 
   /** Names what this fault hits, given the site and its two chosen nodes. */
   String describeTarget(String site, List<String> chosenNodes) {
     return switch (this) {
       case CUT_UPLINK, FLAP_UPLINK, SLOW_UPLINK, KILL_ALL_NODES -> site;
-      case KILL_TWO_NODES -> String.join(" ", chosenNodes);
+      case KILL_TWO_NODES, SPLIT_TWO_NODES -> String.join(" ", chosenNodes);
       default -> chosenNodes.getFirst();
     };
   }

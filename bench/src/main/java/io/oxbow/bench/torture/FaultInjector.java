@@ -12,6 +12,8 @@ import io.oxbow.checker.history.HistoryEvent.SiteOutage;
 import io.oxbow.cluster.ClusterNames;
 import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.LocalCluster;
+import io.oxbow.cluster.proxy.ConditionChange;
+import io.oxbow.cluster.proxy.ConditionChange.Direction;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one fault after another to one site, or to the commit group, on the calling thread. Each
@@ -38,8 +41,11 @@ final class FaultInjector {
   private final LoadPlan load;
   private final String site;
   private final SplittableRandom random;
+  private final ProgressProbe probe;
 
-  FaultInjector(LocalRun run, LoadPlan load, String site, SplittableRandom random) {
+  FaultInjector(
+      LocalRun run, LoadPlan load, String site, SplittableRandom random, ProgressProbe probe) {
+    this.probe = probe;
     this.run = run;
     this.cluster = run.getCluster();
     this.driver = run.getDriver();
@@ -76,6 +82,11 @@ final class FaultInjector {
     List<String> pair = List.of(node, nodes.get(1).name());
     ProgressLog.printMessage(
         fault.name().toLowerCase(Locale.ROOT) + " " + fault.describeTarget(site, pair));
+    boolean stopsGroup =
+        isCommitGroup() && (fault == Fault.KILL_TWO_NODES || fault == Fault.KILL_ALL_NODES);
+    if (stopsGroup) {
+      probe.setGroupAvailable(false);
+    }
     switch (fault) {
       case CUT_UPLINK -> holdFault(List.of(site), cluster::cut, cluster::heal, 20);
       case FLAP_UPLINK -> {
@@ -101,9 +112,50 @@ final class FaultInjector {
         cluster.wipe(node);
       }
       case OLD_DISK -> rollBackDisk(nodes.getFirst());
+      case DAMAGE_FILE -> damageFile(nodes.getFirst());
+      case SLOW_NODE -> {
+        cluster.throttle(node, random.nextLong(100_000, 2_000_000));
+        driver.sleepSeconds(isCommitGroup() ? 20 : 6);
+        cluster.throttle(node, 0);
+      }
+      case CUT_ONE_WAY -> holdCut(node, random.nextBoolean() ? Direction.IN : Direction.OUT, null);
+      case SPLIT_TWO_NODES -> holdCut(node, null, List.of(pair.getLast()));
     }
     if (isNodeFault) {
       cluster.waitUntilReady(site, READY_TIMEOUT);
+    }
+    if (stopsGroup) {
+      probe.setGroupAvailable(true);
+    }
+  }
+
+  private boolean isCommitGroup() {
+    return site.equals(ClusterNames.HEADQUARTERS);
+  }
+
+  private void holdCut(String node, @Nullable Direction direction, @Nullable List<String> peers) {
+    ConditionChange cut = new ConditionChange(List.of(node), true, null, null, direction, peers);
+    holdFault(List.of(node), _ -> cluster.changeConditions(cut), cluster::heal, 6);
+  }
+
+  /** A node that finds damage exits and repairs itself at its next start, as under a supervisor. */
+  private void damageFile(ClusterNode node) {
+    try {
+      cluster.kill(node.name());
+      driver.recordEvent(new DiskLoss(site));
+      FileDamage damage = FileDamage.damageRandomFile(node.dataDirectory(), random.split());
+      ProgressLog.printMessage("damaged " + damage.file() + " at offset " + damage.offset());
+      for (int poll = 0; poll < 12; poll++) {
+        if (!cluster.getProcessIds().containsKey(node.name())) {
+          cluster.restart(node.name());
+        }
+        driver.sleepSeconds(1);
+      }
+      cluster.kill(node.name());
+      damage.undoIfPresent();
+      cluster.restart(node.name());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
   }
 
@@ -112,10 +164,7 @@ final class FaultInjector {
    */
   private List<ClusterNode> chooseNodes() {
     List<ClusterNode> nodes = new ArrayList<>(cluster.getNodes(site));
-    ClusterNode busiest =
-        site.equals(ClusterNames.HEADQUARTERS)
-            ? cluster.waitForLeader(READY_TIMEOUT)
-            : nodes.getFirst();
+    ClusterNode busiest = isCommitGroup() ? cluster.waitForLeader(READY_TIMEOUT) : nodes.getFirst();
     Collections.shuffle(nodes, random);
     if (random.nextBoolean()) {
       Collections.swap(nodes, 0, nodes.indexOf(busiest));

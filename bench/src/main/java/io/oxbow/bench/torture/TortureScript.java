@@ -5,6 +5,7 @@ import io.oxbow.bench.load.ClientKind;
 import io.oxbow.bench.load.DeviceFaults;
 import io.oxbow.bench.load.FinalAudit;
 import io.oxbow.bench.load.LoadDriver;
+import io.oxbow.bench.load.LoadException;
 import io.oxbow.bench.load.ParallelTasks;
 import io.oxbow.bench.load.SiteClient;
 import io.oxbow.bench.measure.LoadCounter;
@@ -16,6 +17,7 @@ import io.oxbow.bench.scenario.LocalRun;
 import io.oxbow.bench.workload.SiteWorkload;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.cluster.ClusterNames;
+import io.oxbow.cluster.ClusterOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,9 +30,25 @@ import java.util.function.Supplier;
 /**
  * Runs retrying and roaming scanners while devices, every site's uplink, every site's nodes and the
  * commit group fail independently. The seed fixes each injector's faults, not how they interleave.
+ *
+ * <p>The last site has no faults, and must keep getting verdicts. The two before it are peer sites.
  */
 public record TortureScript(LoadPlan load, Duration duration) implements LocalRun.Script {
   private static final double ROAMING_WRITES_PER_SECOND = 30;
+
+  public TortureScript {
+    if (load.shape().siteCount() < 3) {
+      throw new LoadException("--sites is " + load.shape().siteCount() + ", expected at least 3");
+    }
+  }
+
+  @Override
+  public ClusterOptions configureCluster(ClusterOptions options) {
+    int siteCount = load.shape().siteCount();
+    return options.addPeerGroup(
+        List.of(
+            WorkloadShape.getSiteName(siteCount - 3), WorkloadShape.getSiteName(siteCount - 2)));
+  }
 
   @Override
   public void runScript(LocalRun run) {
@@ -69,6 +87,7 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     report.putField("faults", faultCounts);
     report.putField("device_faults", deviceFaultCounts);
     report.putField("snapshots", coverage.getSnapshotCount());
+    report.putField("repairs", coverage.getRepairCount());
     report.putField("duplicates", coverage.getDuplicateCount());
     report.putField("lone_node_writes", measurements.getCount(LoadCounter.SINGLE_DISK_WRITES));
     report.putField("leader_changes", coverage.getLeaderChangeCount());
@@ -78,20 +97,36 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     SplittableRandom random = new SplittableRandom(~load.shape().seed());
     long endMicros = WallClock.getMicros() + duration.toMillis() * 1_000;
     List<String> sites = new ArrayList<>(run.getCluster().getSiteNames());
+    ProgressProbe probe = new ProgressProbe(run.getCluster(), sites.removeLast());
+    ClientFaults clients =
+        new ClientFaults(
+            run.getCluster(), List.copyOf(sites), new SplittableRandom(load.shape().seed()));
     sites.add(ClusterNames.HEADQUARTERS);
     List<Supplier<List<Fault>>> tasks = new ArrayList<>();
     for (String site : sites) {
-      FaultInjector nodeInjector = new FaultInjector(run, load, site, random.split());
+      FaultInjector nodeInjector = new FaultInjector(run, load, site, random.split(), probe);
       tasks.add(() -> nodeInjector.injectFaults(Fault.NODE_FAULTS, endMicros));
       if (!site.equals(ClusterNames.HEADQUARTERS)) {
-        FaultInjector uplinkInjector = new FaultInjector(run, load, site, random.split());
+        FaultInjector uplinkInjector = new FaultInjector(run, load, site, random.split(), probe);
         tasks.add(() -> uplinkInjector.injectFaults(Fault.UPLINK_FAULTS, endMicros));
       }
     }
+    tasks.add(
+        () -> {
+          probe.sendProbes(endMicros);
+          return List.of();
+        });
+    tasks.add(
+        () -> {
+          clients.injectFaults(endMicros);
+          return List.of();
+        });
     Map<String, Long> counts = new TreeMap<>();
     for (List<Fault> faults : ParallelTasks.mapAll(tasks, Supplier::get)) {
       faults.forEach(fault -> counts.merge(fault.name().toLowerCase(Locale.ROOT), 1L, Long::sum));
     }
+    probe.addFigures(run.getReport());
+    clients.addFigures(run.getReport());
     return counts;
   }
 }

@@ -20,7 +20,7 @@ public final class TortureCommand extends ReportCommand {
   private static final Map<String, String> SETTINGS = Map.of("log.retention_bytes", "65536");
 
   @Option(names = "--sites", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  int siteCount = 3;
+  int siteCount = 5;
 
   @Option(
       names = "--duration",

@@ -1,0 +1,86 @@
+package io.oxbow.bench.torture;
+
+import io.oxbow.bench.load.ProgressLog;
+import io.oxbow.bench.measure.WallClock;
+import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.OxbowException;
+import io.oxbow.client.ProcedureCall;
+import io.oxbow.cluster.LocalCluster;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Requires verdicts at a site that has no fault of its own, whatever happens at the other sites and
+ * to a single member of the commit group. Thread-safe.
+ */
+final class ProgressProbe {
+  /** Shorter than a slow member or a costly batch lasts, so waiting for either is a violation. */
+  private static final long MAX_VERDICT_GAP_MICROS = 10_000_000;
+
+  private final OxbowClient client;
+  private final String site;
+  private final List<String> violations = new ArrayList<>();
+  private boolean isGroupAvailable = true;
+  private long gapStartMicros = WallClock.getMicros();
+  private long maxGapMicros;
+  private long verdictCount;
+
+  ProgressProbe(LocalCluster cluster, String site) {
+    this.site = site;
+    client = new OxbowClient(cluster.createClientOptions(site, cluster.issueToken("probe", site)));
+  }
+
+  /** Sends one write after another on the calling thread. */
+  void sendProbes(long endMicros) {
+    while (WallClock.getMicros() < endMicros) {
+      if (awaitVerdict()) {
+        recordVerdict();
+      }
+      WallClock.sleepSeconds(0.1);
+    }
+    endGap();
+  }
+
+  /** The group is unavailable from the loss of several members until all are ready again. */
+  synchronized void setGroupAvailable(boolean isAvailable) {
+    endGap();
+    isGroupAvailable = isAvailable;
+  }
+
+  synchronized void addFigures(BenchmarkReport report) {
+    report.putField("probe_verdicts", verdictCount);
+    report.putField("max_verdict_gap_ms", maxGapMicros / 1000);
+    violations.forEach(report::addViolation);
+  }
+
+  private boolean awaitVerdict() {
+    try {
+      return client
+          .sendWrite(ProcedureCall.of("noop", Map.of()), Duration.ofSeconds(10))
+          .hasVerdict();
+    } catch (OxbowException _) {
+      return false;
+    }
+  }
+
+  private synchronized void recordVerdict() {
+    verdictCount++;
+    endGap();
+  }
+
+  private synchronized void endGap() {
+    long gapMicros = isGroupAvailable ? WallClock.getMicros() - gapStartMicros : 0;
+    gapStartMicros = WallClock.getMicros();
+    maxGapMicros = Math.max(maxGapMicros, gapMicros);
+    if (gapMicros > MAX_VERDICT_GAP_MICROS) {
+      violations.add(
+          "Progress: %s had no verdict in the %d ms before %s"
+              .formatted(site, gapMicros / 1000, Instant.now()));
+      ProgressLog.printMessage(violations.getLast());
+    }
+  }
+}

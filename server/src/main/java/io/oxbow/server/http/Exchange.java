@@ -140,13 +140,18 @@ final class Exchange {
     responseHeaders.set(name, value);
   }
 
-  /**
-   * Reserves a full page in the response budget, so that a page that cannot be sent is not read.
-   */
-  boolean tryReservePage() {
-    pageReservation =
-        connection.getServer().getBudgets().responseBytes.createLease(getOwnerName(), null);
-    return pageReservation.tryGrow(CommittedReads.MAX_PAGE_BYTES);
+  /** Replaces the request's reservation in the response budget, or returns false. */
+  boolean tryReserveResponse(long byteCount) {
+    if (pageReservation != null) {
+      pageReservation.release();
+    }
+    pageReservation = connection.getServer().getBudgets().responseBytes.createLease(getOwnerName(), null);
+    return pageReservation.tryGrow(Math.min(byteCount, dispatcher.getApi().settings().maxResponseBytes()));
+  }
+
+  void refuseForResponseBudget() {
+    long limit = dispatcher.getApi().settings().maxResponseBytes();
+    sendProblem(HttpBudgets.createRefusal("http.max_response_bytes", limit));
   }
 
   /** Merges the request's session tokens. */
@@ -282,8 +287,7 @@ final class Exchange {
         && !writer.isWithinBudget()
         && request.head().method().equals(HttpMethod.GET)) {
       content.release();
-      long limit = dispatcher.getApi().settings().maxResponseBytes();
-      sendProblem(HttpBudgets.createRefusal("http.max_response_bytes", limit));
+      refuseForResponseBudget();
       return;
     }
     if (contentType != null) {

@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Starts page requests in turn between principals. A site node builds a page on its main loop, so a
- * pause follows each costly one, in which writes and links are served. The response budget bounds
+ * Reads and encodes pages in turn between principals. That work runs on the main loop, so a
+ * pause follows each costly step, in which writes and links are served. The response budget bounds
  * the queue. Owned by the main loop.
  */
 final class PageScheduler {
@@ -24,8 +24,8 @@ final class PageScheduler {
     this.nanoClock = nanoClock;
   }
 
-  void schedulePage(String principal, Runnable startPage) {
-    waitingPages.add(principal, startPage);
+  void schedulePage(String principal, Runnable step) {
+    waitingPages.add(principal, step);
     if (!isActive) {
       isActive = true;
       startPages();

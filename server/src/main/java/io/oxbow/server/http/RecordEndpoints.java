@@ -14,14 +14,20 @@ import io.oxbow.service.ScanRequest;
 import io.oxbow.service.View;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that read records. */
 final class RecordEndpoints {
-  private final NodeService service;
+  /** A page up to this size is encoded at once. */
+  private static final int MAX_SMALL_PAGE_BYTES = 64 << 10;
 
-  RecordEndpoints(NodeService service) {
+  private final NodeService service;
+  private final PageScheduler pages;
+
+  RecordEndpoints(NodeService service, PageScheduler pages) {
+ this.pages = pages;
     this.service = service;
   }
 
@@ -55,7 +61,7 @@ final class RecordEndpoints {
             query.getView());
     exchange.<RecordPage>callService(
         responder -> service.scanRecords(exchange.getContext(), request, responder),
-        page -> exchange.sendJson(HttpResponseStatus.OK, json -> writeRecordPage(json, page)));
+        page -> sendPage(exchange, page.records(), json -> writeRecordPage(json, page)));
   }
 
   void listChanges(Exchange exchange) {
@@ -68,7 +74,23 @@ final class RecordEndpoints {
         responder ->
             service.listChanges(
                 exchange.getContext(), partition, after, limit, waitMillis, responder),
-        page -> exchange.sendJson(HttpResponseStatus.OK, json -> writeChangePage(json, page)));
+        page -> sendPage(exchange, page.changes(), json -> writeChangePage(json, page)));
+  }
+
+  /** A large page waits for its turn to be encoded, and counts against the budget meanwhile. */
+  private void sendPage(Exchange exchange, List<RecordResult> records, Exchange.JsonBody body) {
+    long byteCount = 0;
+    for (RecordResult record : records) {
+      byteCount += record.key().getEncoded().length + (record.value() == null ? 0 : record.value().length);
+    }
+    Runnable sendResponse = () -> exchange.sendJson(HttpResponseStatus.OK, body);
+    if (byteCount <= MAX_SMALL_PAGE_BYTES) {
+      sendResponse.run();
+    } else if (exchange.tryReserveResponse(byteCount)) {
+      pages.schedulePage(exchange.getCaller().principal(), sendResponse);
+    } else {
+      exchange.refuseForResponseBudget();
+    }
   }
 
   private static String checkPartition(Exchange exchange, @Nullable String partition) {

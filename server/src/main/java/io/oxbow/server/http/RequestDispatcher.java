@@ -9,6 +9,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.Role;
 import io.oxbow.runtime.Metrics;
+import io.oxbow.service.CommittedReads;
 import io.oxbow.service.Refusal;
 import java.util.EnumMap;
 import java.util.List;
@@ -45,7 +46,7 @@ final class RequestDispatcher {
     pages = new PageScheduler(api.threads().getMainLoop(), System::nanoTime);
     writes = new WriteEndpoints(api);
     sessions = new SessionEndpoints(api, authenticator);
-    records = new RecordEndpoints(api.service());
+    records = new RecordEndpoints(api.service(), pages);
     operators = new OperatorEndpoints(api, authenticator);
     staticFiles = new StaticFiles(api);
   }
@@ -140,7 +141,8 @@ final class RequestDispatcher {
       throw createOverloaded(
           "the principal exceeds " + api.settings().principalRequestsPerSecond() + " requests/s");
     }
-    if (isPageRequest(exchange, route) && !exchange.tryReservePage()) {
+    // A page that could not be sent is not read.
+    if (isPageRequest(exchange, route) && !exchange.tryReserveResponse(CommittedReads.MAX_PAGE_BYTES)) {
       throw createOverloaded("http.max_response_bytes", api.settings().maxResponseBytes());
     }
     FairBudget.Lease lease = budgets.requests.createLease(exchange.getCaller().principal(), null);

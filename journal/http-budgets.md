@@ -28,8 +28,8 @@ use a principal's share; a commit node instead bounds how many change pages it d
 ## What went wrong
 
 Bounding memory was not enough. With only the budget, 300 unread scans held 246 MiB, but another client waited 25 s. The budget took over 2 s to fill, so the oldest page
-had always stalled, and the main loop built all 300 in a row. With `PageScheduler`, the wait behind 1,300 was 0.4 s. The queue of change reads had the same fault (9 s), until
-principals took turns there too.
+had always stalled, and the main loop built all 300 in a row. With `PageScheduler`, the wait behind 1,300 was 0.4 s. A commit node had the same fault with change pages (9 s).
+Letting principals take turns for its reader threads did not help: the next run gave 39 s, because the time went into encoding on the main loop. Large pages are now encoded through the scheduler too.
 
 ## Slow uplinks
 

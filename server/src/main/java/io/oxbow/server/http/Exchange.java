@@ -24,7 +24,6 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.Caller;
 import io.oxbow.runtime.MalformedDataException;
-import io.oxbow.service.CommittedReads;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
@@ -145,8 +144,10 @@ final class Exchange {
     if (pageReservation != null) {
       pageReservation.release();
     }
-    pageReservation = connection.getServer().getBudgets().responseBytes.createLease(getOwnerName(), null);
-    return pageReservation.tryGrow(Math.min(byteCount, dispatcher.getApi().settings().maxResponseBytes()));
+    pageReservation =
+        connection.getServer().getBudgets().responseBytes.createLease(getOwnerName(), null);
+    return pageReservation.tryGrow(
+        Math.min(byteCount, dispatcher.getApi().settings().maxResponseBytes()));
   }
 
   void refuseForResponseBudget() {

@@ -27,7 +27,7 @@ final class RecordEndpoints {
   private final PageScheduler pages;
 
   RecordEndpoints(NodeService service, PageScheduler pages) {
- this.pages = pages;
+    this.pages = pages;
     this.service = service;
   }
 
@@ -81,7 +81,8 @@ final class RecordEndpoints {
   private void sendPage(Exchange exchange, List<RecordResult> records, Exchange.JsonBody body) {
     long byteCount = 0;
     for (RecordResult record : records) {
-      byteCount += record.key().getEncoded().length + (record.value() == null ? 0 : record.value().length);
+      byteCount +=
+          record.key().getEncoded().length + (record.value() == null ? 0 : record.value().length);
     }
     Runnable sendResponse = () -> exchange.sendJson(HttpResponseStatus.OK, body);
     if (byteCount <= MAX_SMALL_PAGE_BYTES) {

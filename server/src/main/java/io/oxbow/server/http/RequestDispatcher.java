@@ -142,7 +142,8 @@ final class RequestDispatcher {
           "the principal exceeds " + api.settings().principalRequestsPerSecond() + " requests/s");
     }
     // A page that could not be sent is not read.
-    if (isPageRequest(exchange, route) && !exchange.tryReserveResponse(CommittedReads.MAX_PAGE_BYTES)) {
+    if (isPageRequest(exchange, route)
+        && !exchange.tryReserveResponse(CommittedReads.MAX_PAGE_BYTES)) {
       throw createOverloaded("http.max_response_bytes", api.settings().maxResponseBytes());
     }
     FairBudget.Lease lease = budgets.requests.createLease(exchange.getCaller().principal(), null);

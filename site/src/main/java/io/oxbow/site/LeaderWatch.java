@@ -12,14 +12,14 @@ import io.oxbow.runtime.MalformedDataException;
  * paused leader to time out. It has a link of its own, because the feed may come from that leader.
  * Owned by the main loop.
  */
-final class LeaderWatch implements MessageLink.Handler {
+public final class LeaderWatch implements MessageLink.Handler {
   private final SiteIdentity identity;
   private final ReconnectingLink connection;
   private final ReconnectingLink feedConnection;
   private final ReconnectingLink uploadConnection;
   private String leaderName = "";
 
-  LeaderWatch(
+  public LeaderWatch(
       Environment environment,
       SiteIdentity identity,
       ReconnectingLink feedConnection,
@@ -36,7 +36,7 @@ final class LeaderWatch implements MessageLink.Handler {
             this);
   }
 
-  void setEnabled(boolean enabled) {
+  public void setEnabled(boolean enabled) {
     connection.setEnabled(enabled && identity.commitNodeNames().get().size() > 1);
   }
 

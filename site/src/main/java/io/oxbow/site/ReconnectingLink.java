@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps one link open to any of several nodes, trying them in turn with jittered backoff. Owned by
  * the main loop.
  */
-final class ReconnectingLink implements MessageLink.Handler {
+public final class ReconnectingLink implements MessageLink.Handler {
   private static final long MIN_BACKOFF_MILLIS = 20;
   private static final long MAX_BACKOFF_MILLIS = 500;
 
@@ -30,7 +30,7 @@ final class ReconnectingLink implements MessageLink.Handler {
   private long connectMillis;
 
   /** Starts disabled. {@code firstCandidateIndex} spreads sites over the candidates. */
-  ReconnectingLink(
+  public ReconnectingLink(
       Environment environment,
       Channel channel,
       Supplier<List<String>> candidateNames,
@@ -44,11 +44,11 @@ final class ReconnectingLink implements MessageLink.Handler {
   }
 
   /** Returns the link if it is open. */
-  @Nullable MessageLink getOpenLink() {
+  public @Nullable MessageLink getOpenLink() {
     return link != null && link.isOpen() ? link : null;
   }
 
-  void setEnabled(boolean enabled) {
+  public void setEnabled(boolean enabled) {
     if (this.enabled == enabled) {
       return;
     }

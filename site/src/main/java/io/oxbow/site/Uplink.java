@@ -57,7 +57,12 @@ final class Uplink {
     this.watchdog = parts.watchdog();
     diagnosis = new UplinkDiagnosis(identity.commitNodeNames());
     feed = new FeedSubscriber(environment, disk, identity, parts, diagnosis, onEvent);
-    uploader = new Uploader(environment, identity, replica, settings, onEvent);
+    uploader =
+        new Uploader(
+            environment,
+            identity,
+            new TailUploadSource(replica, settings.siteBlockBytes()),
+            onEvent);
     leaderWatch =
         new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
   }

@@ -1,27 +1,23 @@
 package io.oxbow.site;
 
-import io.oxbow.engine.VersionVector;
-import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.Credit;
 import io.oxbow.replication.wire.Envelope;
-import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.Upload;
 import io.oxbow.replication.wire.UploadOpen;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Uploads the tail to the commit leader, in tentative order and only against credits. A new link
  * resumes at the leader's committed vector, so a lost block is simply sent again. Owned by the main
  * loop.
  */
-final class Uploader implements MessageLink.Handler {
+public final class Uploader implements MessageLink.Handler {
   /** Writes that arrive within this interval share a block, which spares the leader. */
   private static final long MIN_BLOCK_INTERVAL_MILLIS = 4;
 
@@ -31,32 +27,25 @@ final class Uploader implements MessageLink.Handler {
   private static final long MAX_QUEUED_BYTES = 256 << 10;
 
   private final Environment environment;
-  private final Replica replica;
-  private final SiteSettings settings;
+  private final UploadSource source;
   private final ReconnectingLink connection;
   private final Runnable onEvent;
   private final Metrics.Counter uploadedWrites;
   private final Metrics.Counter uploadedBytes;
 
-  /** What the leader had committed when the link opened; null until its first credit. */
-  private @Nullable VersionVector leaderVector;
+  /** Whether the link has had its first credit. */
+  private boolean credited;
 
-  private VersionVector sentVector = VersionVector.EMPTY;
   private long sentBytes;
   private long limitBytes;
   private long unsentWriteCount;
   private long blockIntervalMillis = MIN_BLOCK_INTERVAL_MILLIS;
   private boolean paused;
 
-  Uploader(
-      Environment environment,
-      SiteIdentity identity,
-      Replica replica,
-      SiteSettings settings,
-      Runnable onEvent) {
+  public Uploader(
+      Environment environment, SiteIdentity identity, UploadSource source, Runnable onEvent) {
     this.environment = environment;
-    this.replica = replica;
-    this.settings = settings;
+    this.source = source;
     this.onEvent = onEvent;
     connection =
         new ReconnectingLink(
@@ -70,11 +59,11 @@ final class Uploader implements MessageLink.Handler {
     uploadedBytes = metrics.getCounter("site_uploaded_bytes", "Block bytes sent to the leader");
   }
 
-  ReconnectingLink getConnection() {
+  public ReconnectingLink getConnection() {
     return connection;
   }
 
-  void setEnabled(boolean enabled) {
+  public void setEnabled(boolean enabled) {
     connection.setEnabled(enabled);
   }
 
@@ -83,8 +72,8 @@ final class Uploader implements MessageLink.Handler {
     connection.redirect("");
   }
 
-  boolean isConnected() {
-    return leaderVector != null;
+  public boolean isConnected() {
+    return credited;
   }
 
   /** Returns how many writes the last block left behind. */
@@ -93,57 +82,40 @@ final class Uploader implements MessageLink.Handler {
   }
 
   /** Sends one block if there is credit, and comes back for the next after other work has run. */
-  void sendNextBlock() {
+  public void sendNextBlock() {
     MessageLink link = connection.getOpenLink();
-    if (paused || link == null || leaderVector == null || sentBytes >= limitBytes) {
-      return;
-    }
-    TentativeLog tail = replica.getTail();
-    sentVector = tail.mergeHeldOrigins(sentVector, leaderVector, replica.getCommittedVector());
-    if (sentVector.dominates(tail.getReceivedVector())) {
+    if (paused
+        || link == null
+        || !credited
+        || sentBytes >= limitBytes
+        || !source.hasUnsentWrites()) {
       return;
     }
     if (link.getQueuedBytes() >= MAX_QUEUED_BYTES) {
       pause(MIN_BLOCK_INTERVAL_MILLIS);
       return;
     }
-    // The commit group knows what has committed, so the base names only what may be in flight.
-    BlockBuilder builder =
-        new BlockBuilder(
-            sentVector.subtract(replica.getCommittedVector()),
-            // A block that follows a full one is probably full too, and its last entry exceeds the
-            // target.
-            unsentWriteCount > 0 ? settings.siteBlockBytes() * 3 / 2 : 0);
-    tail.fillBlock(builder, sentVector, settings.siteBlockBytes());
-    sentVector = sentVector.merge(builder.getEnd());
-    Block block = builder.build(/* allowCompression= */ true);
-    unsentWriteCount = tail.countWritesAfter(sentVector);
-    link.send(
-        Envelope.newBuilder()
-            .setUpload(Upload.newBuilder().setBlock(block).setUnsentWriteCount(unsentWriteCount)));
+    Upload upload = source.buildUpload();
+    Block block = upload.getBlock();
+    unsentWriteCount = upload.getUnsentWriteCount();
+    link.send(Envelope.newBuilder().setUpload(upload));
     sentBytes += block.getRawBytes();
     uploadedWrites.add(block.getWriteCount());
     uploadedBytes.add(block.getSerializedSize());
     pause(unsentWriteCount > 0 ? 0 : blockIntervalMillis);
   }
 
-  void sendReport() {
+  public void sendReport() {
     MessageLink link = connection.getOpenLink();
-    if (link == null || leaderVector == null) {
+    if (link == null || !credited) {
       return;
     }
-    link.send(
-        Envelope.newBuilder()
-            .setSiteReport(
-                SiteReport.newBuilder()
-                    .setCsn(replica.getCsn())
-                    .setTentativeCount(replica.getTail().getWriteCount())
-                    .setOldestAcceptTimeMillis(replica.getTail().readOldestAcceptTimeMillis())));
+    link.send(Envelope.newBuilder().setSiteReport(source.createReport()));
   }
 
   @Override
   public void onOpen(MessageLink link) {
-    long historyId = replica.getCommitLog().getPosition().getHistoryId();
+    long historyId = source.getHistoryId();
     link.send(Envelope.newBuilder().setUploadOpen(UploadOpen.newBuilder().setHistoryId(historyId)));
   }
 
@@ -158,8 +130,7 @@ final class Uploader implements MessageLink.Handler {
 
   @Override
   public void onClose(MessageLink link) {
-    leaderVector = null;
-    sentVector = VersionVector.EMPTY;
+    credited = false;
     sentBytes = 0;
     limitBytes = 0;
     unsentWriteCount = 0;
@@ -171,8 +142,9 @@ final class Uploader implements MessageLink.Handler {
     blockIntervalMillis =
         Math.clamp(
             credit.getBlockIntervalMillis(), MIN_BLOCK_INTERVAL_MILLIS, MAX_BLOCK_INTERVAL_MILLIS);
-    if (leaderVector == null) {
-      leaderVector = Vectors.fromWire(credit.getCommitted());
+    if (!credited) {
+      credited = true;
+      source.restartUpload(Vectors.fromWire(credit.getCommitted()));
       sendReport();
     }
     onEvent.run();

@@ -39,11 +39,16 @@ final class AccessTable {
   private final Treap writers;
   private final Treap readers;
 
-  AccessTable(PagedHeap heap, BumpAllocator allocator, ValueTable passValues, WriteTable writes) {
+  AccessTable(
+      PagedHeap heap,
+      BumpAllocator allocator,
+      VersionTable versions,
+      ValueTable passValues,
+      WriteTable writes) {
     this.heap = heap;
     this.allocator = allocator;
     this.passValues = passValues;
-    values = new ValueTable(heap);
+    values = new ValueTable(heap, versions);
     this.writes = writes;
     writers = new Treap(heap, 0, CHAIN_LINKS);
     readers = new Treap(heap, Treap.HEADER_BYTES, CHAIN_LINKS);
@@ -66,10 +71,10 @@ final class AccessTable {
     heap.putInt(node, KEY_NODE, access.keyNode);
     heap.putInt(node, WRITE_NODE, writeNode);
     setRead(node, access.isRead);
+    chain.insertAfter(access.keyNode, previous, node);
     if (access.isWritten) {
       setOutput(node, access.output);
     }
-    chain.insertAfter(access.keyNode, previous, node);
     return node;
   }
 
@@ -78,7 +83,16 @@ final class AccessTable {
   }
 
   void setOutput(int writer, byte @Nullable [] output) {
-    heap.putInt(writer, OUTPUT, values.replace(heap.getInt(writer, OUTPUT), output));
+    int similar = ValueTable.isLarge(output) ? findInputHandle(writer) : NONE;
+    heap.putInt(writer, OUTPUT, values.replace(heap.getInt(writer, OUTPUT), output, similar));
+  }
+
+  /** Returns the previous writer's output, or else the key's cached base value, even if stale. */
+  private int findInputHandle(int writer) {
+    int previous = writers.getPrevious(writer);
+    return previous == NULL
+        ? heap.getInt(getKeyNode(writer), KeyTable.BASE_VALUE)
+        : heap.getInt(previous, OUTPUT);
   }
 
   void freeNode(int node) {

@@ -5,8 +5,7 @@ import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import io.oxbow.replay.memory.PagedLongs;
 
 /**
  * Takes the committed writes out of the tail at the start of a {@link ScopedPass}, in tentative
@@ -25,9 +24,9 @@ final class CommitRemoval {
   private final VersionVector committedVector;
 
   /** The first covered write of each origin. */
-  private final VisitQueue coveredWrites = new VisitQueue();
+  private final VisitQueue coveredWrites;
 
-  private final Queue<Integer> keysWithObservedBase = new ArrayDeque<>();
+  private final PagedLongs keysWithObservedBase;
 
   CommitRemoval(TailTables tables, VersionVector committedVector) {
     writes = tables.writes();
@@ -35,6 +34,8 @@ final class CommitRemoval {
     keys = tables.keys();
     values = tables.passValues();
     this.committedVector = committedVector;
+    coveredWrites = new VisitQueue(tables.pages());
+    keysWithObservedBase = new PagedLongs(tables.pages());
     writes.forEachFirstOfOrigin(this::enqueueIfCovered);
   }
 
@@ -60,10 +61,11 @@ final class CommitRemoval {
 
   /** Compares one key's observed base with its new base, or returns false if none is left. */
   boolean checkNextObservedBase() {
-    Integer keyNode = keysWithObservedBase.poll();
-    if (keyNode == null) {
+    if (keysWithObservedBase.size() == 0) {
       return false;
     }
+    int keyNode = (int) keysWithObservedBase.get(0);
+    keysWithObservedBase.removeFirst(1);
     int handle = keys.swapObservedBase(keyNode, NONE);
     if (handle != NONE) {
       byte[] observed = values.load(handle);
@@ -124,7 +126,7 @@ final class CommitRemoval {
   private void setObservedBase(int keyNode, int handle) {
     int previous = keys.swapObservedBase(keyNode, handle);
     if (previous == NONE) {
-      keysWithObservedBase.add(keyNode);
+      keysWithObservedBase.addLast(keyNode);
     }
     values.free(previous);
   }

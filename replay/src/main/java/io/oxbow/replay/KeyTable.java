@@ -30,7 +30,7 @@ final class KeyTable implements OrderedIndex.Owner {
   private static final int FLAG_BITS = 8;
 
   // Offsets in a node, after the headers of its access chains.
-  private static final int BASE_VALUE = AccessTable.CHAIN_HEADER_BYTES;
+  static final int BASE_VALUE = AccessTable.CHAIN_HEADER_BYTES;
   private static final int BASE_EPOCH = BASE_VALUE + 4;
   private static final int OBSERVED_BASE = BASE_EPOCH + 4;
   private static final int FROZEN_VALUE = OBSERVED_BASE + 4;
@@ -44,7 +44,7 @@ final class KeyTable implements OrderedIndex.Owner {
   private final BumpAllocator allocator;
   private final ValueTable values;
   private final AccessTable accesses;
-  private final HashIndex hashIndex = new HashIndex();
+  private final HashIndex hashIndex;
   private final OrderedIndex orderedIndex;
 
   /** A node's base value is valid only if it was stored in this epoch, which is never 0. */
@@ -52,11 +52,12 @@ final class KeyTable implements OrderedIndex.Owner {
 
   private int firstFrozen;
 
-  KeyTable(PageCache pages, PagedHeap heap, AccessTable accesses) {
+  KeyTable(PageCache pages, PagedHeap heap, VersionTable versions, AccessTable accesses) {
     this.heap = heap;
     this.accesses = accesses;
     allocator = new BumpAllocator(heap);
-    values = new ValueTable(heap);
+    values = new ValueTable(heap, versions);
+    hashIndex = new HashIndex(pages);
     orderedIndex = new OrderedIndex(pages, this);
   }
 

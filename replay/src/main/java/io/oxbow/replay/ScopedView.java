@@ -11,12 +11,10 @@ import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
 import io.oxbow.replay.memory.OrderedIndex;
 import io.oxbow.replay.memory.PageCache;
-import io.oxbow.replay.memory.PageCacheLimits;
 import io.oxbow.replay.memory.PagedHeap;
 import io.oxbow.storage.Disk;
 import java.util.Iterator;
 import java.util.Objects;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * read differs, and a rebase does not visit the rest of the tail. {@link ScopedPass} has the
  * algorithm. Owned by one thread.
  *
- * <p>The tail lives outside the Java heap and spills to scratch files, apart from a hash index. A
- * key may have at most {@value OrderedIndex#MAX_KEY_BYTES} bytes.
+ * <p>The tail lives outside the Java heap and spills to scratch files. A key may have at most
+ * {@value OrderedIndex#MAX_KEY_BYTES} bytes.
  */
 public final class ScopedView extends AbstractView {
   private final PredictionListener listener;
@@ -45,24 +43,17 @@ public final class ScopedView extends AbstractView {
       PredictionListener listener,
       Disk disk,
       ReplaySettings settings) {
-    this(runner, base, listener, disk, settings, Runnable::run);
+    this(runner, base, listener, settings.createCache(disk, Runnable::run));
   }
 
-  /** {@code releaser} frees unused memory and deletes unused files, which takes milliseconds. */
+  /**
+   * The view reclaims and closes {@code pages}, which the caller may use for its own tables too.
+   */
   public ScopedView(
-      WriteRunner runner,
-      RecordReader base,
-      PredictionListener listener,
-      Disk disk,
-      ReplaySettings settings,
-      Executor releaser) {
+      WriteRunner runner, RecordReader base, PredictionListener listener, PageCache pages) {
     super(runner, base);
     this.listener = listener;
-    pages =
-        new PageCache(
-            disk,
-            new PageCacheLimits(settings.minCacheBytes(), settings.maxCacheBytes()),
-            releaser);
+    this.pages = pages;
     heap = new PagedHeap(pages);
     tables = TailTables.create(pages, heap);
     writes = tables.writes();

@@ -9,13 +9,20 @@ import io.oxbow.replay.memory.PagedHeap;
  *
  * @param passValues holds the values that do not outlive a pass
  */
-record TailTables(WriteTable writes, AccessTable accesses, KeyTable keys, ValueTable passValues) {
+record TailTables(
+    PageCache pages,
+    WriteTable writes,
+    AccessTable accesses,
+    KeyTable keys,
+    ValueTable passValues) {
   static TailTables create(PageCache pages, PagedHeap heap) {
     // A write and its accesses are always visited together, so they share pages.
     BumpAllocator nodeAllocator = new BumpAllocator(heap);
-    ValueTable passValues = new ValueTable(heap);
-    WriteTable writes = new WriteTable(heap, nodeAllocator);
-    AccessTable accesses = new AccessTable(heap, nodeAllocator, passValues, writes);
-    return new TailTables(writes, accesses, new KeyTable(pages, heap, accesses), passValues);
+    VersionTable versions = new VersionTable(heap);
+    ValueTable passValues = new ValueTable(heap, versions);
+    WriteTable writes = new WriteTable(pages, heap, nodeAllocator);
+    AccessTable accesses = new AccessTable(heap, nodeAllocator, versions, passValues, writes);
+    return new TailTables(
+        pages, writes, accesses, new KeyTable(pages, heap, versions, accesses), passValues);
   }
 }

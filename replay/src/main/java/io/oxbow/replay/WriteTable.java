@@ -7,6 +7,7 @@ import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
 import io.oxbow.replay.memory.Blobs;
 import io.oxbow.replay.memory.BumpAllocator;
+import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PagedHeap;
 import io.oxbow.replay.memory.Treap;
 import java.util.Arrays;
@@ -55,14 +56,15 @@ final class WriteTable {
   private final Blobs predictions;
   private final Treap originOrder;
   private final Map<Long, Integer> ownersByOriginId = new TreeMap<>();
-  private final VisitQueue queue = new VisitQueue();
+  private final VisitQueue queue;
   private int firstModified;
   private int lastModified;
 
-  WriteTable(PagedHeap heap, BumpAllocator allocator) {
+  WriteTable(PageCache pages, PagedHeap heap, BumpAllocator allocator) {
     this.heap = heap;
     this.allocator = allocator;
     ownerAllocator = new BumpAllocator(heap);
+    queue = new VisitQueue(pages);
     bodies = new Blobs(heap);
     predictions = new Blobs(heap);
     originOrder = new Treap(heap, 0, ORIGIN_LINKS);

@@ -42,7 +42,11 @@ record RandomProgram(long seed, int keyCount, int valueCount) implements WriteRu
   /** Returns a value, or null for a deletion. */
   byte[] chooseValue(SplittableRandom random) {
     int index = random.nextInt(valueCount + 1);
-    return index == 0 ? null : Values.fromJava("v".repeat(index == 5 ? 17_000 : index));
+    // Odd seeds have large values that resemble one another, and so are stored as deltas.
+    String padding = "0123456789".repeat(seed % 2 == 0 || index == 1 ? 0 : 15);
+    return index == 0
+        ? null
+        : Values.fromJava(padding + "v".repeat(index == 5 ? 17_000 : index) + padding);
   }
 
   @Override

@@ -15,6 +15,15 @@ public record SetReader(StateView state, SetRecords records) {
   /** A page of verdicts or exceptions ends once it holds this much. */
   static final int MAX_PAGE_BYTES = 4 << 20;
 
+  public CommittedOrigins readRecentOrigins() {
+    CommittedOrigins origins = CommittedOrigins.EMPTY;
+    for (Effect origin : state.scan(records.getOriginPrefix(), null, Integer.MAX_VALUE)) {
+      origins = origins.withRecord(origin);
+    }
+    return origins;
+  }
+
+  /** Returns the committed vector of every origin that the set has ever had. */
   public VersionVector readCommittedVector() {
     VersionVector vector = VersionVector.EMPTY;
     for (Effect origin : state.scan(records.getOriginPrefix(), null, Integer.MAX_VALUE)) {

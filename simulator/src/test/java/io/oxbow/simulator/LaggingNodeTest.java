@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.RecordResult;
 import io.oxbow.service.SessionStatus;
+import io.oxbow.service.View;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +107,27 @@ final class LaggingNodeTest extends SessionTestBase {
     cluster.getSimulation().runFor(10_000);
 
     assertThat(SITE_NODES).map(this::readStock).containsOnly(111L);
+  }
+
+  @Test
+  void readWaitsForAnOwnWriteThatAnotherTokenDeferred() {
+    ScriptedScanner clone = new ScriptedScanner(cluster);
+    clone.token = scanner.token;
+    isolateNodes(List.of(NODE_C));
+    scanner.decideWrite(NODE_A, createReceipt("s", 2, 1));
+    scanner.logWrite(NODE_C, createReceipt("s", 3, 10));
+
+    clone.submitWrites(NODE_C, 0, createReceipt("s", 3, 10), createReceipt("s", 4, 100));
+
+    RecordKey key = RecordKey.of(PARTITION, "stock/A");
+    assertRefused(
+        clone
+            .<RecordResult>sendRequest(
+                NODE_C,
+                (service, responder) ->
+                    service.getRecord(clone.getContext(), key, View.TENTATIVE, responder))
+            .refusal(),
+        ErrorCode.SESSION_AHEAD);
   }
 
   private void assertNeverTentativeAfterVerdict(WriteRequest write) {

@@ -178,7 +178,9 @@ final class AntiEntropySession {
             || HistoryRule.areUnrelated(replica.getPrefix().getPosition(), peer.getPosition())) {
           return;
         }
-        replica.receiveEntries(Blocks.decodeEntries(block));
+        if (!replica.receivePeerEntries(Blocks.decodeEntries(block))) {
+          return;
+        }
         heldBlocks.removeFirst();
         heldBytes -= block.getSerializedSize();
         heldMillis = 0;

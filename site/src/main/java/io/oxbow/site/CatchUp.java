@@ -99,7 +99,7 @@ final class CatchUp {
   }
 
   void updateState() {
-    peerWrites = peerWrites.subtract(replica.getCommittedVector());
+    peerWrites = replica.subtractCommitted(peerWrites);
     if (isComplete() || !replica.hasState() || !replica.isRecovered()) {
       return;
     }

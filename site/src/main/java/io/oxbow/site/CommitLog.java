@@ -1,6 +1,7 @@
 package io.oxbow.site;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replication.wire.Frame;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.ByteReader;
@@ -32,7 +33,7 @@ final class CommitLog {
   private final RetentionClock clock;
   private final GroupCommit groupCommit;
   private final Runnable onDurable;
-  private final LongTable frames = new LongTable(3);
+  private final LongTable frames;
   private final RecentRecords<Frame> recentFrames = new RecentRecords<>();
   private Position position;
   private long startCsn;
@@ -41,12 +42,14 @@ final class CommitLog {
   /** Indexes the frames of {@code log} that lead up to, or continue, {@code storePosition}. */
   CommitLog(
       SegmentLog log,
+      PageCache pages,
       Position storePosition,
       Clock clock,
       Executor syncLoop,
       EventLoop mainLoop,
       Runnable onDurable) {
     this.log = log;
+    frames = new LongTable(pages, 3);
 
     this.onDurable = onDurable;
     this.groupCommit = new GroupCommit(log, syncLoop, mainLoop, this::handleDurable);
@@ -158,9 +161,7 @@ final class CommitLog {
   }
 
   private void indexFrame(long toCsn, long logPosition, long receiveTimeMillis) {
-    int row = frames.insertRow(toCsn);
-    frames.set(row, POSITION, logPosition);
-    frames.set(row, RECEIVE_TIME, receiveTimeMillis);
+    frames.appendRow(toCsn, logPosition, receiveTimeMillis);
   }
 
   private void handleDurable(long durablePosition) {

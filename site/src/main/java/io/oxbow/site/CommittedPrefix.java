@@ -8,6 +8,7 @@ import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.SessionMarks;
 import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.CommittedOrigins;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
@@ -30,7 +31,7 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
   private final PartitionSet partitions;
   private final SetRecords setRecords;
   private final Catalog catalog;
-  private final VersionVector vector;
+  private final CommittedOrigins origins;
   private final RejectionIndex rejections;
   private final Map<SessionKey, Long> verdictSequences = new HashMap<>();
 
@@ -42,14 +43,14 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
       PartitionSet partitions,
       SetRecords setRecords,
       Catalog catalog,
-      VersionVector vector,
+      CommittedOrigins origins,
       RejectionIndex rejections,
       Map<SessionKey, VerdictRun> recentRuns) {
     this.state = state;
     this.partitions = partitions;
     this.setRecords = setRecords;
     this.catalog = catalog;
-    this.vector = vector;
+    this.origins = origins;
     this.rejections = rejections;
     this.recentRuns = recentRuns;
   }
@@ -70,7 +71,7 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
         new PartitionSet(partitions),
         setRecords,
         CommittedReads.loadCatalog(state),
-        new SetReader(state, setRecords).readCommittedVector(),
+        new SetReader(state, setRecords).readRecentOrigins(),
         new RejectionIndex(),
         Map.of());
   }
@@ -78,7 +79,7 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
   /** Returns the prefix of {@code nextState}, which is this one's state after {@code effects}. */
   CommittedPrefix advance(
       StateView nextState, List<Effect> effects, Map<SessionKey, VerdictRun> newRuns) {
-    VersionVector nextVector = vector;
+    CommittedOrigins nextOrigins = origins;
     Catalog.Builder catalogBuilder = null;
     for (Effect effect : effects) {
       RecordKey key = effect.key();
@@ -87,8 +88,7 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
         catalogBuilder = catalogBuilder == null ? catalog.toBuilder() : catalogBuilder;
         catalogBuilder.applyRecord(key, effect.version(), value);
       } else if (value != null && key.startsWith(setRecords.getOriginPrefix())) {
-        nextVector =
-            nextVector.advance(SetRecords.getKeyNumber(key), SetRecords.decodeTimestamp(value));
+        nextOrigins = nextOrigins.withRecord(effect);
       }
     }
     return new CommittedPrefix(
@@ -96,7 +96,7 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
         partitions,
         setRecords,
         catalogBuilder == null ? catalog : catalogBuilder.build(),
-        nextVector,
+        nextOrigins,
         rejections,
         newRuns);
   }
@@ -117,8 +117,27 @@ final class CommittedPrefix implements RecordReader, AutoCloseable {
     return state.getPosition();
   }
 
+  /** Returns the committed vector of the recent origins. */
   VersionVector getVector() {
+    return origins.vector();
+  }
+
+  /** Returns the committed vector of the recent origins and of those in {@code named}. */
+  VersionVector readVector(VersionVector named) {
+    VersionVector vector = origins.vector();
+    for (int index = 0; origins.isPruned() && index < named.size(); index++) {
+      vector =
+          vector.advance(named.getOriginIdAt(index), readTimestamp(named.getOriginIdAt(index)));
+    }
     return vector;
+  }
+
+  /** Returns the last committed timestamp of any origin, or 0. */
+  long readTimestamp(long originId) {
+    long timestamp = origins.vector().getTimestamp(originId);
+    byte[] stored =
+        timestamp == 0 && origins.isPruned() ? read(setRecords.createOriginKey(originId)) : null;
+    return stored == null ? timestamp : SetRecords.decodeTimestamp(stored);
   }
 
   SetRecords getSetRecords() {

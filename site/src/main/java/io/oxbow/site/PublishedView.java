@@ -14,10 +14,13 @@ import java.util.List;
  * @param state the committed prefix, which writes read through {@code base}
  * @param entries the published part of the tail, in tentative order. {@code view} has no prediction
  *     for those of its writes that are duplicates.
+ * @param isChangingCatalog whether a running rebase brings another catalog, which new writes use
+ *     already
  */
 public record PublishedView(
     StateView state,
     RecordReader base,
     List<Entry> entries,
     WriteRunner runner,
-    TentativeView view) {}
+    TentativeView view,
+    boolean isChangingCatalog) {}

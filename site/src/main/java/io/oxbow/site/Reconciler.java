@@ -1,6 +1,7 @@
 package io.oxbow.site;
 
 import io.oxbow.replay.ScopedView;
+import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replication.digest.DigestAuditor;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
@@ -32,6 +33,9 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
   private final RequestWaiters waiters;
   private final SiteSettings settings;
   private final SiteStorage storage;
+  private final PageCache pages;
+  private final Clock clock;
+  private final PauseDetector pauses;
   private final FrameApplier applier;
   private final Replica replica;
   private final Membership membership;
@@ -64,13 +68,16 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     this.settings = settings;
     this.waiters = waiters;
     mainLoop = environment.getMainLoop();
-    Clock clock = environment.getClock();
+    clock = environment.getClock();
+    pauses = new PauseDetector(clock.getMonotonicMillis());
     storeLoop = environment.createLoop("store");
     DirectoryOwnership.claimDirectory(disk, identity);
     storage = SiteRepair.openStorage(disk, settings, environment.getMetrics());
+    pages = settings.replay().createCache(disk, storeLoop);
     CommitLog commitLog =
         new CommitLog(
             storage.getCommitSegments(),
+            pages,
             storage.getStore().getPosition(),
             clock,
             environment.createUrgentLoop("commit-log"),
@@ -86,15 +93,17 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             settings.siteRebaseBytes(),
             this::requestRound);
     CommittedPrefix prefix = applier.getLatestPrefix();
+
     TentativeLog tail =
         new TentativeLog(
             storage.getTailSegments(),
-            prefix.getVector().merge(storage.getDiscardedVector()),
+            pages,
+            prefix.getSetReader().readCommittedVector().merge(storage.getDiscardedVector()),
             clock,
             environment.createUrgentLoop("tentative-log"),
             mainLoop,
             this::requestRound);
-    SessionTable sessions = new SessionTable(prefix, settings.siteIdleSessions());
+    SessionTable sessions = new SessionTable(prefix, pages, settings.siteIdleSessions());
     TentativeRunner runner = new TentativeRunner(prefix.getCatalog());
     Replica.Parts parts =
         new Replica.Parts(
@@ -103,7 +112,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
             applier,
             sessions,
             runner,
-            new ScopedView(runner, prefix, watchers, disk, settings.replay(), storeLoop));
+            new ScopedView(runner, prefix, watchers, pages));
     // A fresh origin at every start means that an old or empty disk never reuses a stamp.
     replica =
         new Replica(
@@ -168,6 +177,10 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     return queries;
   }
 
+  long getScratchBytes() {
+    return pages.getScratchBytes();
+  }
+
   long getFreeBytes() {
     return storage.getFreeBytes();
   }
@@ -189,6 +202,9 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     }
     if (!catchUp.isComplete()) {
       return catchUp.describeWait();
+    }
+    if (pauses.isStalled()) {
+      return "the process pauses repeatedly for over " + PauseDetector.PAUSE_MILLIS + " ms";
     }
     // With only its store stalled the node can still acknowledge writes, which it does unless a
     // peer can do better.
@@ -251,6 +267,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     details.put("log_start_csn", replica.getCommitLog().getStartCsn());
     details.put("log_bytes", replica.getCommitLog().getSizeBytes());
     details.put("tentative_bytes", replica.getTail().getSizeBytes());
+    details.put("scratch_bytes", getScratchBytes());
     details.put("oldest_accept_time_millis", replica.getTail().readOldestAcceptTimeMillis());
     details.put("logs_to_salvage", salvage.getPendingLogCount());
     handoff.describe(details);
@@ -327,6 +344,7 @@ final class Reconciler implements SnapshotHandoff.Listener, ViewScheduler.Owner,
     long tickMillis = Math.ceilDiv(settings.siteFailureTimeoutMillis(), TICKS_PER_FAILURE_TIMEOUT);
     catchUp.handleTick(tickMillis);
     watchdog.handleTick(tickMillis);
+    pauses.handleTick(clock.getMonotonicMillis(), tickMillis);
     scheduler.handleTick(tickMillis);
     urgentMillis = waiters.size() > 0 ? URGENT_MILLIS : Math.max(0, urgentMillis - tickMillis);
     peerLinks.handleTick(tickMillis);

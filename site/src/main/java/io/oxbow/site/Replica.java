@@ -1,10 +1,12 @@
 package io.oxbow.site;
 
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
+import io.oxbow.replay.Prediction;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.WriteRunner;
@@ -130,6 +132,21 @@ final class Replica implements AutoCloseable {
     return sessions.getSession(key);
   }
 
+  /** Returns the CSN for which some write of {@code session} waits, or 0. */
+  long readAwaitedCsn(SessionKey session) {
+    return getCsn() < runner.getHighestAwaitedCsn()
+        ? VirtualRecords.readAwaitedCsn(view, session)
+        : 0;
+  }
+
+  /** Returns the same if the view defers the write with {@code sequence}, and otherwise 0. */
+  long readAwaitedCsn(SessionKey session, long sequence) {
+    long csn = readAwaitedCsn(session);
+    Stamp stamp = csn == 0 ? null : getSession(session).findStamp(sequence);
+    Prediction prediction = stamp == null ? null : view.getPrediction(stamp);
+    return prediction != null && prediction.outcome() == Outcome.DEFERRED ? csn : 0;
+  }
+
   /** Returns whether a first snapshot has been published. */
   boolean hasState() {
     return prefix.getPosition().getHistoryId() != 0;
@@ -144,8 +161,14 @@ final class Replica implements AutoCloseable {
     return prefix.getCsn();
   }
 
+  /** Returns the committed vector of the recent origins. */
   VersionVector getCommittedVector() {
     return prefix.getVector();
+  }
+
+  /** Returns the uncommitted elements of {@code vector}, however old their origins are. */
+  VersionVector subtractCommitted(VersionVector vector) {
+    return vector.subtract(prefix.readVector(vector));
   }
 
   VersionVector getPublishedVector() {
@@ -161,29 +184,59 @@ final class Replica implements AutoCloseable {
       }
       cursor = cursor.advance(entry.originId(), entry.timestamp());
     }
-    return new PublishedView(prefix.getState(), prefix, entries, runner, view);
+    FrameApplier.Batch batch = pass == null ? null : pass.batch();
+    boolean isChangingCatalog =
+        batch != null && !batch.prefix().getCatalog().equals(prefix.getCatalog());
+    return new PublishedView(
+        prefix.getState(),
+        prefix,
+        entries,
+        new TentativeRunner(prefix.getCatalog()),
+        view,
+        isChangingCatalog);
   }
 
   /** Returns whether the published view includes every write that {@code vector} covers. */
   boolean isPublished(VersionVector vector) {
-    return publishedVector.dominates(vector.subtract(getCommittedVector()));
+    return publishedVector.dominates(subtractCommitted(vector));
   }
 
   /** Returns whether this replica holds the causal past of entries that build on {@code base}. */
   boolean canReceiveEntries(VersionVector base) {
-    return hasState() && tail.getReceivedVector().dominates(base.subtract(getCommittedVector()));
+    return hasState() && tail.getReceivedVector().dominates(subtractCommitted(base));
   }
 
   /** Logs the entries that are new. {@link #step} brings them into the view. */
   void receiveEntries(List<Entry> entries) {
+    var _ = logEntries(entries, /* mayStop= */ false);
+  }
+
+  /**
+   * Does the same, but stops and returns false at a write that may follow a deferred one, if the
+   * peer has the commits that the deferred one waits for. The view would otherwise show a gap.
+   */
+  boolean receivePeerEntries(List<Entry> entries) {
+    return logEntries(entries, /* mayStop= */ true);
+  }
+
+  private boolean logEntries(List<Entry> entries, boolean mayStop) {
     for (Entry entry : entries) {
-      if (!tail.getReceivedVector().covers(entry.originId(), entry.timestamp())
-          && !getCommittedVector().covers(entry.originId(), entry.timestamp())) {
-        // Throws for a malformed write, which must not reach the log.
-        var _ = entry.decodeWrites();
-        tail.appendEntry(entry);
+      if (tail.getReceivedVector().covers(entry.originId(), entry.timestamp())
+          || entry.timestamp() <= prefix.readTimestamp(entry.originId())) {
+        continue;
       }
+      // Throws for a malformed write, which must not reach the log.
+      for (Write write : entry.decodeWrites()) {
+        if (write.getAwaitedCsn() > getCsn()) {
+          runner.watchCsn(write.getAwaitedCsn());
+        }
+        if (mayStop && write.getAcceptedCsn() >= runner.getLowestAwaitedCsn()) {
+          return false;
+        }
+      }
+      tail.appendEntry(entry);
     }
+    return true;
   }
 
   long getTotalCostSteps() {
@@ -227,7 +280,7 @@ final class Replica implements AutoCloseable {
    * @return whether there may be more to do
    */
   boolean step(int stepBudget, LongPredicate mayPublishCsn) {
-    sessions.evictIdleSessions();
+    sessions.evictSessions();
     if (pass == null
         && insertionsDeferred
         && !publishedVector.dominates(tail.getReceivedVector())) {
@@ -249,13 +302,14 @@ final class Replica implements AutoCloseable {
       beginRebase(null);
     }
     if (pass != null) {
-      if (view.stepRebase(stepBudget)) {
+      // The scans complete the rebase's removals, which the view reads only from its first step on.
+      if (sessions.stepScans(stepBudget) && view.stepRebase(stepBudget)) {
         publishRebase(pass);
       }
       return true;
     }
     cleaning = cleaning && !view.stepCleanup(stepBudget);
-    return appended || cleaning;
+    return !sessions.stepScans(stepBudget) || appended || cleaning;
   }
 
   void handleTick(long elapsedMillis) {
@@ -311,17 +365,16 @@ final class Replica implements AutoCloseable {
         && (publishedVector.dominates(tail.getReceivedVector()) || !checkInsertionDue())) {
       return;
     }
+    VersionVector committed = target.readVector(tail.getReceivedVector());
     List<Stamp> removals = new ArrayList<>();
     if (batch != null) {
-      removals.addAll(sessions.beginRebase(target, batch.verdictSequences()));
+      sessions.beginRebase(target, batch.verdictSequences(), removals);
       runner.beginRebase(target, batch.changes());
     }
     List<Rebase.Insertion> insertions = new ArrayList<>();
     boolean defersInsertions = batch != null && tail.getWriteCount() > maxInsertionCount;
     VersionVector insertedVector =
-        defersInsertions
-            ? VersionVector.EMPTY
-            : collectInsertions(target.getVector(), insertions, removals);
+        defersInsertions ? VersionVector.EMPTY : collectInsertions(committed, insertions, removals);
     if (batch != null || !insertedVector.isEmpty()) {
       insertionsDeferred = defersInsertions;
       pass = new Pass(batch, insertedVector);
@@ -331,7 +384,7 @@ final class Replica implements AutoCloseable {
               batch == null ? List.of() : batch.changes(),
               // Another lineage may hold other partitions, which decides what is deferred.
               /* isFullReplay= */ !isSameLineage(prefix.getPosition(), target.getPosition()),
-              target.getVector(),
+              committed,
               removals,
               insertions,
               batch == null && insertions.size() >= maxInsertionCount
@@ -391,7 +444,7 @@ final class Replica implements AutoCloseable {
         if (otherCopy != null) {
           removals.add(otherCopy);
         }
-        sessions.markInserting(session);
+        session.markInserting();
         session.putStamp(write.getSequence(), stamp);
         insertions.add(new Rebase.Insertion(stamp, write));
       }
@@ -409,13 +462,13 @@ final class Replica implements AutoCloseable {
     if (batch != null) {
       prefix.close();
       prefix = batch.prefix();
-      tail.removeCommitted(prefix.getVector());
+      tail.removeCommitted(prefix.readVector(tail.getReceivedVector()));
       recoveredVector = recoveredVector.subtract(prefix.getVector());
       lastCommittedTimestamp =
           Math.max(lastCommittedTimestamp, prefix.getVector().getMaxTimestamp());
     }
-    publishedVector = publishedVector.merge(finished.insertedVector()).subtract(prefix.getVector());
-    sessions.finishRebase(prefix);
+    publishedVector = subtractCommitted(publishedVector.merge(finished.insertedVector()));
+    sessions.finishRebase();
     runner.finishRebase();
     if (batch != null) {
       listener.onCommitsPublished(

@@ -1,8 +1,11 @@
 package io.oxbow.site;
 
+import static io.oxbow.replay.memory.PagedHeap.NULL;
+
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,30 +15,69 @@ import org.jspecify.annotations.Nullable;
  * that comes first, which is the only one in the view. Owned by the main loop.
  */
 final class Session {
-  private static final int SEQUENCE = 0;
-  private static final int TIMESTAMP_AND_INDEX = 1;
-  private static final int ORIGIN_ID = 2;
+  /** The size of the state that an evicted session keeps in its {@link PendingWrites} node. */
+  static final int STATE_LONGS = 3;
+
+  private static final int VERDICT_SEQUENCE = 0;
+  private static final int NEXT_VERDICT_SEQUENCE = 1;
+  private static final int EPOCH_AND_INSERTING = 2;
 
   private final SessionKey key;
-  private final LongTable pending = new LongTable(3);
+  private final PendingWrites pending;
+
+  /** NULL while the session has no tentative write. */
+  private int node;
+
   private long verdictSequence;
 
   /** What {@link #verdictSequence} becomes when the running rebase is published. */
   private long nextVerdictSequence;
 
+  /** The {@link SessionTable}'s epoch for which the fields are current. */
+  private long epoch;
+
   private boolean inserting;
 
-  Session(SessionKey key, long verdictSequence) {
+  /** The last sequence that was in the tail since this object was created. */
+  private long lastLoggedSequence;
+
+  Session(SessionKey key, PendingWrites pending, long verdictSequence) {
     this.key = key;
+    this.pending = pending;
     this.verdictSequence = verdictSequence;
     this.nextVerdictSequence = verdictSequence;
+  }
+
+  /** Returns the session that {@link #saveState} left in {@code node}. */
+  static Session load(SessionKey key, PendingWrites pending, int node) {
+    Session session = new Session(key, pending, pending.loadState(node, VERDICT_SEQUENCE));
+    session.node = node;
+    session.nextVerdictSequence = pending.loadState(node, NEXT_VERDICT_SEQUENCE);
+    session.epoch = pending.loadState(node, EPOCH_AND_INSERTING) >>> 1;
+    session.inserting = (pending.loadState(node, EPOCH_AND_INSERTING) & 1) != 0;
+    return session;
+  }
+
+  /** Prepares for eviction. Without tentative writes, the committed prefix has the whole state. */
+  void saveState() {
+    if (node != NULL) {
+      pending.saveState(node, VERDICT_SEQUENCE, verdictSequence);
+      pending.saveState(node, NEXT_VERDICT_SEQUENCE, nextVerdictSequence);
+      pending.saveState(node, EPOCH_AND_INSERTING, (epoch << 1) | (inserting ? 1 : 0));
+    }
   }
 
   SessionKey getKey() {
     return key;
   }
 
-  /** Returns the sequence through which every write has committed, in the published view. */
+  long getEpoch() {
+    return epoch;
+  }
+
+  /**
+   * Returns the sequence through which every write is decided or skipped, in the published view.
+   */
   long getVerdictSequence() {
     return verdictSequence;
   }
@@ -44,20 +86,39 @@ final class Session {
     return nextVerdictSequence;
   }
 
+  long getLastLoggedSequence() {
+    return lastLoggedSequence;
+  }
+
   long getLastSequence() {
-    return pending.isEmpty() ? verdictSequence : getPendingSequence(pending.size() - 1);
+    return node == NULL
+        ? verdictSequence
+        : pending.getSequence(pending.findFloorRow(node, Long.MAX_VALUE));
   }
 
   int getPendingCount() {
-    return pending.size();
+    return pending.getRowCount(node);
+  }
+
+  /** Returns the sequences of the first {@code limit} tentative writes. */
+  List<Long> listPendingSequences(int limit) {
+    List<Long> sequences = new ArrayList<>();
+    for (int row = pending.getFirstRow(node);
+        row != NULL && sequences.size() < limit;
+        row = pending.getNextRow(row)) {
+      sequences.add(pending.getSequence(row));
+    }
+    return sequences;
   }
 
   int countPendingThrough(long sequence) {
-    return pending.findRowAfter(sequence);
-  }
-
-  long getPendingSequence(int index) {
-    return pending.get(index, SEQUENCE);
+    int count = 0;
+    for (int row = pending.getFirstRow(node);
+        isRowThrough(row, sequence);
+        row = pending.getNextRow(row)) {
+      count++;
+    }
+    return count;
   }
 
   /** Returns whether the running rebase inserts writes that the published view lacks. */
@@ -67,20 +128,17 @@ final class Session {
 
   /** Returns whether the published view says all that this node knows about {@code sequence}. */
   boolean isSettled(long sequence) {
-    return !inserting
-        && (sequence <= verdictSequence
-            || sequence > nextVerdictSequence
-            || pending.findRow(sequence) >= 0);
+    return !inserting && (sequence > nextVerdictSequence || holdsWrite(sequence));
   }
 
   /** Returns whether the published view includes the writes through {@code sequence}. */
   boolean isPublished(long sequence) {
-    return sequence <= verdictSequence || (!inserting && pending.findRow(sequence) >= 0);
+    return sequence <= verdictSequence || (!inserting && findRow(sequence) != NULL);
   }
 
   /** Returns whether {@code sequence} has committed or is in the tail. */
   boolean holdsWrite(long sequence) {
-    return sequence <= verdictSequence || pending.findRow(sequence) >= 0;
+    return sequence <= verdictSequence || findRow(sequence) != NULL;
   }
 
   void markInserting() {
@@ -88,46 +146,54 @@ final class Session {
   }
 
   @Nullable Stamp findStamp(long sequence) {
-    int row = pending.findRow(sequence);
-    return row < 0 ? null : getStamp(row);
+    int row = findRow(sequence);
+    return row == NULL ? null : pending.getStamp(row);
   }
 
   void putStamp(long sequence, Stamp stamp) {
-    int row = pending.findRow(sequence);
-    if (row < 0) {
-      row = pending.insertRow(sequence);
+    if (node == NULL) {
+      node = pending.addNode(key);
     }
-    pending.set(
-        row, TIMESTAMP_AND_INDEX, stamp.timestamp() * Stamp.MAX_ENTRY_WRITES + stamp.index());
-    pending.set(row, ORIGIN_ID, stamp.originId());
+    pending.putRow(node, sequence, stamp);
+    lastLoggedSequence = sequence;
   }
 
   /**
-   * Notes the verdicts of the rebase that begins. A write whose verdict came from another copy is
-   * not covered by {@code committed}, so its stamp is added to {@code supersededStamps}.
+   * Notes the verdicts of the running rebase. A write whose verdict came from another copy is not
+   * covered by {@code committed}, so its stamp is added to {@code supersededStamps}.
    */
   void expectVerdicts(long sequence, VersionVector committed, List<Stamp> supersededStamps) {
     nextVerdictSequence = sequence;
-    int rowCount = pending.findRowAfter(sequence);
-    for (int row = 0; row < rowCount; row++) {
-      long timestamp = pending.get(row, TIMESTAMP_AND_INDEX) / Stamp.MAX_ENTRY_WRITES;
-      if (!committed.covers(pending.get(row, ORIGIN_ID), timestamp)) {
-        supersededStamps.add(getStamp(row));
+    for (int row = pending.getFirstRow(node);
+        isRowThrough(row, sequence);
+        row = pending.getNextRow(row)) {
+      Stamp stamp = pending.getStamp(row);
+      if (!committed.covers(stamp)) {
+        supersededStamps.add(stamp);
       }
     }
   }
 
-  void finishRebase() {
-    verdictSequence = nextVerdictSequence;
+  /** Enters a later epoch, by which any rebase of the session's last epoch has been published. */
+  void enterEpoch(long newEpoch) {
+    epoch = newEpoch;
     inserting = false;
-    pending.removeFirstRows(pending.findRowAfter(verdictSequence));
+    if (verdictSequence != nextVerdictSequence) {
+      verdictSequence = nextVerdictSequence;
+      pending.removeRowsThrough(node, verdictSequence);
+      if (node != NULL && getPendingCount() == 0) {
+        pending.freeNode(node, key);
+        node = NULL;
+      }
+    }
   }
 
-  private Stamp getStamp(int row) {
-    long packed = pending.get(row, TIMESTAMP_AND_INDEX);
-    return new Stamp(
-        packed / Stamp.MAX_ENTRY_WRITES,
-        pending.get(row, ORIGIN_ID),
-        (int) (packed % Stamp.MAX_ENTRY_WRITES));
+  private boolean isRowThrough(int row, long sequence) {
+    return row != NULL && pending.getSequence(row) <= sequence;
+  }
+
+  private int findRow(long sequence) {
+    int row = pending.findFloorRow(node, sequence);
+    return row != NULL && pending.getSequence(row) == sequence ? row : NULL;
   }
 }

@@ -18,19 +18,17 @@ final class SessionGuarantees {
 
   /** Returns whether the tentative view, or else the committed one, covers {@code token}. */
   boolean isCovered(SessionToken token, boolean tentative) {
-    VersionVector committed = replica.getCommittedVector();
+
     if (replica.getCsn() < token.csn()
-        || !committed.dominates(token.commitVector())
+        || !replica.subtractCommitted(token.commitVector()).isEmpty()
         || !(tentative
             ? replica.isPublished(token.readVector())
-            : committed.dominates(token.readVector()))) {
+            : replica.subtractCommitted(token.readVector()).isEmpty())) {
       return false;
     }
     for (Mark mark : token.marks()) {
       // A deferred write may be one whose reply was lost, and the view may hold its successors.
-      if (tentative
-          && mark.writtenSequence() > 0
-          && VirtualRecords.hasDeferredWrite(replica.getView(), mark.session())) {
+      if (tentative && mark.writtenSequence() > 0 && hasDeferredWrite(mark)) {
         return false;
       }
       if (!mark.isCommitted()) {
@@ -47,8 +45,8 @@ final class SessionGuarantees {
 
   /** Returns the token after a read of the published view, without what has committed since. */
   SessionToken issueReadToken(SessionToken token, boolean tentative) {
-    VersionVector committed = replica.getCommittedVector();
-    VersionVector readVector = token.readVector().subtract(committed);
+
+    VersionVector readVector = replica.subtractCommitted(token.readVector());
     List<Mark> marks = new ArrayList<>(token.marks().size());
     for (Mark mark : token.marks()) {
       marks.add(
@@ -64,7 +62,7 @@ final class SessionGuarantees {
     return new SessionToken(
         Math.max(token.csn(), replica.getCsn()),
         tentative ? readVector.merge(replica.getPublishedVector()) : readVector,
-        token.commitVector().subtract(committed),
+        replica.subtractCommitted(token.commitVector()),
         marks);
   }
 
@@ -107,6 +105,14 @@ final class SessionGuarantees {
         token.marks());
   }
 
+  /**
+   * The view's copy of a write may wait for a CSN beyond this token's, if another token sent it.
+   */
+  private boolean hasDeferredWrite(Mark mark) {
+    return VirtualRecords.hasDeferredWrite(replica.getView(), mark.session())
+        || replica.readAwaitedCsn(mark.session(), mark.writtenSequence()) != 0;
+  }
+
   private boolean isHeld(Mark mark) {
     Session session = replica.getSession(mark.session());
     return mark.isCommitted()
@@ -116,7 +122,7 @@ final class SessionGuarantees {
   /** Covers the writes of {@code mark} by the view's vector, which keeps the token small. */
   private SessionToken replaceByVector(SessionToken token, Mark mark) {
     VersionVector published = replica.getPublishedVector();
-    boolean deferred = VirtualRecords.hasDeferredWrite(replica.getView(), mark.session());
+    boolean deferred = hasDeferredWrite(mark);
     List<Mark> marks = new ArrayList<>(token.marks());
     marks.removeIf(
         other ->

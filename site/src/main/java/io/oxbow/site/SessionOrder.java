@@ -6,6 +6,7 @@ import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -67,25 +68,51 @@ final class SessionOrder {
    * client that has dropped its read guarantees gets predictions again.
    */
   long getAwaitedCsn(Session session, WriteRequest request) {
-    if (!isBehindToken()) {
+    if (request.sequence() <= session.getLastSequence()) {
+      // No view ever runs a write that its session has overtaken.
       return 0;
     }
-    return holdsPredecessor(session, request)
-        ? getInheritedCsn(session, request)
-        : context.token().csn();
+    if (!holdsPredecessor(session, request)) {
+      return context.token().csn();
+    }
+    long inheritedCsn = getInheritedCsn(session, request);
+    // A peer has what committed through this replica set before the write, but maybe nothing else.
+    return inheritedCsn == 0 && isPredecessorFromAnotherSet(session, request)
+        ? replica.getCsn()
+        : inheritedCsn;
   }
 
-  /** Returns the CSN for which a predecessor in the tail waits, or 0. */
-  long getInheritedCsn(Session session, WriteRequest request) {
-    return VirtualRecords.readAwaitedCsn(
-        replica.getView(), getPredecessorSession(session, request));
+  /** Returns the CSN for which any predecessor in the tail waits, or 0. */
+  long getPredecessorsAwaitedCsn(Session session, WriteRequest request) {
+    return replica.readAwaitedCsn(getPredecessorSession(session, request));
   }
 
   /** Returns whether the view lacks the effects of a predecessor that is in the tail. */
   boolean hasDeferredPredecessor(Session session, WriteRequest request) {
-    return getInheritedCsn(session, request) != 0
+    return getPredecessorsAwaitedCsn(session, request) != 0
         || VirtualRecords.hasDeferredWrite(
             replica.getView(), getPredecessorSession(session, request));
+  }
+
+  private long getInheritedCsn(Session session, WriteRequest request) {
+    WriteId predecessor = request.getPredecessor();
+    SessionKey key = getPredecessorSession(session, request);
+    long csn = predecessor == null ? 0 : replica.readAwaitedCsn(key, predecessor.sequence());
+    SessionToken.Mark mark = csn == 0 ? null : context.token().findMark(key);
+    boolean hasDroppedGuarantees = mark != null && mark.writtenSequence() == 0 && !isBehindToken();
+    return hasDroppedGuarantees ? 0 : csn;
+  }
+
+  private boolean isPredecessorFromAnotherSet(Session session, WriteRequest request) {
+    WriteId predecessor = request.getPredecessor();
+    if (predecessor == null) {
+      return false;
+    }
+    Session owner = request.link() == null ? session : getSession(predecessor.session());
+    return predecessor.sequence() <= owner.getVerdictSequence()
+        && predecessor.sequence() != owner.getLastLoggedSequence()
+        && replica.getPrefix().getSetReader().readLastSequence(owner.getKey())
+            < predecessor.sequence();
   }
 
   private static SessionKey getPredecessorSession(Session session, WriteRequest request) {

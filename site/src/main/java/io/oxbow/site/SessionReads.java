@@ -298,9 +298,9 @@ final class SessionReads {
     List<WriteStatus> pending = new ArrayList<>();
     int firstIndex = session.countPendingThrough(verdictSequence);
     int pendingCount = session.getPendingCount() - firstIndex;
-    for (int index = 0; index < Math.min(pendingCount, SessionStatus.MAX_PENDING); index++) {
-      WriteStatus status =
-          support.lookup().findPrediction(session, session.getPendingSequence(firstIndex + index));
+    List<Long> sequences = session.listPendingSequences(firstIndex + SessionStatus.MAX_PENDING);
+    for (long sequence : sequences.subList(firstIndex, sequences.size())) {
+      WriteStatus status = support.lookup().findPrediction(session, sequence);
       if (status != null) {
         pending.add(status);
       }

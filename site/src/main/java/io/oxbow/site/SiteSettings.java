@@ -12,7 +12,8 @@ import io.oxbow.replication.snapshot.SnapshotSettings;
  *
  * @param logRetentionBytes how much of the committed log is kept for peers and the change feed
  * @param logRetentionMillis how long it is kept at most
- * @param siteTailQuotaBytes the size of the tentative log at which writes are refused
+ * @param siteTailQuotaBytes the size of the tentative log and the replay scratch files at which
+ *     writes are refused
  * @param siteDiskReserveBytes the free space at which writes are refused, so that sync goes on
  * @param siteFailureTimeoutMillis the silence after which a peer counts as failed
  * @param siteSessionWaitMillis how long a request waits for the view to cover its token
@@ -28,7 +29,7 @@ import io.oxbow.replication.snapshot.SnapshotSettings;
  * @param siteReplaySteps the steps of replay between two looks at the clock
  * @param siteMaxRebaseDelayMillis how long commits may wait after a rebase with many replays; four
  *     times as long at a node that gets no reads or writes
- * @param siteIdleSessions how many sessions without tentative writes stay cached
+ * @param siteIdleSessions how many sessions stay cached on the heap
  * @param siteFollowHistoryId the history id, in hexadecimal, for which the node may discard its
  *     committed state after the commit group was restored from a backup; empty for none
  */
@@ -58,7 +59,7 @@ public record SiteSettings(
       new SiteSettings(
           /* logRetentionBytes= */ 64L << 20,
           /* logRetentionMillis= */ 24 * 3_600_000L,
-          /* siteTailQuotaBytes= */ 8L << 30,
+          /* siteTailQuotaBytes= */ 32L << 30,
           /* siteDiskReserveBytes= */ 256L << 20,
           /* siteFailureTimeoutMillis= */ 750,
           /* siteSessionWaitMillis= */ 250,
@@ -80,7 +81,8 @@ public record SiteSettings(
   public SiteSettings {
     checkPositive("log.retention_bytes", logRetentionBytes);
     checkPositive("log.retention_millis", logRetentionMillis);
-    checkPositive("site.tail_quota_bytes", siteTailQuotaBytes);
+    // The view addresses 64 GiB, and takes the writes of peers beyond the quota.
+    checkRange("site.tail_quota_bytes", siteTailQuotaBytes, 1, 48L << 30);
     checkPositive("site.disk_reserve_bytes", siteDiskReserveBytes);
     checkPositive("site.failure_timeout_millis", siteFailureTimeoutMillis);
     checkPositive("site.session_wait_millis", siteSessionWaitMillis);

@@ -195,7 +195,7 @@ final class SnapshotHandoff implements SnapshotReceiver.Listener {
     if (state == State.DRAINING && link != null && applier.isIdle()) {
       state = State.TRANSFERRING;
       if (target.getHistoryId() != commitLog.getPosition().getHistoryId()) {
-        storage.discardEntries(applier.getLatestPrefix().getVector());
+        storage.discardEntries(applier.getLatestPrefix().getSetReader().readCommittedVector());
       }
       if (link.getPeerSite().equals(Catalog.HEADQUARTERS)) {
         relay = new SnapshotRelay<>(target.getHistoryId(), settings.snapshot());

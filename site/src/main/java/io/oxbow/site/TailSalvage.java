@@ -133,7 +133,7 @@ final class TailSalvage {
   }
 
   private void deleteWhenDurable(VersionVector imported) {
-    VersionVector uncommitted = imported.subtract(replica.getCommittedVector());
+    VersionVector uncommitted = replica.subtractCommitted(imported);
     if (!replica.getTail().getDurableVector().dominates(uncommitted)) {
       mainLoop.schedule(POLL_MILLIS, () -> deleteWhenDurable(imported));
       return;

@@ -3,6 +3,7 @@ package io.oxbow.site;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
+import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
 import io.oxbow.runtime.ByteReader;
@@ -21,7 +22,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries that have not committed yet: on disk in arrival order, and indexed in memory by
+ * The entries that have not committed yet: on disk in arrival order, and indexed in paged memory by
  * origin and timestamp. Owned by the main loop.
  *
  * <p>Arrival order is causal, so whatever prefix survives a crash has the prefix property.
@@ -40,6 +41,7 @@ final class TentativeLog {
   private static final double MAX_SYNC_SAMPLE_MILLIS = 30;
 
   private final SegmentLog log;
+  private final PageCache pages;
   private final Clock clock;
   private final GroupCommit groupCommit;
   private final Runnable onDurable;
@@ -57,8 +59,12 @@ final class TentativeLog {
 
   /** One origin's entries: a row of timestamp, log position and earlier writes for each. */
   private static final class Origin {
-    final LongTable entries = new LongTable(3);
+    final LongTable entries;
     long totalWriteCount;
+
+    Origin(PageCache pages) {
+      entries = new LongTable(pages, 3);
+    }
 
     long countWritesFrom(int row) {
       return row == entries.size() ? 0 : totalWriteCount - entries.get(row, WRITES_BEFORE);
@@ -71,12 +77,14 @@ final class TentativeLog {
   /** Indexes the entries of {@code log} that {@code committed} does not cover. */
   TentativeLog(
       SegmentLog log,
+      PageCache pages,
       VersionVector committed,
       Clock clock,
       Executor syncLoop,
       EventLoop mainLoop,
       Runnable onDurable) {
     this.log = log;
+    this.pages = pages;
     this.clock = clock;
     this.onDurable = onDurable;
     this.groupCommit = new GroupCommit(log, syncLoop, mainLoop, this::handleDurable);
@@ -253,10 +261,8 @@ final class TentativeLog {
     if (receivedVector.covers(entry.originId(), entry.timestamp())) {
       Invariants.check(false, "%s is already in %s", entry.getStamp(0), receivedVector);
     }
-    Origin origin = origins.computeIfAbsent(entry.originId(), _ -> new Origin());
-    int row = origin.entries.insertRow(entry.timestamp());
-    origin.entries.set(row, POSITION, position);
-    origin.entries.set(row, WRITES_BEFORE, origin.totalWriteCount);
+    Origin origin = origins.computeIfAbsent(entry.originId(), _ -> new Origin(pages));
+    origin.entries.appendRow(entry.timestamp(), position, origin.totalWriteCount);
     origin.totalWriteCount += entry.writeCount();
     writeCount += entry.writeCount();
     receivedVector = receivedVector.advance(entry.originId(), entry.timestamp());

@@ -25,6 +25,7 @@ final class TentativeRunner implements WriteRunner {
   /** The CSNs that deferred writes wait for. The writes of one session share theirs. */
   private final NavigableSet<Long> awaitedCsns = new TreeSet<>();
 
+  private long highestAwaitedCsn;
   private Catalog catalog;
 
   // The target and the known changes of the running rebase.
@@ -43,20 +44,29 @@ final class TentativeRunner implements WriteRunner {
     catalog = target.getCatalog();
     targetCsn = target.getCsn();
     targetChanges = changes;
-    while (!awaitedCsns.isEmpty() && awaitedCsns.first() <= targetCsn) {
-      watchCsn(awaitedCsns.removeFirst());
-    }
+    awaitedCsns.headSet(targetCsn, true).forEach(this::watchCsn);
   }
 
   void finishRebase() {
     targetChanges = null;
+    awaitedCsns.headSet(targetCsn, true).clear();
+  }
+
+  /** Returns a CSN from which on no view has a write that waits. */
+  long getHighestAwaitedCsn() {
+    return highestAwaitedCsn;
+  }
+
+  /** Returns the lowest CSN that a write waits for, or {@link Long#MAX_VALUE}. */
+  long getLowestAwaitedCsn() {
+    return awaitedCsns.isEmpty() ? Long.MAX_VALUE : awaitedCsns.first();
   }
 
   /** Makes the rebase that reaches {@code csn} replay the writes that wait for it. */
-  private void watchCsn(long csn) {
-    if (csn > targetCsn) {
-      awaitedCsns.add(csn);
-    } else if (targetChanges != null) {
+  void watchCsn(long csn) {
+    highestAwaitedCsn = Math.max(highestAwaitedCsn, csn);
+    awaitedCsns.add(csn);
+    if (csn <= targetCsn && targetChanges != null) {
       targetChanges.addChange(VirtualRecords.createCsnChange(csn));
     }
   }

@@ -305,7 +305,8 @@ final class WriteAcceptance {
         return;
       }
       if (hasUncoveredConflict || order.hasDeferredPredecessor(session, request)) {
-        long awaitedCsn = Math.max(context.token().csn(), order.getInheritedCsn(session, request));
+        long awaitedCsn =
+            Math.max(context.token().csn(), order.getPredecessorsAwaitedCsn(session, request));
         write =
             validateWrite(request, Math.max(awaitedCsn, replica.getCsn()))
                 .withPrediction(Execution.DEFERRED);

@@ -2,15 +2,28 @@ package io.oxbow.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.replay.ReplaySettings;
+import io.oxbow.replay.memory.PageCache;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.LocalDisk;
+import java.nio.file.Path;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LongTableTest {
   @Test
-  void matchesSortedMapAcrossPageBoundaries() {
+  void matchesSortedMapAcrossPageBoundaries(@TempDir Path directory) {
+    try (Disk disk = LocalDisk.open(directory);
+        PageCache pages = ReplaySettings.DEFAULTS.createCache(disk, Runnable::run)) {
+      compareWithSortedMap(new LongTable(pages, 2));
+    }
+  }
+
+  private static void compareWithSortedMap(LongTable table) {
     Random random = new Random(1);
-    LongTable table = new LongTable(2);
+
     TreeMap<Long, Long> expected = new TreeMap<>();
     long lastKey = 0;
     for (int step = 0; step < 60_000; step++) {
@@ -22,10 +35,8 @@ class LongTableTest {
         }
       }
       lastKey += 1 + random.nextInt(3);
-      long key = random.nextInt(10) == 0 ? lastKey - random.nextInt(50) : lastKey;
-      if (expected.putIfAbsent(key, (long) step) == null) {
-        table.set(table.insertRow(key), 1, step);
-      }
+      expected.put(lastKey, (long) step);
+      table.appendRow(lastKey, step);
       long probe = lastKey - random.nextInt(8000);
       int row = table.findRow(probe);
       assertThat(row < 0 ? null : table.get(row, 1)).isEqualTo(expected.get(probe));

@@ -192,7 +192,7 @@ public final class Admission {
                 VersionVector committed =
                     components
                         .state()
-                        .readView(view -> new SetReader(view, set).readCommittedVector());
+                        .readView(view -> new SetReader(view, set).readRecentOrigins().vector());
                 environment.getMainLoop().execute(() -> opened.start(committed));
               });
     }

@@ -42,13 +42,14 @@ final class BPlusTree {
       IndexPage page = readPage(pathPages[level]);
       int index = pathIndexes[level];
       int count = page.getEntryCount();
-      while (level == 0 && index < count && !isMatch.test(page.getValue(index))) {
+      // The predicate may use the cache, which invalidates the page.
+      while (level == 0 && index < count && !isMatch.test(readPage(pathPages[0]).getValue(index))) {
         index++;
       }
       if (index == count) {
         pathIndexes[++level]++;
       } else if (level == 0) {
-        return page.getValue(index);
+        return readPage(pathPages[0]).getValue(index);
       } else {
         pathPages[--level] = page.getValue(index);
         pathIndexes[level] = 0;

@@ -16,11 +16,18 @@ public final class BumpAllocator {
   public static final int MAX_OBJECT_BYTES = PageCache.PAGE_BYTES - UNIT_BYTES;
 
   private final PagedHeap heap;
+  private final boolean isTagging;
   private int pageAddress = NULL;
   private int usedUnits = PAGE_UNITS;
 
   public BumpAllocator(PagedHeap heap) {
+    this(heap, false);
+  }
+
+  /** With {@code isTagging}, {@link PagedHeap#isTagged} holds for the objects. */
+  public BumpAllocator(PagedHeap heap, boolean isTagging) {
     this.heap = heap;
+    this.isTagging = isTagging;
   }
 
   /** Returns the address of a new object whose content is undefined. */
@@ -51,6 +58,9 @@ public final class BumpAllocator {
     }
     pageAddress = heap.allocatePage();
     heap.retainPage(pageAddress);
+    if (isTagging) {
+      heap.tagPage(pageAddress);
+    }
     usedUnits = 1;
   }
 }

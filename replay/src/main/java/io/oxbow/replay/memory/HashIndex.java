@@ -6,8 +6,7 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
- * A multimap from 32-bit hashes to addresses, with linear probing. It is on the Java heap and never
- * spills, because its accesses are random. Owned by one thread.
+ * A multimap from 32-bit hashes to addresses, with linear probing. Owned by one thread.
  *
  * <p>The high bits of a hash select one of many tables, which bounds the pause of a resize.
  */
@@ -16,7 +15,9 @@ public final class HashIndex {
   private static final int MIN_TABLE_SLOTS = 8;
 
   /** A slot holds a hash above an address, or 0. */
-  private final long[][] tables = new long[1 << TABLE_BITS][];
+  private final PagedLongs[] tables = new PagedLongs[1 << TABLE_BITS];
+
+  private final PageCache pages;
 
   private final int[] entryCounts = new int[1 << TABLE_BITS];
 
@@ -25,18 +26,20 @@ public final class HashIndex {
   private final int[] removedAddresses = new int[Long.SIZE];
   private int removedCount;
 
-  public HashIndex() {
-    Arrays.setAll(tables, _ -> new long[MIN_TABLE_SLOTS]);
+  public HashIndex(PageCache pages) {
+    this.pages = pages;
+    Arrays.setAll(tables, _ -> createTable(MIN_TABLE_SLOTS));
   }
 
   /** Returns an address of {@code hash} that satisfies {@code isMatch}, or NULL. */
   public int find(int hash, IntPredicate isMatch) {
     applyRemovals();
-    long[] table = tables[getTableIndex(hash)];
-    int mask = table.length - 1;
-    for (int index = hash & mask; table[index] != 0; index = (index + 1) & mask) {
-      if (getHash(table[index]) == hash && isMatch.test((int) table[index])) {
-        return (int) table[index];
+    PagedLongs table = tables[getTableIndex(hash)];
+    int mask = table.size() - 1;
+    long entry;
+    for (int index = hash & mask; (entry = table.get(index)) != 0; index = (index + 1) & mask) {
+      if (getHash(entry) == hash && isMatch.test((int) entry)) {
+        return (int) entry;
       }
     }
     return NULL;
@@ -49,8 +52,8 @@ public final class HashIndex {
   public long findCandidates(int[] hashes, int count) {
     long candidateMask = 0;
     for (int index = 0; index < count; index++) {
-      long[] table = tables[getTableIndex(hashes[index])];
-      long entry = table[hashes[index] & (table.length - 1)];
+      PagedLongs table = tables[getTableIndex(hashes[index])];
+      long entry = table.get(hashes[index] & (table.size() - 1));
       candidateMask |= ((entry | -entry) >>> (Long.SIZE - 1)) << index;
     }
     return candidateMask;
@@ -59,7 +62,7 @@ public final class HashIndex {
   public void insert(int hash, int address) {
     applyRemovals();
     int tableIndex = getTableIndex(hash);
-    int slotCount = tables[tableIndex].length;
+    int slotCount = tables[tableIndex].size();
     if (++entryCounts[tableIndex] > slotCount / 8 * 5) {
       resizeTable(tableIndex, 2 * slotCount);
     }
@@ -92,44 +95,55 @@ public final class HashIndex {
 
   private void removeEntry(int hash, int address) {
     int tableIndex = getTableIndex(hash);
-    long[] table = tables[tableIndex];
-    int mask = table.length - 1;
+    PagedLongs table = tables[tableIndex];
+    int mask = table.size() - 1;
     int gap = hash & mask;
-    for (long entry = createEntry(hash, address); table[gap] != entry; gap = (gap + 1) & mask) {
-      if (table[gap] == 0) {
+    for (long entry = createEntry(hash, address); table.get(gap) != entry; gap = (gap + 1) & mask) {
+      if (table.get(gap) == 0) {
         throw new IllegalStateException("hash " + hash + " has no address " + address);
       }
     }
-    for (int index = (gap + 1) & mask; table[index] != 0; index = (index + 1) & mask) {
+    for (int index = (gap + 1) & mask; table.get(index) != 0; index = (index + 1) & mask) {
       // An entry moves back unless its first slot lies after the gap.
-      if (((index - getHash(table[index])) & mask) >= ((index - gap) & mask)) {
-        table[gap] = table[index];
+      if (((index - getHash(table.get(index))) & mask) >= ((index - gap) & mask)) {
+        table.set(gap, table.get(index));
         gap = index;
       }
     }
-    table[gap] = 0;
-    if (--entryCounts[tableIndex] < table.length / 32) {
-      resizeTable(tableIndex, table.length / 4);
+    table.set(gap, 0);
+    if (--entryCounts[tableIndex] < table.size() / 32) {
+      resizeTable(tableIndex, table.size() / 4);
     }
   }
 
   private void resizeTable(int tableIndex, int slotCount) {
-    long[] resized = new long[slotCount];
-    for (long entry : tables[tableIndex]) {
+    PagedLongs table = tables[tableIndex];
+    PagedLongs resized = createTable(slotCount);
+    for (int index = 0; index < table.size(); index++) {
+      long entry = table.get(index);
       if (entry != 0) {
         insertEntry(resized, entry);
       }
     }
+    table.clear();
     tables[tableIndex] = resized;
   }
 
-  private static void insertEntry(long[] table, long entry) {
-    int mask = table.length - 1;
+  private PagedLongs createTable(int slotCount) {
+    PagedLongs table = new PagedLongs(pages);
+    while (table.size() < slotCount) {
+      table.addLast(0);
+    }
+    return table;
+  }
+
+  private static void insertEntry(PagedLongs table, long entry) {
+    int mask = table.size() - 1;
     int index = getHash(entry) & mask;
-    while (table[index] != 0) {
+    while (table.get(index) != 0) {
       index = (index + 1) & mask;
     }
-    table[index] = entry;
+    table.set(index, entry);
   }
 
   private static long createEntry(int hash, int address) {

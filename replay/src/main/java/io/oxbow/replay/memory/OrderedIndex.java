@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * came. Owned by one thread.
  *
  * <p>The index is partitioned by time into <em>generations</em>, each a {@link BPlusTree}. Only the
- * newest takes insertions, and it is small enough to stay cached. An entry's flags are in memory
- * under its <em>entry id</em>, so changing or removing an entry touches no page. A generation is
- * freed with its last entry, and a sparse one is moved to the newest. A scan merges them all.
+ * newest takes insertions, and it is small enough to stay cached. An entry's flags are in an array
+ * under its <em>entry id</em>, so changing or removing an entry leaves the tree alone. A generation
+ * is freed with its last entry, and a sparse one is moved to the newest. A scan merges them all.
  */
 public final class OrderedIndex {
   /** The longest key. */
@@ -56,29 +56,37 @@ public final class OrderedIndex {
   private static final class Generation {
     final int number;
     final BPlusTree tree;
-    int[] addresses = new int[MIN_SLOT_COUNT];
 
-    /** 0 once the slot's entry is removed. */
-    byte[] flags = new byte[MIN_SLOT_COUNT];
+    /** For each slot, its address above its flags, which are 0 once its entry is removed. */
+    final PagedLongs slots;
 
     /** How many slots have each combination of flags. The count for 0 is not used. */
     final int[] countsByFlags = new int[1 << FLAG_BITS];
 
-    int slotCount;
     int entryCount;
 
     /** All earlier slots are known to be removed. */
     int firstSlot;
 
-    Generation(int number, BPlusTree tree) {
+    Generation(int number, PageCache pages) {
       this.number = number;
-      this.tree = tree;
+      tree = new BPlusTree(pages);
+      slots = new PagedLongs(pages);
+    }
+
+    int getAddress(int slot) {
+      return (int) (slots.get(slot) >> Integer.SIZE);
+    }
+
+    int getFlags(int slot) {
+      return (int) slots.get(slot);
     }
 
     void setFlags(int slot, int newFlags) {
-      countsByFlags[flags[slot]]--;
+      long old = slots.get(slot);
+      countsByFlags[(int) old]--;
       countsByFlags[newFlags]++;
-      flags[slot] = (byte) newFlags;
+      slots.set(slot, old - (int) old + newFlags);
     }
 
     boolean hasAnyFlag(int flagMask) {
@@ -104,19 +112,15 @@ public final class OrderedIndex {
   public int insert(byte[] key, int address, int flags) {
     // Generations grow with the index, so that there are few at any size.
     if (newest == null
-        || newest.slotCount >= Math.clamp(entryCount / 2, MIN_SLOT_COUNT, MAX_SLOT_COUNT)) {
+        || newest.slots.size() >= Math.clamp(entryCount / 2, MIN_SLOT_COUNT, MAX_SLOT_COUNT)) {
       newest = addGeneration();
     }
     Generation generation = newest;
-    int slot = generation.slotCount;
+    int slot = generation.slots.size();
     generation.tree.put(IndexKey.of(key), slot);
-    if (slot == generation.flags.length) {
-      generation.addresses = Arrays.copyOf(generation.addresses, 2 * slot);
-      generation.flags = Arrays.copyOf(generation.flags, 2 * slot);
-    }
-    generation.addresses[slot] = address;
+    generation.slots.addLast((long) address << Integer.SIZE);
     generation.setFlags(slot, flags);
-    generation.slotCount++;
+
     generation.entryCount++;
     entryCount++;
     return (generation.number << SLOT_BITS) | slot;
@@ -171,7 +175,7 @@ public final class OrderedIndex {
   public boolean reclaimSpace() {
     for (Generation generation : generations) {
       if (generation != null
-          && generation.slotCount > MAX_SLOTS_PER_ENTRY * generation.entryCount) {
+          && generation.slots.size() > MAX_SLOTS_PER_ENTRY * generation.entryCount) {
         moveEntries(generation);
         return true;
       }
@@ -184,11 +188,11 @@ public final class OrderedIndex {
       newest = null;
     }
     for (int count = 0; count < MAX_MOVES_PER_RECLAIM && source.entryCount > 0; count++) {
-      while (source.flags[source.firstSlot] == 0) {
+      while (source.getFlags(source.firstSlot) == 0) {
         source.firstSlot++;
       }
-      int address = source.addresses[source.firstSlot];
-      int flags = source.flags[source.firstSlot];
+      int address = source.getAddress(source.firstSlot);
+      int flags = source.getFlags(source.firstSlot);
       removeSlot(source, source.firstSlot);
       owner.setEntryId(address, insert(owner.loadKey(address), address, flags));
     }
@@ -196,9 +200,10 @@ public final class OrderedIndex {
 
   private void addCandidate(
       Queue<Candidate> candidates, Generation generation, IndexKey start, int flagMask) {
-    int slot = generation.tree.findCeiling(start, next -> (generation.flags[next] & flagMask) != 0);
+    int slot =
+        generation.tree.findCeiling(start, next -> (generation.getFlags(next) & flagMask) != 0);
     if (slot != BPlusTree.NOT_FOUND) {
-      int address = generation.addresses[slot];
+      int address = generation.getAddress(slot);
       candidates.add(new Candidate(owner.loadKey(address), address, generation));
     }
   }
@@ -208,6 +213,7 @@ public final class OrderedIndex {
     entryCount--;
     if (--generation.entryCount == 0) {
       generation.tree.freePages();
+      generation.slots.clear();
       generations.set(generation.number, null);
       if (generation.equals(newest)) {
         newest = null;
@@ -223,7 +229,7 @@ public final class OrderedIndex {
     if (number == generations.size()) {
       generations.add(null);
     }
-    Generation generation = new Generation(number, new BPlusTree(pages));
+    Generation generation = new Generation(number, pages);
     generations.set(number, generation);
     return generation;
   }

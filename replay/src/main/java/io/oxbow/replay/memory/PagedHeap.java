@@ -1,6 +1,7 @@
 package io.oxbow.replay.memory;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Small objects in a {@link PageCache}, which a {@link BumpAllocator} creates. Owned by one thread.
@@ -24,6 +25,7 @@ public final class PagedHeap {
   /** By page: one for each object, and one while an allocator fills the page. */
   private short[] referenceCounts = new short[64];
 
+  private final BitSet taggedPages = new BitSet();
   private long objectCount;
 
   public PagedHeap(PageCache pages) {
@@ -43,6 +45,15 @@ public final class PagedHeap {
     return page << PAGE_UNIT_BITS;
   }
 
+  void tagPage(int address) {
+    taggedPages.set(getPage(address));
+  }
+
+  /** Returns whether a tagging {@link BumpAllocator} created the object. It loads no page. */
+  public boolean isTagged(int address) {
+    return taggedPages.get(getPage(address));
+  }
+
   void retainPage(int address) {
     referenceCounts[getPage(address)]++;
   }
@@ -50,6 +61,7 @@ public final class PagedHeap {
   void releasePage(int address) {
     if (--referenceCounts[getPage(address)] == 0) {
       pages.freePage(getPage(address));
+      taggedPages.clear(getPage(address));
     }
   }
 

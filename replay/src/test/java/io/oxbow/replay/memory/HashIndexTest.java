@@ -3,10 +3,14 @@ package io.oxbow.replay.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.LocalDisk;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -18,9 +22,17 @@ class HashIndexTest {
   /** The bits of {@code fixedBits} are set in every hash, which causes collisions and wrapping. */
   @ParameterizedTest
   @ValueSource(ints = {0, 0xff000000, 0xffffff0f})
-  void findsEveryEntryWhileGrowingAndShrinking(int fixedBits) {
+  void findsEveryEntryWhileGrowingAndShrinking(int fixedBits, @TempDir Path directory) {
+    try (Disk disk = LocalDisk.open(directory);
+        PageCache pages = new PageCache(disk, new PageCacheLimits(48 << 10, 48 << 10))) {
+      growAndShrink(new HashIndex(pages), fixedBits);
+      assertThat(pages.getAllocatedBytes()).isZero();
+    }
+  }
+
+  private static void growAndShrink(HashIndex index, int fixedBits) {
     SplittableRandom random = new SplittableRandom(fixedBits);
-    HashIndex index = new HashIndex();
+
     List<Entry> entries = new ArrayList<>();
     for (int step = 1; step < GROWTH_STEP_COUNT || !entries.isEmpty(); step++) {
       if (entries.isEmpty() || random.nextInt(4) < (step < GROWTH_STEP_COUNT ? 3 : 1)) {

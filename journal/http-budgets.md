@@ -31,6 +31,19 @@ Bounding memory was not enough. With only the budget, 300 unread scans held 246 
 had always stalled, and the main loop built all 300 in a row. With `PageScheduler`, the wait behind 1,300 was 0.4 s. A commit node had the same fault with change pages (9 s).
 Letting principals take turns for its reader threads did not help: the next run gave 39 s, because the time went into encoding on the main loop. Large pages are now encoded through the scheduler too.
 
+## Result
+
+Each cell is one run of `HttpBudgetBenchmark`, on 32 cores with a load average of 30 to 56.
+
+| One client holds | Another got, in 0.1.0 | Now | Node's resident memory now, before and under the load |
+| --- | --- | --- | --- |
+| 8 unfinished bodies without a token | 429 | 200 in 0.33 s | 152 MiB, 154 MiB |
+| 10,000 idle connections | 429 | 200 in 0.06 s | 149 MiB, 160 MiB |
+| 1,300 unread scan pages, at a site node | The node exited | 200 in 0.49 s | 169 MiB, 536 MiB |
+| 1,300 unread change pages, at a commit node | The node exited | 200 in 0.72 s | 623 MiB, 2,457 MiB |
+
+The last row's requests are long polls, whose pages are decoded before they are refused. Its growth is probably that garbage; the live heap was not measured.
+
 ## Slow uplinks
 
 A `latest` scan of 4 MB at 5 Mbit/s failed after exactly 3 s. Smaller pages for such scans would have hidden that, but only moved the failure to a slower link. A query now waits while

@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>io.oxbow</groupId>
+      <artifactId>oxbow-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.oxbow</groupId>
       <artifactId>oxbow-checker</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -75,9 +75,7 @@ final class FaultInjector implements Participant {
         kinds.add(kind);
       }
     }
-    if (!OpenFault.WRONG_CLOCK.isFixed()) {
-      kinds.remove(Kind.WRONG_LEADER_CLOCK);
-    }
+
     meanGapMillis = random.nextInt(200, 1500);
     scheduleNextFault();
     // These can stop the group, or void a site's promises, for the rest of a run, so few have them.

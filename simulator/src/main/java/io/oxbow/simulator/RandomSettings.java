@@ -68,7 +68,7 @@ final class RandomSettings {
 
   private RetentionSettings drawRetentionSettings() {
     RetentionSettings defaults = RetentionSettings.DEFAULTS;
-    boolean verdictsExpire = random.nextInt(3) == 0 && OpenFault.WRONG_CLOCK.isFixed();
+    boolean verdictsExpire = random.nextInt(3) == 0;
     return new RetentionSettings(
         verdictsExpire ? random.nextLong(1000, 3000) : defaults.acknowledgedVerdictMillis(),
         verdictsExpire ? random.nextLong(3000, 10_000) : defaults.verdictMillis(),

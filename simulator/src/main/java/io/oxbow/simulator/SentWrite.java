@@ -31,12 +31,19 @@ final class SentWrite {
   @Nullable WriteStatus verdict;
   int sendCount;
 
+  /** Whether an acknowledgement said that it is applied or merged. */
+  boolean wasAcceptedAsSuccess;
+
   SentWrite(Caller caller, WriteRequest request, long contentHash, long firstSendMillis) {
     this.caller = caller;
     this.request = request;
     this.sessionKey = SessionKey.of(caller.principal(), request.session());
     this.contentHash = contentHash;
     this.firstSendMillis = firstSendMillis;
+  }
+
+  boolean isCommitted() {
+    return verdict != null && !verdict.isRejected();
   }
 
   WriteId getId() {

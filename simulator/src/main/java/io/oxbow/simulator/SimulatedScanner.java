@@ -1,165 +1,263 @@
 package io.oxbow.simulator;
 
+import io.oxbow.api.ApiJson;
 import io.oxbow.api.ErrorCode;
-import io.oxbow.checker.Check;
+import io.oxbow.api.Problem;
+import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReply;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Role;
+import io.oxbow.client.core.BlockedDependencyException;
+import io.oxbow.client.core.Credential;
+import io.oxbow.client.core.Failure;
+import io.oxbow.client.core.MemoryOutbox;
+import io.oxbow.client.core.NodePool;
+import io.oxbow.client.core.SessionCore;
+import io.oxbow.client.core.SessionObserver;
+import io.oxbow.client.core.StoredWrite;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteRequest;
-import io.oxbow.service.NodeService;
-import io.oxbow.service.RecordPage;
-import io.oxbow.service.Refusal;
-import io.oxbow.service.RequestContext;
-import io.oxbow.service.Responder;
-import io.oxbow.service.ScanRequest;
-import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
-import io.oxbow.service.WriteStatus;
-import io.oxbow.simulator.SimulatedCluster.Answer;
+import io.oxbow.simulator.OperationAudit.Submission;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * One client session, which writes, reads and collects verdicts, and fails over between nodes.
- *
- * <p>An outbox would hide a lost write. So only a scanner that roams between sites resends whatever
- * a node lacks. The others rely on each acknowledgement as far as it promises, and a lost write
- * then never gets its verdict.
+ * One process of a scanner application on the Java client's core, from the opening of its outbox to
+ * its end. It only submits and reads: ids, retries, failover and tokens are the client's.
  */
-final class SimulatedScanner implements Participant {
-  private static final int MAX_PENDING_WRITES = 300;
+final class SimulatedScanner implements SessionObserver {
+  private static final int MAX_PENDING_WRITES = 200;
 
-  private final SimulatedCluster cluster;
-  private final Recorder recorder;
-  private final RandomGenerator random;
-  private final String session;
-  private final Caller caller;
-  private final ContendedWorkload workload;
-  private final RunContext run;
-  private final boolean roaming;
-  private final int nodeSwitchPercent;
-  private final int meanPauseMillis;
-
-  /** Every write of the session; the write with sequence n is at index n - 1. */
-  private final List<WriteRequest> writes = new ArrayList<>();
-
-  private String site;
-  private int nodeIndex;
-  private SessionToken token = SessionToken.EMPTY;
-  private long nextSequenceToSend = 1;
-  private long acknowledgedSequence;
-  private long replicatedSequence;
-  private long verdictSequence;
-  private long seenCsn;
-  private boolean issuing = true;
-  private boolean finished;
-
-  SimulatedScanner(RunContext run, String session, String site, boolean roaming) {
-    this.run = run;
-    this.cluster = run.cluster();
-    this.recorder = run.recorder();
-    this.random = cluster.getSimulation().getRandom();
-    this.session = session;
-    this.site = site;
-    this.roaming = roaming;
-    caller = new Caller("user-" + session, "credential-" + session, Role.SCANNER, Caller.ANY_SITE);
-    workload = new ContendedWorkload(random, session);
-
-    if (!roaming) {
-      recorder.recordEvent(new HistoryEvent.SessionSite(session, site, false));
+  /** An outbox, and the submission behind each of its writes, by principal and sequence. */
+  record Storage(MemoryOutbox outbox, Map<String, Submission> submissions) {
+    Storage() {
+      this(new MemoryOutbox(), new LinkedHashMap<>());
     }
-    nodeSwitchPercent = random.nextBoolean() ? 2 : 40;
-    meanPauseMillis = random.nextInt(20, 150);
-    scheduleNextStep();
+
+    Storage copy() {
+      submissions.values().forEach(submission -> submission.isCopied = true);
+      return new Storage(outbox.copy(), new LinkedHashMap<>(submissions));
+    }
+
+    void erase() {
+      submissions.values().forEach(submission -> submission.isErased = true);
+    }
   }
 
   /**
-   * Stops issuing writes. The scanner goes on until it has every verdict and has read once more.
+   * How the process is started.
+   *
+   * @param name the session name, which every process and clone of a device uses
+   * @param isRoaming whether the device ever changes its site
    */
-  @Override
-  public void stop() {
+  record Launch(String name, String principal, String site, boolean isRoaming, Storage storage) {}
+
+  private final RunContext run;
+  private final RandomGenerator random;
+  private final OperationAudit audit;
+  private final Launch launch;
+  private final SimulatedTransport transport;
+  private final SessionCore core;
+  private final ScannerReads reads;
+  private final int meanPauseMillis;
+  private final Set<String> sessionNames = new HashSet<>();
+  private ContendedWorkload workload;
+  private boolean issuing = true;
+
+  SimulatedScanner(RunContext run, OperationAudit audit, Launch launch) {
+    this.run = run;
+    this.random = run.getRandom();
+    this.audit = audit;
+    this.launch = launch;
+    List<String> nodeNames = new ArrayList<>(SimulatedCluster.getNodeNames(launch.site()));
+    Collections.rotate(nodeNames, random.nextInt(nodeNames.size()));
+    transport = new SimulatedTransport(run, nodeNames);
+    NodePool pool =
+        new NodePool(
+            nodeNames,
+            transport,
+            transport,
+            () -> new Credential(launch.principal(), launch.principal()),
+            NodePool.DEFAULT_FAILOVER_TIMEOUT,
+            NodePool.DEFAULT_REQUEST_TIMEOUT);
+    workload = createWorkload(random);
+    reads =
+        new ScannerReads(
+            run,
+            pool,
+            nodeNames,
+            RecordKey.of(getExclusivePartition(), workload.getExclusivePrefix()));
+    meanPauseMillis = random.nextInt(30, 150);
+    try {
+      core =
+          SessionCore.open(launch.name(), launch.storage().outbox(), pool, random::nextLong, this);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    scheduleNextStep();
+  }
+
+  void stopIssuing() {
     issuing = false;
   }
 
-  @Override
-  public boolean isFinished() {
-    return finished;
+  /** Ends the process, either in an orderly way or by a crash. */
+  void close() {
+    transport.close();
+    try {
+      if (random.nextBoolean()) {
+        core.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  List<SessionCore.Entry> listPendingWrites() {
+    return core.listPendingWrites();
+  }
+
+  /** Reads once. {@code onEnd} learns whether a node served the read. */
+  void readRecords(Consumer<Boolean> onEnd) {
+    reads.readRecords(drawPartition(), onEnd);
   }
 
   @Override
-  public String toString() {
-    return "%s at %s (issued %d, acknowledged %d, replicated %d, verdicts %d, token %s)"
-        .formatted(
-            session,
-            getNodeName(),
-            writes.size(),
-            acknowledgedSequence,
-            replicatedSequence,
-            verdictSequence,
-            token);
+  public void onAcknowledged(StoredWrite write, WriteReply reply) {
+    getSubmission(write).isAcknowledged = true;
+    reads.recordAcknowledgement(write);
+  }
+
+  @Override
+  public void onPredictionChanged(StoredWrite write, WriteReply prediction) {
+    run.recorder().incrementCount("changed_predictions");
+  }
+
+  @Override
+  public void onVerdict(StoredWrite write, WriteReply verdict) {
+    audit.recordVerdict(getSubmission(write), verdict);
+    reads.recordVerdict(write, Objects.requireNonNull(verdict.csn()));
+    core.confirmDelivery(write);
+  }
+
+  @Override
+  public void onRefusal(StoredWrite write, Problem problem) {
+    audit.recordRefusal(getSubmission(write), problem);
+    run.ledger().recordSkip(new WriteId(write.session(), write.sequence()));
+    core.confirmDelivery(write);
+  }
+
+  /** No scanner abandons a write, so this one has run, and its verdict has expired. */
+  @Override
+  public void onOutcomeUnknown(StoredWrite write, Problem problem) {
+    getSubmission(write).hasVerdict = true;
+    run.recorder().incrementCount("unknown_outcomes");
+    core.confirmDelivery(write);
+  }
+
+  /** Behind a blocked write, the client starts a session that is not ordered after the old one. */
+  @Override
+  public void onError(Failure failure) {
+    Problem problem = failure.problem();
+    if (problem != null && problem.hasCode(ErrorCode.FORBIDDEN)) {
+      run.recorder().incrementCount("blocked_writes");
+      workload = createWorkload(random);
+      reads.startSession(RecordKey.of(getExclusivePartition(), workload.getExclusivePrefix()));
+    }
+  }
+
+  @Override
+  public void onWritesFinished() {
+    Set<String> pendingKeys = new HashSet<>();
+    core.listPendingWrites().forEach(entry -> pendingKeys.add(getKey(entry.write())));
+    launch.storage().submissions().keySet().retainAll(pendingKeys);
   }
 
   private void scheduleNextStep() {
-    cluster.getSimulation().schedule(random.nextInt(2 * meanPauseMillis), this::runStep);
+    transport.scheduleTask(
+        TimeUnit.MILLISECONDS.toNanos(random.nextInt(2 * meanPauseMillis)), this::runStep);
   }
 
   private void runStep() {
-    if (random.nextInt(100) < nodeSwitchPercent) {
-      nodeIndex = random.nextInt(3);
-    }
-    if (roaming && issuing && random.nextInt(25) == 0) {
-      site = SimulatedCluster.SITES.get(random.nextInt(SimulatedCluster.SITES.size()));
-      recorder.incrementCount("site_changes");
+    if (!issuing) {
+      return;
     }
     int choice = random.nextInt(100);
-    if (!issuing && verdictSequence == writes.size()) {
-      readRecords();
-    } else if (choice < 45) {
-      issueWrites();
-      sendWrites();
+    if (choice < 55) {
+      submitOperations();
     } else if (choice < 65) {
-      listVerdicts();
-    } else if (choice < 73 && !writes.isEmpty()) {
-      lookUpWrite(random.nextBoolean() ? verdictSequence + 1 : random.nextLong(writes.size()) + 1);
-    } else if (choice < 76 && verdictSequence > 0) {
-      run.api()
-          .checkStatusStaysFinal(
-              run.drawSiteNode(site),
-              token,
-              run.ledger().getContents(new WriteId(session, verdictSequence)).getFirst());
-      scheduleNextStep();
-    } else if (choice < 79 && acknowledgedSequence > 0 && (roaming || verdictSequence > 0)) {
-      // A late duplicate, as from a request that was delayed in the network.
-      submitWrites(random.nextLong(roaming ? acknowledgedSequence : verdictSequence) + 1, 1);
-    } else {
-      readRecords();
+      reads.checkLastVerdict();
+    } else if (!reads.isReading()) {
+      readRecords(_ -> {});
+    }
+    scheduleNextStep();
+  }
+
+  private void submitOperations() {
+    int count = random.nextInt(10) == 0 ? random.nextInt(1, 30) : 1;
+    while (count-- > 0 && core.getPendingCount() < MAX_PENDING_WRITES) {
+      long sequence = core.getNextSequence();
+      int choice = random.nextInt(100);
+      // Once its verdict has expired, a write can show twice at a second site.
+      if (choice < 30 && !(launch.isRoaming() && run.ledger().hasShortRetention())) {
+        StoredWrite write =
+            submitOperation(
+                workload.drawExclusiveOperation(getExclusivePartition()),
+                List.of(),
+                /* isBinding= */ random.nextBoolean());
+        run.ledger().markExclusive(new WriteId(write.session(), write.sequence()));
+      } else if (choice < 45) {
+        submitOperation(
+            audit.drawReceipt(launch.name(), drawPartition()), List.of(), /* isBinding= */ false);
+      } else {
+        try {
+          submitOperation(
+              drawSharedOperation(),
+              sequence > 1 && random.nextInt(8) == 0
+                  ? List.of(Math.max(1, sequence - random.nextLong(1, 6)))
+                  : List.of(),
+              /* isBinding= */ false);
+        } catch (BlockedDependencyException e) {
+          run.recorder().incrementCount("blocked_dependencies");
+        }
+      }
     }
   }
 
-  private void issueWrites() {
-    int count = random.nextInt(6) == 0 ? random.nextInt(1, 30) : 1;
-    while (issuing && count-- > 0 && writes.size() - verdictSequence < MAX_PENDING_WRITES) {
-      long sequence = writes.size() + 1L;
-      boolean exclusive = !roaming && random.nextInt(3) == 0;
-      Operation operation =
-          exclusive ? workload.drawExclusiveOperation(getOwnPartition()) : drawSharedOperation();
-      List<Long> requires =
-          !exclusive && sequence > 1 && random.nextInt(8) == 0
-              ? List.of(Math.max(1, sequence - random.nextLong(1, 6)))
-              : List.of();
-      if (exclusive) {
-        run.ledger().markExclusive(new WriteId(session, sequence));
+  private StoredWrite submitOperation(Operation operation, List<Long> requires, boolean isBinding) {
+    WriteBody body =
+        new WriteBody(
+            null,
+            null,
+            operation.procedure(),
+            ApiJson.MAPPER.valueToTree(operation.arguments()),
+            requires,
+            isBinding ? "reject" : null,
+            null,
+            null,
+            null);
+    try {
+      StoredWrite write = core.submitWrites(List.of(body)).getFirst();
+      launch.storage().submissions().put(getKey(write), audit.recordSubmission(operation));
+      reads.recordSubmission(write);
+      if (!launch.isRoaming() && sessionNames.add(write.session())) {
+        run.recorder()
+            .recordEvent(new HistoryEvent.SessionSite(write.session(), launch.site(), false));
       }
-      writes.add(
-          WriteRequest.createCall(session, sequence, operation.procedure(), operation.arguments())
-              .withRequires(requires)
-              .withRejectOnPredictedConflict(
-                  exclusive && random.nextBoolean() && OpenFault.LAGGING_NODE.isFixed()));
+      return write;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -171,213 +269,32 @@ final class SimulatedScanner implements Participant {
         partition, other.equals(getOwnPartition()) ? partition : other);
   }
 
-  private void sendWrites() {
-    nextSequenceToSend = Math.max(nextSequenceToSend, verdictSequence + 1);
-    if (nextSequenceToSend > writes.size()) {
-      listVerdicts();
-    } else {
-      submitWrites(nextSequenceToSend, (int) (writes.size() - nextSequenceToSend + 1));
-    }
-  }
-
-  private void submitWrites(long firstSequence, int count) {
-    List<WriteRequest> requests = writes.stream().skip(firstSequence - 1).limit(count).toList();
-    long waitMillis = random.nextInt(8) == 0 ? 200 : 0;
-    String node = getNodeName();
-    RequestContext context = createContext();
-    run.api()
-        .submitWrites(
-            node,
-            context,
-            requests,
-            waitMillis,
-            awaitAnswer(
-                results -> {
-                  for (int index = 0; index < results.size(); index++) {
-                    switch (results.get(index)) {
-                      case WriteStatus status -> handleAcknowledgement(status);
-                      case Refusal refusal -> handleWriteRefusal(refusal);
-                    }
-                  }
-                },
-                this::handleWriteRefusal));
-  }
-
-  private void handleAcknowledgement(WriteStatus status) {
-    long sequence = status.sequence();
-    if (!status.isTentative()) {
-      handleVerdict(status);
-    }
-
-    acknowledgedSequence = Math.max(acknowledgedSequence, sequence);
-    replicatedSequence = Math.max(replicatedSequence, status.singleDisk() ? 0 : sequence);
-    if (sequence == nextSequenceToSend) {
-      nextSequenceToSend++;
-    }
-  }
-
-  private void handleWriteRefusal(Refusal refusal) {
-    if (refusal.code() == ErrorCode.SEQUENCE_GAP) {
-      rewindTo(refusal.expectedSequence());
-    }
-  }
-
-  /** Resends from {@code sequence} on, but not the writes that the site has promised to keep. */
-  private void rewindTo(long sequence) {
-    long promisedSequence =
-        switch (recorder.getLostDiskCount(cluster.getReplicaSet(site))) {
-          case 0 -> acknowledgedSequence;
-          case 1 -> replicatedSequence;
-          default -> 0;
-        };
-    nextSequenceToSend =
-        Math.min(nextSequenceToSend, roaming ? sequence : Math.max(sequence, promisedSequence + 1));
-    nodeIndex += roaming ? 0 : random.nextInt(2);
-  }
-
-  private void listVerdicts() {
-    run.api()
-        .listVerdicts(
-            getNodeName(),
-            createContext(),
-            new WriteId(session, verdictSequence),
-            random.nextInt(100),
-            awaitAnswer(statuses -> statuses.forEach(this::handleVerdict), _ -> {}));
-  }
-
-  private void lookUpWrite(long sequence) {
-    run.api()
-        .getWrite(
-            getNodeName(),
-            createContext(),
-            new WriteId(session, sequence),
-            random.nextInt(2) * 100L,
-            awaitAnswer(
-                status -> {
-                  if (!status.isTentative()) {
-                    handleVerdict(status);
-                  }
-                },
-                refusal -> {
-                  if (refusal.code() == ErrorCode.NOT_FOUND) {
-                    rewindTo(sequence);
-                  }
-                }));
-  }
-
-  private void handleVerdict(WriteStatus status) {
-    seenCsn = Math.max(seenCsn, status.csn());
-    if (status.sequence() == verdictSequence + 1) {
-      verdictSequence++;
-    }
-  }
-
-  private void readRecords() {
-    boolean exclusive = !roaming && random.nextBoolean();
-    View view = exclusive || random.nextBoolean() ? View.TENTATIVE : drawCommittedView();
-    String partition = exclusive ? getOwnPartition() : drawPartition();
-    String prefix =
-        exclusive
-            ? workload.getExclusivePrefix()
-            : List.of("stock/sku", "reservation/r", "pallet/", "dock/").get(random.nextInt(4));
-    String node = getNodeName();
-    RequestContext context = createContext();
-    long startMicros = getNowMicros();
-    long writtenSequence = acknowledgedSequence;
-    long minimumCsn = seenCsn;
-    long latestCsn = view == View.LATEST ? recorder.getHighestVerdictCsn() : 0;
-    boolean last = !issuing && verdictSequence == writes.size();
-    ScanRequest request = new ScanRequest(partition, prefix, null, 10_000, view);
-    this.<RecordPage>sendRequest(
-        (service, responder) -> service.scanRecords(context, request, responder),
-        page -> {
-          if (page.csn() < latestCsn) {
-            recorder.addViolation(
-                Check.COMMIT_IS_DURABLE,
-                "a latest read at CSN " + page.csn() + " followed a verdict at " + latestCsn);
-          }
-          recorder.incrementCount("reads");
-          recorder.recordEvent(
-              new HistoryEvent.Read(
-                  node,
-                  view == View.TENTATIVE,
-                  partition,
-                  prefix,
-                  HistoryEvent.Extent.PREFIX,
-                  page.csn(),
-                  Recorder.toReadRecords(page.records()),
-                  new HistoryEvent.SessionContext(
-                      session,
-                      minimumCsn,
-                      writtenSequence,
-                      writes.size(),
-                      exclusive,
-                      startMicros,
-                      getNowMicros())));
-          seenCsn = Math.max(seenCsn, page.csn());
-          finished = last;
-        },
-        refusal -> {
-          // The token may name a write that was on one lost disk only, from which this is the exit.
-          if (last
-              && refusal.code() == ErrorCode.SESSION_AHEAD
-              && SimulatedCluster.SITES.stream()
-                  .anyMatch(name -> recorder.getLostDiskCount(name) > 0)) {
-            finished = true;
-          }
-        });
-  }
-
-  private <T> void sendRequest(
-      BiConsumer<NodeService, Responder<T>> request,
-      Consumer<T> onResponse,
-      Consumer<Refusal> onRefusal) {
-    long timeoutMillis = random.nextInt(10) == 0 ? random.nextInt(1, 5) : random.nextInt(300, 3000);
-    cluster.sendRequest(getNodeName(), timeoutMillis, request, awaitAnswer(onResponse, onRefusal));
-  }
-
-  private <T> Consumer<Answer<T>> awaitAnswer(Consumer<T> onResponse, Consumer<Refusal> onRefusal) {
-    return answer -> {
-      if (answer.value() != null) {
-        token = answer.token();
-        onResponse.accept(answer.value());
-      } else {
-        if (answer.refusal() != null) {
-          onRefusal.accept(answer.refusal());
-        }
-        nodeIndex++;
-      }
-      if (!finished) {
-        scheduleNextStep();
-      }
-    };
-  }
-
-  private View drawCommittedView() {
-    return random.nextInt(4) == 0 ? View.LATEST : View.COMMITTED;
-  }
-
   private String drawPartition() {
     int choice = random.nextInt(100);
     if (choice == 0) {
       return SimulatedCluster.OPTIONAL_PARTITION;
     }
-    return roaming || choice < 60 ? SimulatedCluster.SHARED_PARTITION : getOwnPartition();
+    return choice < 60 ? SimulatedCluster.SHARED_PARTITION : getOwnPartition();
+  }
+
+  /** Every site must accept the exclusive writes, or a skip could change their order. */
+  private String getExclusivePartition() {
+    return launch.isRoaming() ? SimulatedCluster.SHARED_PARTITION : getOwnPartition();
   }
 
   private String getOwnPartition() {
-    return cluster.getReplicaSet(site);
+    return run.cluster().getReplicaSet(launch.site());
   }
 
-  private String getNodeName() {
-    return SimulatedCluster.getNodeNames(site).get(nodeIndex % 3);
+  private Submission getSubmission(StoredWrite write) {
+    return Objects.requireNonNull(launch.storage().submissions().get(getKey(write)));
   }
 
-  private RequestContext createContext() {
-    return new RequestContext(caller, token);
+  private static String getKey(StoredWrite write) {
+    return write.principal() + "/" + write.sequence();
   }
 
-  private long getNowMicros() {
-    return cluster.getSimulation().getNowNanos() / 1000;
+  private static ContendedWorkload createWorkload(RandomGenerator random) {
+    return new ContendedWorkload(random, Long.toString(random.nextLong(1L << 40), 36));
   }
 }

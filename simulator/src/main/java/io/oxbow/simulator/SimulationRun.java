@@ -34,7 +34,7 @@ public final class SimulationRun {
   private static final long CONVERGENCE_TIMEOUT_MILLIS = 90_000;
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final long FINAL_REQUEST_MILLIS = 1000;
-  private static final int SCANNERS_PER_SITE = 2;
+
   private static final int ROAMING_SCANNER_COUNT = 2;
 
   /** The nodes' own counters that show whether the rare paths ran. */
@@ -109,6 +109,7 @@ public final class SimulationRun {
   }
 
   private void runPhases() {
+    trace.accept(retention.toString());
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
     Administrator administrator = new Administrator(cluster);
     SimulatedCluster.SITES.forEach(site -> administrator.putSite(site, false));
@@ -153,14 +154,17 @@ public final class SimulationRun {
   private List<Participant> createParticipants(Administrator administrator, ViewOracle oracle) {
     List<Participant> participants = new ArrayList<>();
     participants.add(new FaultInjector(run, administrator));
+    OperationAudit audit = new OperationAudit(run);
+    participants.add(audit);
     for (String site : SimulatedCluster.SITES) {
       participants.add(new GatewayClient(run, site));
-      for (int index = 0; index < SCANNERS_PER_SITE; index++) {
-        participants.add(new SimulatedScanner(run, "s" + participants.size(), site, false));
-      }
+      participants.add(
+          ScannerDevice.startDevice(run, audit, "scanner-" + site, site, /* isRoaming= */ false));
     }
     for (int index = 0; index < ROAMING_SCANNER_COUNT; index++) {
-      participants.add(new SimulatedScanner(run, "s" + participants.size(), run.drawSite(), true));
+      participants.add(
+          ScannerDevice.startDevice(
+              run, audit, "roamer-" + index, run.drawSite(), /* isRoaming= */ true));
     }
     participants.add(new HeadquartersSupervisor(run));
     participants.add(new SimulatedObserver(run, oracle));

@@ -4,7 +4,6 @@ import io.oxbow.checker.Check;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.StoredVerdicts;
-import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
@@ -87,9 +86,7 @@ final class VerdictAudit {
               checkAcknowledgedWrite(write, site);
             }
           });
-      if (write.verdict != null
-          && ledger.isExclusive(write.getId())
-          && OpenFault.LAGGING_NODE.isFixed()) {
+      if (write.verdict != null && ledger.isExclusive(write.getId())) {
         checkExclusivePredictions(write, write.verdict);
       }
     }
@@ -110,8 +107,7 @@ final class VerdictAudit {
           site + " acknowledged " + write + ", which lost its id and is no exception");
     } else if (write.verdict != null
         && write.sendCount == 1
-        && !write.predictions.isEmpty()
-        && write.predictions.getFirst().outcome() != Outcome.CONFLICT
+        && write.wasAcceptedAsSuccess
         && write.verdict.isRejected()
         && !isListed) {
       recorder.addViolation(

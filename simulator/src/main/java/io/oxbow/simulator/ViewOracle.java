@@ -76,8 +76,7 @@ final class ViewOracle {
               "predicts %s for %s; a sequential run gives %s"
                   .formatted(prediction.outcome(), id, execution));
         }
-        recordPresence(
-            id, execution.getOutcome() != Outcome.DEFERRED, sighting, absentPredecessors);
+        recordPresence(id, execution, sighting, absentPredecessors);
       }
     }
     compareValues(sighting, published.view(), expected);
@@ -96,7 +95,8 @@ final class ViewOracle {
   void checkAgainstVerdicts() {
     lastExecutions.forEach(
         (id, sighting) -> {
-          if (ledger.getVerdictCsn(id) <= sighting.csn() && OpenFault.SECOND_SITE_COPY.isFixed()) {
+          if (ledger.getVerdictCsn(id) <= sighting.csn()
+              && ledger.getContents(id).getFirst().isCommitted()) {
             reportViolation(
                 sighting,
                 "runs %s again, which committed at CSN %d".formatted(id, ledger.getVerdictCsn(id)));
@@ -104,9 +104,7 @@ final class ViewOracle {
         });
     firstAbsences.forEach(
         (id, sighting) -> {
-          if (ledger.getVerdictCsn(id) > sighting.csn()
-              && !ledger.isSkipped(id)
-              && OpenFault.LAGGING_NODE.isFixed()) {
+          if (ledger.getVerdictCsn(id) > sighting.csn() && !ledger.isSkipped(id)) {
             reportViolation(
                 sighting,
                 "omits %s, which it holds or builds on, before its CSN %d"
@@ -129,7 +127,7 @@ final class ViewOracle {
 
   private void recordPresence(
       WriteId id,
-      boolean isExecuted,
+      Execution execution,
       Sighting sighting,
       Map<WriteId, Optional<WriteId>> absentPredecessors) {
     List<SentWrite> contents = ledger.getContents(id);
@@ -145,9 +143,12 @@ final class ViewOracle {
       reportViolation(sighting, "holds two copies of " + id);
     }
     absentPredecessors.put(id, absent);
-    if (isExecuted) {
+    if (execution.getOutcome() != Outcome.DEFERRED) {
       absent.ifPresent(predecessor -> recordAbsence(predecessor, sighting));
-      if (contents.size() == 1) {
+      // A site learns of another site's copy from a mark, which expires with the verdict.
+      boolean changesRecords =
+          execution.getEffectCount() > 0 && !execution.getEffectKey(0).isInternal();
+      if (contents.size() == 1 && changesRecords && !ledger.mayHaveExpired(id)) {
         lastExecutions.merge(
             id, sighting, (first, second) -> first.csn() >= second.csn() ? first : second);
       }

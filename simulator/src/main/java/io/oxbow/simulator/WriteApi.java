@@ -113,9 +113,7 @@ final class WriteApi {
    * refuse, but must not call the write tentative or unknown.
    */
   void checkStatusStaysFinal(String node, SessionToken token, SentWrite write) {
-    if (!OpenFault.LAGGING_NODE.isFixed()) {
-      return;
-    }
+
     RequestContext context = new RequestContext(write.caller, token);
     Consumer<@Nullable WriteResult> checkResult =
         result -> {

@@ -116,6 +116,7 @@ final class WriteLedger {
       case WriteStatus status when status.isTentative() -> {
         write.acknowledgements.merge(getSite(node), !status.singleDisk(), Boolean::logicalOr);
         if (status.outcome() == Outcome.APPLIED || status.outcome() == Outcome.MERGED) {
+          write.wasAcceptedAsSuccess = true;
           recorder.recordEvent(
               new HistoryEvent.PredictedSuccess(
                   status.session(), status.sequence(), getNowMicros()));
@@ -151,6 +152,10 @@ final class WriteLedger {
           "%s reports %s as expired after %d ms, within %s"
               .formatted(node, id, getAgeMillis(id), retention));
     }
+  }
+
+  boolean hasShortRetention() {
+    return retention.verdictMillis() < RetentionSettings.DEFAULTS.verdictMillis();
   }
 
   /** Judges by true time, whatever the nodes' clocks say. A verdict is younger than its write. */

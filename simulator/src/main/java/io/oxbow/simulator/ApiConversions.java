@@ -1,0 +1,124 @@
+package io.oxbow.simulator;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.ApiJson;
+import io.oxbow.api.BatchReply;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Problem;
+import io.oxbow.api.Reason;
+import io.oxbow.api.SessionReply;
+import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReference;
+import io.oxbow.api.WriteReply;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.SessionStatus;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between the API's types and the service's, as the HTTP server does through JSON. */
+final class ApiConversions {
+  private ApiConversions() {}
+
+  static WriteRequest toRequest(WriteBody body) {
+    String session = Objects.requireNonNull(body.session());
+    List<WriteId> requiredIds = toIds(body.dependencies(), session);
+    WriteReference previous = body.previous();
+    boolean hasLink = previous != null || Boolean.TRUE.equals(body.first());
+    return WriteRequest.createCall(
+            session,
+            Objects.requireNonNull(body.sequence()),
+            body.procedure(),
+            Values.fromJson(String.valueOf(body.args())))
+        .withRequires(
+            requiredIds.stream()
+                .filter(id -> id.session().equals(session))
+                .map(WriteId::sequence)
+                .toList())
+        .withRequiredIds(requiredIds.stream().filter(id -> !id.session().equals(session)).toList())
+        .withRejectOnPredictedConflict("reject".equals(body.onPredictedConflict()))
+        .withAcknowledgedSequence(Objects.requireNonNullElse(body.acknowledgedSequence(), 0L))
+        .withLink(
+            hasLink
+                ? new WriteLink(
+                    previous == null ? null : toId(previous, session), toIds(body.skip(), session))
+                : null);
+  }
+
+  static WriteReply toReply(WriteStatus status) {
+    boolean isConflict = status.outcome() == Outcome.CONFLICT;
+    JsonNode detail =
+        status.detail() == null ? null : ApiJson.MAPPER.valueToTree(Recorder.getDetail(status));
+    WriteReply.Status verdict =
+        isConflict ? WriteReply.Status.REJECTED : WriteReply.Status.COMMITTED;
+    WriteReply.Durability durability =
+        status.singleDisk() ? WriteReply.Durability.SINGLE_DISK : WriteReply.Durability.REPLICATED;
+    return new WriteReply(
+        status.session(),
+        status.sequence(),
+        status.isTentative() ? WriteReply.Status.TENTATIVE : verdict,
+        status.isTentative() ? null : status.csn(),
+        status.isTentative() ? durability : null,
+        WriteReply.Outcome.valueOf(status.outcome().name()),
+        isConflict ? null : detail,
+        isConflict ? ApiJson.MAPPER.convertValue(detail, Reason.class) : null);
+  }
+
+  static BatchReply toBatchReply(List<WriteResult> results) {
+    return new BatchReply(
+        results.stream()
+            .map(
+                result ->
+                    switch (result) {
+                      case WriteStatus status -> new BatchReply.Result(toReply(status), null);
+                      case Refusal refusal -> new BatchReply.Result(null, toProblem(refusal));
+                    })
+            .toList());
+  }
+
+  static SessionReply toSessionReply(String session, SessionStatus status) {
+    return new SessionReply(
+        session,
+        status.nextSequence(),
+        status.verdictSequence(),
+        status.pendingCount(),
+        status.pending().stream().map(ApiConversions::toReply).toList());
+  }
+
+  static Problem toProblem(Refusal refusal) {
+    ErrorCode code = refusal.code();
+    return new Problem(
+        code.getHttpStatus(),
+        code.getCode(),
+        refusal.message(),
+        refusal.field(),
+        code.isRetrySafe(),
+        refusal.expectedSequence() == 0 ? null : refusal.expectedSequence());
+  }
+
+  static SessionToken mergeTokens(List<String> texts) {
+    return texts.stream()
+        .map(SessionToken::decode)
+        .reduce(SessionToken::merge)
+        .orElse(SessionToken.EMPTY);
+  }
+
+  private static List<WriteId> toIds(@Nullable List<WriteReference> references, String ownSession) {
+    return references == null
+        ? List.of()
+        : references.stream().map(reference -> toId(reference, ownSession)).toList();
+  }
+
+  private static WriteId toId(WriteReference reference, String ownSession) {
+    return new WriteId(
+        Objects.requireNonNullElse(reference.session(), ownSession), reference.sequence());
+  }
+}

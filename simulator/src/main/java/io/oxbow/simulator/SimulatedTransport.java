@@ -1,0 +1,263 @@
+package io.oxbow.simulator;
+
+import io.oxbow.client.core.Cancellable;
+import io.oxbow.client.core.Credential;
+import io.oxbow.client.core.Request;
+import io.oxbow.client.core.Response;
+import io.oxbow.client.core.Scheduler;
+import io.oxbow.client.core.Transport;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.NodeService;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.SessionStatus;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.simulator.SimulatedCluster.Answer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * The network and the timers of one client process at one site. It breaks connections before or
+ * after a request has arrived, and delivers some writes again much later, as a proxy might.
+ */
+final class SimulatedTransport implements Transport, Scheduler {
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 4000;
+  private static final int SUBMISSIONS_PER_DUPLICATE = 25;
+
+  /** A read that the application sends through the client's failover and session tokens. */
+  @FunctionalInterface
+  interface Read<T> extends Request<T> {
+    void sendTo(NodeService service, RequestContext context, Responder<T> responder);
+  }
+
+  private final RunContext run;
+  private final RandomGenerator random;
+  private final List<String> nodeNames;
+  private final int failurePercent;
+  private boolean closed;
+
+  SimulatedTransport(RunContext run, List<String> nodeNames) {
+    this.run = run;
+    this.random = run.getRandom();
+    this.nodeNames = nodeNames;
+    failurePercent = random.nextBoolean() ? 2 : 30;
+  }
+
+  /** Ends the process: no timer or response reaches it any more. */
+  void close() {
+    closed = true;
+  }
+
+  @Override
+  public long getNanos() {
+    return run.cluster().getSimulation().getNowNanos();
+  }
+
+  @Override
+  public Cancellable scheduleTask(long delayNanos, Runnable task) {
+    Handle handle = new Handle();
+    run.scheduleTask(
+        Math.ceilDiv(delayNanos, TimeUnit.MILLISECONDS.toNanos(1)),
+        () -> handle.runUnlessCancelled(task));
+    return handle;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // sendToNode answers each type of request with its type of value.
+  public <T> Attempt sendRequest(
+      int nodeIndex,
+      Request<T> request,
+      Credential credential,
+      List<String> sessionTokens,
+      Consumer<Response<T>> onResponse) {
+    String node = nodeNames.get(nodeIndex);
+    RequestContext context = createContext(credential, sessionTokens);
+    Handle handle = new Handle();
+    Consumer<Response<?>> deliver =
+        response ->
+            run.scheduleTask(
+                1,
+                () -> handle.runUnlessCancelled(() -> onResponse.accept((Response<T>) response)));
+    if (run.cluster().findService(node) == null) {
+      deliver.accept(Response.ofFailure(Response.Kind.NOT_SENT, "connection refused"));
+    } else if (random.nextInt(100) < failurePercent) {
+      if (random.nextBoolean()) {
+        sendToNode(node, context, request, _ -> {});
+      }
+      deliver.accept(Response.ofFailure(Response.Kind.UNANSWERED, "connection reset"));
+    } else {
+      sendToNode(node, context, request, deliver);
+    }
+    return handle;
+  }
+
+  @Override
+  public Cancellable openStream(
+      int nodeIndex,
+      String session,
+      long afterSequence,
+      Credential credential,
+      List<String> sessionTokens,
+      StreamHandler handler) {
+    VerdictStream stream = new VerdictStream(nodeNames.get(nodeIndex), handler);
+    RequestContext context = createContext(credential, sessionTokens);
+    stream.watchPredictions(context, session);
+    stream.requestPage(context, new WriteId(session, afterSequence), 0);
+    return stream;
+  }
+
+  private void sendToNode(
+      String node, RequestContext context, Request<?> request, Consumer<Response<?>> deliver) {
+    switch (request) {
+      case Request.SubmitWrites submission -> {
+        List<WriteRequest> writes =
+            submission.writes().stream()
+                .map(write -> ApiConversions.toRequest(write.toBody()))
+                .toList();
+        run.api()
+            .submitWrites(
+                node, context, writes, 0, convertAnswer(ApiConversions::toBatchReply, deliver));
+        if (random.nextInt(SUBMISSIONS_PER_DUPLICATE) == 0) {
+          scheduleTask(
+              random.nextLong(TimeUnit.SECONDS.toNanos(6)),
+              () -> run.api().submitWrites(node, context, writes, 0, _ -> {}));
+        }
+      }
+      case Request.GetWrite(String session, long sequence) ->
+          run.api()
+              .getWrite(
+                  node,
+                  context,
+                  new WriteId(session, sequence),
+                  0,
+                  convertAnswer(ApiConversions::toReply, deliver));
+      case Request.GetSession(String session) ->
+          this.<SessionStatus>sendRead(
+              node,
+              context,
+              (service, _, responder) -> service.getSession(context, session, responder),
+              convertAnswer(status -> ApiConversions.toSessionReply(session, status), deliver));
+      case Request.CheckReady _ ->
+          deliver.accept(
+              run.cluster().isReady(node)
+                  ? Response.ofValue(true, null)
+                  : Response.ofFailure(Response.Kind.NOT_SENT, "not ready"));
+      case Read<?> read -> sendRead(node, context, read, convertAnswer(value -> value, deliver));
+      default -> throw new IllegalArgumentException("the simulation has no request " + request);
+    }
+  }
+
+  private <T> void sendRead(
+      String node, RequestContext context, Read<T> read, Consumer<Answer<T>> onAnswer) {
+    run.cluster()
+        .sendRequest(
+            node,
+            WriteApi.TIMEOUT_MILLIS,
+            (service, responder) -> read.sendTo(service, context, responder),
+            onAnswer);
+  }
+
+  private static <T> Consumer<Answer<T>> convertAnswer(
+      Function<T, Object> convert, Consumer<Response<?>> deliver) {
+    return answer -> {
+      if (answer.value() != null) {
+        deliver.accept(Response.ofValue(convert.apply(answer.value()), answer.token().encode()));
+      } else if (answer.refusal() != null) {
+        deliver.accept(Response.ofProblem(ApiConversions.toProblem(answer.refusal()), null));
+      }
+    };
+  }
+
+  private static RequestContext createContext(Credential credential, List<String> sessionTokens) {
+    return new RequestContext(
+        RunContext.createCaller(credential.bearerToken()),
+        ApiConversions.mergeTokens(sessionTokens));
+  }
+
+  private class Handle implements Attempt {
+    private boolean cancelled;
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+    }
+
+    void runUnlessCancelled(Runnable task) {
+      if (!cancelled && !closed) {
+        task.run();
+      }
+    }
+  }
+
+  /** The server's side of an event stream: a loop over pages of verdicts. */
+  private final class VerdictStream extends Handle {
+    private final String node;
+    private final StreamHandler handler;
+    private NodeService.Registration registration = () -> {};
+
+    VerdictStream(String node, StreamHandler handler) {
+      this.node = node;
+      this.handler = handler;
+    }
+
+    @Override
+    public void cancel() {
+      super.cancel();
+      registration.cancel();
+    }
+
+    void watchPredictions(RequestContext context, String session) {
+      NodeService service = run.cluster().findService(node);
+      if (service != null && service.getStatus().ready()) {
+        registration =
+            service.watchPredictions(
+                context,
+                session,
+                status -> {
+                  run.ledger().recordStatus(status);
+                  run.scheduleTask(
+                      1,
+                      () ->
+                          runUnlessCancelled(
+                              () -> handler.onPrediction(ApiConversions.toReply(status))));
+                });
+      }
+    }
+
+    void requestPage(RequestContext context, WriteId after, long waitMillis) {
+      run.api()
+          .listVerdicts(
+              node,
+              context,
+              after,
+              waitMillis,
+              answer -> runUnlessCancelled(() -> handlePage(context, after, answer)));
+    }
+
+    private void handlePage(
+        RequestContext context, WriteId after, Answer<List<WriteStatus>> answer) {
+      List<WriteStatus> verdicts = answer.value();
+      if (verdicts == null) {
+        cancel();
+        handler.onEnd(answer.refusal() == null ? null : ApiConversions.toProblem(answer.refusal()));
+        return;
+      }
+      if (verdicts.isEmpty()) {
+        handler.onHeartbeat();
+      } else {
+        handler.onVerdicts(
+            verdicts.stream().map(ApiConversions::toReply).toList(), answer.token().encode());
+      }
+      runUnlessCancelled(
+          () ->
+              requestPage(
+                  new RequestContext(context.caller(), answer.token()),
+                  verdicts.isEmpty() ? after : WriteLedger.getId(verdicts.getLast()),
+                  HEARTBEAT_INTERVAL_MILLIS));
+    }
+  }
+}

@@ -182,7 +182,7 @@ class RepairTest {
     cluster.startNode(NODE);
     simulation.runFor(100);
     node.kill();
-    return node.getDisk().getFileSizes("tentative-log/").lastEntry();
+    return node.getDisk().getFileSizes("tentative-log/0").lastEntry();
   }
 
   private void reconnectNode() {

@@ -15,7 +15,7 @@ import java.util.concurrent.Executor;
  *
  * @param csn durable in the store or the commit log
  */
-record LogTruncator(Disk disk, Executor storeLoop, long historyId, long csn) {
+record LogTruncator(Disk disk, Executor storeLoop, SegmentLog tail, long historyId, long csn) {
   /** A repair deletes it with the commit log. */
   private static final String FILE = SiteStorage.COMMIT_LOG_DIRECTORY + "/truncation-csn";
 
@@ -48,6 +48,9 @@ record LogTruncator(Disk disk, Executor storeLoop, long historyId, long csn) {
             output.writeLong(historyId);
             output.writeVarint(csn);
             disk.replaceSmallFile(FILE, FORMAT_VERSION, output.toByteArray());
+            if (log.equals(tail)) {
+              TailStart.recordPosition(disk, position);
+            }
             log.truncatePrefix(position);
           }
         });

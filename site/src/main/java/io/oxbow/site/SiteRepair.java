@@ -74,6 +74,11 @@ final class SiteRepair {
     if (!disk.exists(SiteStorage.TAIL_DIRECTORY)) {
       return;
     }
+    if (TailStart.hasLostSegment(disk)) {
+      // Every remaining entry may depend on a lost one.
+      deleteSalvageDirectory(disk, SiteStorage.TAIL_DIRECTORY);
+      return;
+    }
     List<String> existing = listSalvageDirectories(disk);
     if (existing.size() >= MAX_SALVAGE_DIRECTORIES) {
       throw new UnusableDirectoryException(

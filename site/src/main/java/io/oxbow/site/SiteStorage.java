@@ -60,8 +60,12 @@ final class SiteStorage implements AutoCloseable {
       closers.push(keyValueStore::close);
       store = new CommittedStore(keyValueStore);
       SnapshotReceiver.recoverInstallation(disk, store);
+      if (TailStart.hasLostSegment(disk)) {
+        throw new DamagedDataException("the oldest segment of " + TAIL_DIRECTORY + " is missing");
+      }
       tailSegments = SegmentLog.open(disk, TAIL_DIRECTORY, options);
       closers.push(tailSegments::close);
+      TailStart.recordPosition(disk, tailSegments.getStartPosition());
       discardedVector = readDiscardedVector(disk, TAIL_DIRECTORY);
       commitSegments = SegmentLog.open(disk, COMMIT_LOG_DIRECTORY, options);
     } catch (DamagedDataException e) {
@@ -149,6 +153,7 @@ final class SiteStorage implements AutoCloseable {
         new LogTruncator(
             disk,
             storeLoop,
+            tailSegments,
             commitLog.getPosition().getHistoryId(),
             Math.min(replica.getCsn(), commitLog.getDurableCsn()));
     commitLog.truncateThrough(Math.min(expiredCsn, durableCsn), truncator);

@@ -26,6 +26,11 @@ public final class LogPrefixReader implements AutoCloseable {
     position = segmentNames.isEmpty() ? 0 : SegmentLog.parseStartPosition(segmentNames.getFirst());
   }
 
+  /** Returns the position of the next record. */
+  public long getPosition() {
+    return position;
+  }
+
   /** Returns the next record, or null at the end of the readable prefix. */
   public byte @Nullable [] readNext() {
     if (!segmentNames.isEmpty()

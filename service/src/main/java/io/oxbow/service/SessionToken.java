@@ -110,6 +110,10 @@ public record SessionToken(
 
   /** Returns a token that covers both, for a client that made concurrent requests. */
   public SessionToken merge(SessionToken other) {
+    // The marks that are added last evict the others, so they must be those of the newer token.
+    if (other.csn < csn) {
+      return other.merge(this);
+    }
     SessionToken merged =
         new SessionToken(
             Math.max(csn, other.csn),

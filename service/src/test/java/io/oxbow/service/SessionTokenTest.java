@@ -61,6 +61,18 @@ class SessionTokenTest {
   }
 
   @Test
+  void mergeKeepsTheNewestVerdictInEitherOrder() {
+    SessionToken older = SessionToken.fromCsn(10);
+    for (int index = 0; index < SessionToken.MAX_MARKS; index++) {
+      older = older.withMark(new Mark(SessionKey.of("ana", "old-" + index), 1, 1));
+    }
+    SessionToken newer = older.advanceCsn(11).withMark(new Mark(SCANNER, 3, 3));
+
+    assertThat(older.merge(newer).getVerdictSequence(SCANNER)).isEqualTo(3);
+    assertThat(newer.merge(older).getVerdictSequence(SCANNER)).isEqualTo(3);
+  }
+
+  @Test
   void evictsOnlyCommittedMarks() {
     SessionToken token = TOKEN;
     for (int index = 0; index < 50; index++) {

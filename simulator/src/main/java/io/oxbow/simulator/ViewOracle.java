@@ -48,6 +48,9 @@ final class ViewOracle {
    * Checks the view of {@code node}, and returns the expected one; null if there is no single one.
    */
   @Nullable TentativeView checkView(String node, PublishedView published) {
+    if (published.isChangingCatalog()) {
+      return null;
+    }
     Sighting sighting = new Sighting(node, published.state().getPosition().getCsn());
     TentativeView expected =
         new TextbookView(published.runner(), published.base(), (_, _, _) -> {});

@@ -43,6 +43,7 @@ final class NodePair implements AutoCloseable {
   final Simulation simulation;
   CommitNode commitNode;
   SiteNode siteNode;
+SiteSettings siteSettings = SiteSettings.DEFAULTS;
 
   private final Disk commitDisk;
   private final Disk siteDisk;
@@ -98,7 +99,7 @@ final class NodePair implements AutoCloseable {
     SiteIdentity identity = new SiteIdentity(SITE_NODE, SITE, List.of(), () -> MEMBERS);
     siteNode =
         new SiteNode(
-            simulation.getNode(SITE_NODE).start(), siteDisk, identity, SiteSettings.DEFAULTS);
+            simulation.getNode(SITE_NODE).start(), siteDisk, identity, siteSettings);
     simulation.runUntil(() -> siteNode.getStatus().ready(), TIMEOUT_MILLIS);
   }
 

@@ -258,11 +258,11 @@ public final class SiteNode implements NodeService {
 
   private boolean admitWrites(Responder<?> responder) {
     TentativeLog tail = replica.getTail();
-    if (tail.getSizeBytes() >= settings.siteTailQuotaBytes()) {
+    if (tail.getSizeBytes() + reconciler.getScratchBytes() >= settings.siteTailQuotaBytes()) {
       responder.refuse(
           new Refusal(
               ErrorCode.DISK_FULL,
-              "the tentative log has reached site.tail_quota_bytes, "
+              "the tentative log and its replay scratch files have reached site.tail_quota_bytes, "
                   + settings.siteTailQuotaBytes()));
     } else if (reconciler.getFreeBytes() < settings.siteDiskReserveBytes()) {
       responder.refuse(
@@ -281,7 +281,8 @@ public final class SiteNode implements NodeService {
   private void registerGauges(Metrics metrics) {
     TentativeLog tail = replica.getTail();
     metrics.registerGauge("site_tentative_bytes", "Size of the tentative log", tail::getSizeBytes);
-    metrics.registerGauge(
+    metrics.registerGauge("site_scratch_bytes", "Size of the replay scratch files", reconciler::getScratchBytes);
+metrics.registerGauge(
         "site_oldest_write_age_seconds",
         "Age of the oldest write without a verdict",
         () ->

@@ -43,7 +43,7 @@ final class NodePair implements AutoCloseable {
   final Simulation simulation;
   CommitNode commitNode;
   SiteNode siteNode;
-SiteSettings siteSettings = SiteSettings.DEFAULTS;
+  SiteSettings siteSettings = SiteSettings.DEFAULTS;
 
   private final Disk commitDisk;
   private final Disk siteDisk;
@@ -98,8 +98,7 @@ SiteSettings siteSettings = SiteSettings.DEFAULTS;
   void startSiteNode() {
     SiteIdentity identity = new SiteIdentity(SITE_NODE, SITE, List.of(), () -> MEMBERS);
     siteNode =
-        new SiteNode(
-            simulation.getNode(SITE_NODE).start(), siteDisk, identity, siteSettings);
+        new SiteNode(simulation.getNode(SITE_NODE).start(), siteDisk, identity, siteSettings);
     simulation.runUntil(() -> siteNode.getStatus().ready(), TIMEOUT_MILLIS);
   }
 

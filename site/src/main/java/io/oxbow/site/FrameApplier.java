@@ -38,9 +38,9 @@ final class FrameApplier {
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   /** About the size of one entry of a batch's {@code verdictSequences}. */
-private static final long HEAP_BYTES_PER_SESSION = 160;
+  private static final long HEAP_BYTES_PER_SESSION = 160;
 
-/** The verdicts that a prefix keeps decoded, for the streams that wait for them. */
+  /** The verdicts that a prefix keeps decoded, for the streams that wait for them. */
   private static final int MAX_RECENT_VERDICTS = 256;
 
   /** Bounds the store's open snapshots while a rebase runs for long. */
@@ -57,7 +57,8 @@ private static final long HEAP_BYTES_PER_SESSION = 160;
       @Nullable ChangeList changes,
       @Nullable Map<SessionKey, Long> verdictSequences) {
     long getHeapBytes() {
-      return (changes == null ? 0 : changes.getHeapBytes()) + (verdictSequences == null ? 0 : verdictSequences.size() * HEAP_BYTES_PER_SESSION);
+      return (changes == null ? 0 : changes.getHeapBytes())
+          + (verdictSequences == null ? 0 : verdictSequences.size() * HEAP_BYTES_PER_SESSION);
     }
   }
 

@@ -281,8 +281,9 @@ public final class SiteNode implements NodeService {
   private void registerGauges(Metrics metrics) {
     TentativeLog tail = replica.getTail();
     metrics.registerGauge("site_tentative_bytes", "Size of the tentative log", tail::getSizeBytes);
-    metrics.registerGauge("site_scratch_bytes", "Size of the replay scratch files", reconciler::getScratchBytes);
-metrics.registerGauge(
+    metrics.registerGauge(
+        "site_scratch_bytes", "Size of the replay scratch files", reconciler::getScratchBytes);
+    metrics.registerGauge(
         "site_oldest_write_age_seconds",
         "Age of the oldest write without a verdict",
         () ->

@@ -31,7 +31,7 @@ import io.oxbow.replication.snapshot.SnapshotSettings;
  *     times as long at a node that gets no reads or writes
  * @param siteIdleSessions how many sessions stay cached on the heap
  * @param siteFollowHistoryId the history id, in hexadecimal, for which the node may discard its
- *     committed state after the commit group was restored from a backup; empty for none
+ *     committed state although it is not an authorized restore; empty for none
  */
 public record SiteSettings(
     long logRetentionBytes,

@@ -4,7 +4,9 @@ import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
@@ -12,109 +14,215 @@ import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.BlockBuilder;
+import io.oxbow.replication.Dependencies;
 import io.oxbow.replication.Entry;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.wire.Block;
+import io.oxbow.site.SiteSettings;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds one site's blocks as a disconnected site would: each write carries the outcome that the
- * site's own state predicts. One thread at a time uses it.
+ * Accepts one site's writes as a site node would. Each carries the site's CSN, and the outcome and
+ * the observed values that the site's own state predicts. That state has the initial records of the
+ * shared partitions, but none of the other sites' later changes. One thread at a time uses it.
  */
 final class BlockSource {
-  static final String PRINCIPAL = "bench";
+  static final int BLOCK_BYTES = SiteSettings.DEFAULTS.siteBlockBytes();
 
-  /** The default of a site's {@code site.block_bytes}. */
-  private static final int BLOCK_BYTES = 128 << 10;
+  private static final int CHUNK_RECORD_COUNT = 4096;
 
-  private static final int ENTRY_WRITE_COUNT = Stamp.MAX_ENTRY_WRITES / 8;
-  private static final Caller CALLER =
-      new Caller(PRINCIPAL, "bench-credential", Role.SCANNER, Caller.ANY_SITE);
+  /** The length of the random suffix that a client gives its server-side session. */
+  private static final int SESSION_SUFFIX_BYTES = 12;
 
   /** A block, and the timestamp of its last entry. */
   record StampedBlock(Block block, long timestamp) {}
 
+  private static final class Session {
+    final String serverName;
+    final BitSet rejectedSequences = new BitSet();
+    long lastSequence;
+    long acknowledgedSequence;
+
+    Session(String name) {
+      serverName = getServerSession(name);
+    }
+  }
+
   private final String site;
   private final long originId;
   private final Catalog catalog;
-  private final Iterator<WorkloadWrite> writes;
+  private final Caller caller;
   private final Map<RecordKey, byte[]> sharedRecords;
-  private final Map<RecordKey, byte @Nullable []> changedRecords = new HashMap<>();
-  private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
+  private final Map<String, Session> sessions = new HashMap<>();
+  private final WriteExecutor executor = WriteExecutor.createForSite();
+  private final RecordReader reader = this::readRecord;
+  private final List<byte[]> compressedRecords = new ArrayList<>();
+  private Map<RecordKey, byte[]> records = new HashMap<>();
   private long timestamp;
+  private long writeCount;
 
   /** Creates a source whose predictions start from {@code sharedRecords}, a concurrent map. */
-  BlockSource(
-      String site,
-      long originId,
-      Catalog catalog,
-      Iterator<WorkloadWrite> writes,
-      Map<RecordKey, byte[]> sharedRecords) {
+  BlockSource(String site, long originId, Catalog catalog, Map<RecordKey, byte[]> sharedRecords) {
     this.site = site;
     this.originId = originId;
     this.catalog = catalog;
-    this.writes = writes;
     this.sharedRecords = sharedRecords;
+    String credentialId = HexFormat.of().toHexDigits(new SplittableRandom(originId).nextLong());
+    caller = new Caller("scanners-" + site, credentialId, Role.SCANNER, site);
   }
 
-  /** Returns the blocks of the next {@code writeCount} writes. */
-  List<StampedBlock> buildBlocks(int writeCount) {
-    List<StampedBlock> blocks = new ArrayList<>();
-    for (int remaining = writeCount; remaining > 0; ) {
-      BlockBuilder builder = new BlockBuilder(VersionVector.EMPTY.advance(originId, timestamp));
-      while (remaining > 0 && builder.getRawBytes() < BLOCK_BYTES) {
-        List<Write> entry = new ArrayList<>();
-        for (; remaining > 0 && entry.size() < ENTRY_WRITE_COUNT; remaining--) {
-          entry.add(predictWrite(writes.next()));
+  /** Returns the name under which the workload's session {@code name} is submitted. */
+  static String getServerSession(String name) {
+    byte[] suffix = new byte[SESSION_SUFFIX_BYTES];
+    new SplittableRandom(name.hashCode()).nextBytes(suffix);
+    return name + "." + Base64.getUrlEncoder().encodeToString(suffix);
+  }
+
+  static BlockBuilder startBlock(long originId, long baseTimestamp, int expectedBytes) {
+    return new BlockBuilder(VersionVector.EMPTY.advance(originId, baseTimestamp), expectedBytes);
+  }
+
+  static StampedBlock finishBlock(long originId, BlockBuilder builder) {
+    return new StampedBlock(
+        builder.build(/* allowCompression= */ true), builder.getEnd().getTimestamp(originId));
+  }
+
+  /** Returns the timestamp of the last entry. */
+  long getTimestamp() {
+    return timestamp;
+  }
+
+  long getWriteCount() {
+    return writeCount;
+  }
+
+  /** Accepts all of {@code writes} as full batches at {@code csn}, and passes their blocks on. */
+  void buildBlocks(Iterator<WorkloadWrite> writes, long csn, Consumer<StampedBlock> output) {
+    List<Write> entry = new ArrayList<>();
+    while (writes.hasNext()) {
+      BlockBuilder builder = startBlock(originId, timestamp, BLOCK_BYTES * 3 / 2);
+      while (writes.hasNext() && builder.getRawBytes() < BLOCK_BYTES) {
+        entry.clear();
+        for (int entryBytes = 0;
+            writes.hasNext()
+                && entry.size() < Stamp.MAX_ENTRY_WRITES
+                && entryBytes < BLOCK_BYTES / 2;
+            entryBytes += entry.getLast().getLength()) {
+          entry.add(acceptWrite(writes.next(), csn));
         }
         builder.addEntry(Entry.fromWrites(originId, ++timestamp, entry));
       }
-      blocks.add(new StampedBlock(builder.build(/* allowCompression= */ true), timestamp));
+      output.accept(finishBlock(originId, builder));
     }
-    return blocks;
+  }
+
+  /** Accepts a single write at {@code csn}. */
+  Entry buildEntry(WorkloadWrite write, long csn) {
+    return Entry.fromWrites(originId, ++timestamp, List.of(acceptWrite(write, csn)));
+  }
+
+  /** Makes later writes of its session tell that the verdict of {@code write} has arrived. */
+  void acknowledgeVerdict(WorkloadWrite write) {
+    getSession(write).acknowledgedSequence = write.sequence();
+  }
+
+  void acknowledgeAllVerdicts() {
+    sessions.values().forEach(session -> session.acknowledgedSequence = session.lastSequence);
   }
 
   /** Shows the other sites what this one has written outside its own partition. */
   void publishSharedRecords() {
-    changedRecords.forEach(
+    RecordKey ownPrefix = RecordKey.of(site, "");
+    records.forEach(
         (key, value) -> {
-          if (value != null && !key.getPartition().equals(site)) {
+          if (!key.startsWith(ownPrefix)) {
             sharedRecords.put(key, value);
           }
         });
   }
 
-  /** Frees the predicted state. No block can be built afterwards. */
-  void discardState() {
-    changedRecords.clear();
+  /** Shrinks the predicted state until {@link #restoreState}, since many sites wait their turn. */
+  void compressState() {
+    Map<String, List<Effect>> effectsByPartition = new HashMap<>();
+    records.forEach(
+        (key, value) ->
+            effectsByPartition
+                .computeIfAbsent(key.getPartition(), _ -> new ArrayList<>())
+                .add(new Effect(key, 0, value)));
+    for (List<Effect> effects : effectsByPartition.values()) {
+      effects.stream()
+          .gather(Gatherers.windowFixed(CHUNK_RECORD_COUNT))
+          .map(EffectChunks::encode)
+          .forEach(compressedRecords::add);
+    }
+    discardState();
   }
 
-  private Write predictWrite(WorkloadWrite generated) {
-    WriteRequest request =
-        WriteRequest.createCall(
-                generated.session(),
-                generated.sequence(),
-                generated.operation().procedure(),
-                generated.operation().arguments())
-            .withVersion(1)
-            .withRequires(
-                generated.requiredSequence() == 0
-                    ? List.of()
-                    : List.of(generated.requiredSequence()));
-    Write write = Write.create(request, CALLER, site, System.currentTimeMillis());
+  void restoreState() {
+    records = new HashMap<>();
+    for (byte[] chunk : compressedRecords) {
+      EffectChunks.decode(chunk)
+          .forEach(effect -> records.put(effect.key(), effect.getLiveValue()));
+    }
+    compressedRecords.clear();
+  }
+
+  /** Frees the predicted state. No write can be accepted afterwards. */
+  void discardState() {
+    records = Map.of();
+  }
+
+  private Session getSession(WorkloadWrite write) {
+    return sessions.computeIfAbsent(write.session(), Session::new);
+  }
+
+  /** No workload deletes an initial record of a shared partition. */
+  private byte @Nullable [] readRecord(RecordKey key) {
+    byte[] value = records.get(key);
+    return value != null ? value : sharedRecords.get(key);
+  }
+
+  private Write acceptWrite(WorkloadWrite generated, long csn) {
+    Session session = getSession(generated);
+    session.lastSequence = generated.sequence();
+    writeCount++;
+    Write write = encodeWrite(generated, generated.operation().arguments(), session, csn);
     Execution execution =
-        executor.execute(
-            catalog,
-            write,
-            key ->
-                changedRecords.containsKey(key) ? changedRecords.get(key) : sharedRecords.get(key));
+        session.rejectedSequences.get(Math.toIntExact(generated.requiredSequence()))
+            ? Dependencies.createRejection(null, generated.requiredSequence())
+            : executor.execute(catalog, write, reader);
+    if (execution.getOutcome() == Outcome.CONFLICT) {
+      session.rejectedSequences.set(Math.toIntExact(generated.sequence()));
+    }
     for (int index = 0; index < execution.getEffectCount(); index++) {
-      changedRecords.put(execution.getEffectKey(index), execution.getEffectValue(index));
+      byte[] value = execution.getEffectValue(index);
+      records.compute(execution.getEffectKey(index), (_, _) -> value);
     }
     return write.withPrediction(execution);
+  }
+
+  private Write encodeWrite(
+      WorkloadWrite write, Map<String, Object> arguments, Session session, long csn) {
+    WriteRequest request =
+        WriteRequest.createCall(
+                session.serverName, write.sequence(), write.operation().procedure(), arguments)
+            .withVersion(1)
+            .withRequires(
+                write.requiredSequence() == 0 ? List.of() : List.of(write.requiredSequence()))
+            .withAcknowledgedSequence(session.acknowledgedSequence)
+            .withCsns(csn, 0);
+    return Write.create(request, caller, site, System.currentTimeMillis());
   }
 }

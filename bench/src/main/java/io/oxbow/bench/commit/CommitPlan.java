@@ -1,5 +1,7 @@
 package io.oxbow.bench.commit;
 
+import java.time.Duration;
+
 /**
  * The sizes of one run.
  *
@@ -9,6 +11,7 @@ package io.oxbow.bench.commit;
  * @param skuBytes their SKUs are padded to this length with incompressible characters
  * @param liveSiteCount further sites without a backlog, whose verdict latency is measured
  * @param liveWritesPerSecond the rate of each live site
+ * @param outage how long the live load runs between building the backlogs and draining them
  */
 public record CommitPlan(
     Workload workload,
@@ -18,7 +21,9 @@ public record CommitPlan(
     int keyCount,
     int skuBytes,
     int liveSiteCount,
-    int liveWritesPerSecond) {
+    int liveWritesPerSecond,
+    UplinkShape uplink,
+    Duration outage) {
   private static final int MAX_SKU_BYTES = 128;
 
   /** What the backlogs consist of. */

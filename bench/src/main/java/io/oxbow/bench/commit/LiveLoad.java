@@ -1,78 +1,72 @@
 package io.oxbow.bench.commit;
 
-import io.oxbow.runtime.EventLoop;
+import io.oxbow.bench.workload.WorkloadWrite;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Recorder;
 
 /**
- * Uploads one site's writes at a fixed rate, and times each from its scheduled send to its verdict.
- * Owned by the site's loop.
+ * Accepts one site's writes as Poisson arrivals, and times each from its scheduled arrival to its
+ * verdict. Owned by the site's loop.
  */
 final class LiveLoad {
-  private record SentWrite(long timestamp, long scheduledNanos) {}
+  private record PendingWrite(WorkloadWrite write, long timestamp, long scheduledNanos) {}
 
-  private final EventLoop loop;
-  private final StandInSite site;
-  private final BlockSource source;
-  private final long intervalNanos;
+  private final RunningSite site;
+  private final double meanGapNanos;
   private final Recorder latencyMicros;
-  private final Queue<SentWrite> pending = new ArrayDeque<>();
-  private long nextSendNanos;
-  private long lastTimestamp;
-  private int writeCount;
+  private final SplittableRandom random;
+  private final Queue<PendingWrite> pending = new ArrayDeque<>();
+  private long nextArrivalNanos;
   private boolean stopped;
 
-  LiveLoad(
-      EventLoop loop,
-      StandInSite site,
-      BlockSource source,
-      int writesPerSecond,
-      Recorder latencyMicros) {
-    this.loop = loop;
+  LiveLoad(RunningSite site, int writesPerSecond, Recorder latencyMicros) {
     this.site = site;
-    this.source = source;
-    this.intervalNanos = TimeUnit.SECONDS.toNanos(1) / writesPerSecond;
+    this.meanGapNanos = 1e9 / writesPerSecond;
     this.latencyMicros = latencyMicros;
-  }
-
-  int getWriteCount() {
-    return writeCount;
+    this.random = new SplittableRandom(site.index());
   }
 
   void start() {
-    site.setCommitListener(this::recordVerdicts);
-    nextSendNanos = System.nanoTime();
-    sendDueWrites();
+    site.loop()
+        .execute(
+            () -> {
+              site.standIn().setCommitListener(this::recordVerdicts);
+              nextArrivalNanos = System.nanoTime();
+              acceptDueWrites();
+            });
   }
 
-  /** Returns the timestamp of the last write. */
-  long stop() {
-    stopped = true;
-    return lastTimestamp;
+  /** Returns after the last write. Other threads call this and {@link #start}. */
+  void stop() {
+    CompletableFuture.runAsync(() -> stopped = true, site.loop()).join();
   }
 
-  private void sendDueWrites() {
+  private void acceptDueWrites() {
     if (stopped) {
       return;
     }
-    for (; nextSendNanos - System.nanoTime() <= 0; nextSendNanos += intervalNanos) {
-      List<BlockSource.StampedBlock> blocks = source.buildBlocks(1);
-      lastTimestamp = blocks.getFirst().timestamp();
-      writeCount++;
-      pending.add(new SentWrite(lastTimestamp, nextSendNanos));
-      site.addBlocks(blocks);
+    long nowNanos = System.nanoTime();
+    while (nextArrivalNanos - nowNanos <= 0) {
+      WorkloadWrite write = site.writes().laterWrites().next();
+      site.standIn().addEntry(site.source().buildEntry(write, site.getCsn()));
+      pending.add(new PendingWrite(write, site.source().getTimestamp(), nextArrivalNanos));
+      nextArrivalNanos += (long) (random.nextExponential() * meanGapNanos);
     }
-    loop.schedule(
-        1 + TimeUnit.NANOSECONDS.toMillis(nextSendNanos - System.nanoTime()), this::sendDueWrites);
+    site.loop()
+        .schedule(
+            1 + TimeUnit.NANOSECONDS.toMillis(nextArrivalNanos - nowNanos), this::acceptDueWrites);
   }
 
   private void recordVerdicts(long committedTimestamp) {
     while (!pending.isEmpty() && pending.peek().timestamp() <= committedTimestamp) {
+      PendingWrite decided = pending.remove();
+      site.source().acknowledgeVerdict(decided.write());
       latencyMicros.recordValue(
-          TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - pending.remove().scheduledNanos()));
+          TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - decided.scheduledNanos()));
     }
   }
 }

@@ -33,11 +33,15 @@ final class WriteSources {
   /** Near the golden ratio of a million, which scatters neighbouring ranks. */
   private static final long RANK_MULTIPLIER = 618_033;
 
-  /**
-   * A site's writes: {@code initialCount} that warm up and create its records, and then the
-   * workload.
-   */
-  record Source(int initialCount, int backlogCount, Iterator<WorkloadWrite> writes) {}
+  /** A site's writes: those that warm up and create its records, and then the workload. */
+  record Source(
+      Iterator<WorkloadWrite> initialWrites,
+      Iterator<WorkloadWrite> laterWrites,
+      int backlogCount) {
+    WorkloadWrite nextWrite() {
+      return initialWrites.hasNext() ? initialWrites.next() : laterWrites.next();
+    }
+  }
 
   private final CommitPlan plan;
   private final List<int[]> skusBySite;
@@ -55,11 +59,14 @@ final class WriteSources {
     SiteWorkload workload =
         new SiteWorkload(
             WorkloadShape.createStandard(plan.seed(), plan.getTotalSiteCount()), siteIndex);
-    List<WorkloadWrite> initial = workload.createInitialWrites();
+    boolean isLive = siteIndex >= plan.siteCount();
+    int backlogCount = isLive ? 0 : plan.writeCount() / plan.siteCount();
     return new Source(
-        initial.size(),
-        siteIndex < plan.siteCount() ? plan.writeCount() / plan.siteCount() : 0,
-        Stream.concat(initial.stream(), Stream.generate(workload::nextWrite)).iterator());
+        workload.createInitialWrites().iterator(),
+        Stream.generate(workload::nextWrite)
+            .limit(isLive ? Long.MAX_VALUE : backlogCount)
+            .iterator(),
+        backlogCount);
   }
 
   private Source openReservations(int siteIndex) {
@@ -92,17 +99,17 @@ final class WriteSources {
                   Integer.toString(backlogIndex + 1),
                   random);
         };
-    Iterator<WorkloadWrite> writes =
-        IntStream.range(0, initialCount + skus.length)
-            .mapToObj(createOperation)
-            .map(
-                operation -> {
-                  int session = random.nextInt(SESSIONS_PER_SITE);
-                  return new WorkloadWrite(
-                      session, sessions.get(session), ++sequences[session], operation, 0, false);
-                })
-            .iterator();
-    return new Source(initialCount, skus.length, writes);
+    IntFunction<WorkloadWrite> createWrite =
+        index -> {
+          Operation operation = createOperation.apply(index);
+          int session = random.nextInt(SESSIONS_PER_SITE);
+          return new WorkloadWrite(
+              session, sessions.get(session), ++sequences[session], operation, 0, false);
+        };
+    return new Source(
+        IntStream.range(0, initialCount).mapToObj(createWrite).iterator(),
+        IntStream.range(initialCount, initialCount + skus.length).mapToObj(createWrite).iterator(),
+        skus.length);
   }
 
   private String formatSku(int skuIndex) {

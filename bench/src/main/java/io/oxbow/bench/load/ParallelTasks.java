@@ -4,11 +4,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Runs blocking steps side by side, each on a virtual thread. */
+/** Runs blocking steps side by side, by default each on a virtual thread. */
 public final class ParallelTasks {
   private ParallelTasks() {}
 
@@ -27,6 +29,23 @@ public final class ParallelTasks {
               task.accept(input);
               return input;
             });
+  }
+
+  /**
+   * Runs computations in the order of {@code inputs}, as many at a time as there are processors.
+   */
+  public static <T> void runOnProcessors(Collection<T> inputs, Consumer<T> task) {
+    ExecutorService pool =
+        Executors.newFixedThreadPool(
+            Runtime.getRuntime().availableProcessors(), Thread.ofPlatform().daemon().factory());
+    try {
+      inputs.stream()
+          .map(input -> CompletableFuture.runAsync(() -> task.accept(input), pool))
+          .toList()
+          .forEach(ParallelTasks::awaitResult);
+    } finally {
+      pool.shutdownNow();
+    }
   }
 
   public static <R> CompletableFuture<R> startTask(Supplier<R> task) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The pallet procedures. */
 final class PalletModel {
-  private static final String PALLET_PREFIX = "pallet/";
+  static final String PALLET_PREFIX = "pallet/";
   private static final String MARKER_PREFIX = "moved_pallet/";
 
   private final ModelState state;

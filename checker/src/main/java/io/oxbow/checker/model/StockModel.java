@@ -160,7 +160,7 @@ final class StockModel {
     state.putValue(partition, STOCK_PREFIX + sku, Map.of("available", available));
   }
 
-  private static String getReservationKey(Fields arguments) {
+  static String getReservationKey(Fields arguments) {
     return "reservation/" + arguments.getText("reservation_id");
   }
 

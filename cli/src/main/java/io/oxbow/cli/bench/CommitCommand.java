@@ -2,6 +2,7 @@ package io.oxbow.cli.bench;
 
 import io.oxbow.bench.commit.CommitBenchmark;
 import io.oxbow.bench.commit.CommitPlan;
+import io.oxbow.bench.commit.UplinkShape;
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.scenario.LocalSetup;
 import io.oxbow.cli.CommandException;
@@ -10,6 +11,7 @@ import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +79,15 @@ final class CommitCommand extends ReportCommand {
       description = "Of the members, or of one as in hq-2=-Xmn1g.")
   List<String> jvmOptions = new ArrayList<>();
 
+  @Option(
+      names = "--outage",
+      paramLabel = "DURATION",
+      description =
+          "How long the sites stay disconnected once their backlogs are built. Default: 3s.")
+  Duration outage = Duration.ofSeconds(3);
+
+  @Mixin UplinkOptions uplinkOptions = new UplinkOptions();
+
   @Mixin LocalOptions localOptions = new LocalOptions();
 
   @ArgGroup(exclusive = false)
@@ -120,7 +131,9 @@ final class CommitCommand extends ReportCommand {
               keyCount != null ? keyCount : isCold ? 10_000_000 : 1_000_000,
               skuBytes,
               liveSiteCount,
-              liveWritesPerSecond);
+              liveWritesPerSecond,
+              new UplinkShape(uplinkOptions.roundTrip, uplinkOptions.getBitsPerSecond()),
+              outage);
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     }

@@ -2,9 +2,9 @@ package io.oxbow.cli.bench;
 
 import io.oxbow.bench.scenario.LoadPlan;
 import io.oxbow.bench.workload.WorkloadShape;
-import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of the foreground load and of the uplinks. */
@@ -29,18 +29,7 @@ final class LoadOptions {
   @Option(names = "--warmup-seconds", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   double warmupSeconds = 15;
 
-  @Option(
-      names = "--round-trip",
-      paramLabel = "DURATION",
-      description = "Of each uplink. Default: 50ms.")
-  Duration roundTrip = Duration.ofMillis(50);
-
-  @Option(
-      names = "--uplink-mbit",
-      paramLabel = "N",
-      description =
-          "Each uplink's Mbit/s in each direction; 0 for no limit. Default: ${DEFAULT-VALUE}.")
-  double uplinkMegabits = 20;
+  @Mixin UplinkOptions uplinkOptions = new UplinkOptions();
 
   @Option(
       names = "--load-threads",
@@ -54,6 +43,11 @@ final class LoadOptions {
     long runSeed = seed != null ? seed : ThreadLocalRandom.current().nextLong(SEED_BOUND);
     WorkloadShape shape = WorkloadShape.createStandard(runSeed, siteCount);
     return new LoadPlan(
-        shape, rate, warmupSeconds, roundTrip, Math.round(uplinkMegabits * 1e6), threadCount);
+        shape,
+        rate,
+        warmupSeconds,
+        uplinkOptions.roundTrip,
+        uplinkOptions.getBitsPerSecond(),
+        threadCount);
   }
 }

@@ -9,16 +9,22 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /** Formats samples as Prometheus text. Owned by one worker, apart from the latency histogram. */
 public final class PrometheusExporter {
   private static final String PREFIX = "oxbow_";
+  private static final Path IO_STATISTICS_FILE = Path.of("/proc/self/io");
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -30,6 +36,9 @@ public final class PrometheusExporter {
     new ProcessorMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
+    registerIoCounter("process_disk_read_bytes", "read_bytes", "Bytes read from the disk");
+    registerIoCounter("process_disk_written_bytes", "write_bytes", "Bytes written to files");
+    registerIoCounter("process_file_read_bytes", "rchar", "Bytes read, the page cache included");
     acknowledgementLatency =
         Timer.builder(PREFIX + "http_acknowledgement")
             .description("Time from a write request to its response, for requests without wait_ms")
@@ -52,6 +61,24 @@ public final class PrometheusExporter {
       }
     }
     return registry.scrape();
+  }
+
+  private void registerIoCounter(String name, String field, String description) {
+    if (Files.isReadable(IO_STATISTICS_FILE)) {
+      FunctionCounter.builder(name, this, _ -> readIoStatistic(field))
+          .description(description)
+          .register(registry);
+    }
+  }
+
+  private static double readIoStatistic(String field) {
+    Properties statistics = new Properties();
+    try (InputStream input = Files.newInputStream(IO_STATISTICS_FILE)) {
+      statistics.load(input);
+    } catch (IOException _) {
+      return Double.NaN;
+    }
+    return Double.parseDouble(statistics.getProperty(field, "NaN"));
   }
 
   private void registerSeries(NodeMetrics.Series series) {

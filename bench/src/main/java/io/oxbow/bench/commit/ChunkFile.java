@@ -1,0 +1,74 @@
+package io.oxbow.bench.commit;
+
+import com.google.protobuf.ByteString;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionMarks;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.EffectChunks;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Holds one partition's received chunks on disk until the check. One thread appends; after {@link
+ * #close}, any thread may read.
+ */
+final class ChunkFile implements AutoCloseable {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final Path file;
+  private final DataOutputStream output;
+  private long chunkCount;
+
+  ChunkFile(Path directory) throws IOException {
+    file = Files.createTempFile(directory, "partition-", ".chunks");
+    output =
+        new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES));
+  }
+
+  void appendChunk(ByteString chunk) {
+    try {
+      output.writeInt(chunk.size());
+      chunk.writeTo(output);
+      chunkCount++;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Visits the effects of all chunks in the order of their arrival. */
+  void visitEffects(Consumer<Effect> visitor) {
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES))) {
+      for (long index = 0; index < chunkCount; index++) {
+        byte[] chunk = new byte[input.readInt()];
+        input.readFully(chunk);
+        EffectChunks.decode(chunk).forEach(visitor);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Visits the key and the value of each visible record that the chunks leave. */
+  void visitFinalRecords(BiConsumer<RecordKey, byte[]> visitor) {
+    Map<RecordKey, byte[]> records = new HashMap<>();
+    visitEffects(effect -> records.compute(effect.key(), (_, _) -> effect.value()));
+    records.keySet().removeIf(SessionMarks::isMark);
+    records.forEach(visitor);
+  }
+
+  @Override
+  public void close() throws IOException {
+    output.close();
+  }
+}

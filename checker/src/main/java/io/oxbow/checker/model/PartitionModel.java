@@ -1,0 +1,105 @@
+package io.oxbow.checker.model;
+
+import io.oxbow.checker.history.HistoryEvent.SessionSite;
+import io.oxbow.checker.history.HistoryEvent.Verdict;
+import io.oxbow.checker.history.Operation;
+import io.oxbow.checker.history.RecordDigest;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The model of one partition, so that partitions can be checked independently.
+ *
+ * <p>A write that spans partitions runs in the model of each. Each model assumes that the other
+ * partitions permit the write, and skips a rejection whose reason names another partition. That
+ * partition's model checks exactly those assumptions, so together they check the whole write. A
+ * pallet that changes its partition must be free.
+ */
+public final class PartitionModel {
+  private final String partition;
+  private final ModelState state = new ModelState();
+  private final FreightModel model = new FreightModel(state);
+
+  public PartitionModel(String partition) {
+    this.partition = partition;
+  }
+
+  public RecordDigest getDigest() {
+    return state.getDigest(partition);
+  }
+
+  /** Returns the partitions that {@code operation} uses if it runs next. */
+  public Set<String> listPartitions(Operation operation) {
+    Fields arguments = new Fields(operation.arguments());
+    String first = arguments.getText("partition");
+    Fields order = arguments;
+    if (operation.procedure().equals("release_stock")
+        || operation.procedure().equals("pick_stock")) {
+      Map<String, Object> reservation =
+          state.getValue(first, StockModel.getReservationKey(arguments));
+      order = new Fields(reservation == null ? Map.of() : reservation);
+    }
+    String target = arguments.getText("to_partition", first);
+    if (target.equals(first) && order.getList("lines").isEmpty()) {
+      return Set.of(first);
+    }
+    Set<String> partitions = new HashSet<>(List.of(first, target));
+    order.getObjects("lines").forEach(line -> partitions.add(line.getText("partition", first)));
+    return partitions;
+  }
+
+  /**
+   * Returns the expected verdict, or null if another partition's model must justify the rejection.
+   */
+  public @Nullable ModelResult executeOperation(
+      Operation operation, SessionSite session, Verdict verdict) {
+    if (!verdict.isCommitted()
+        && verdict.detail().get("details") instanceof Map<?, ?> details
+        && details.get("partition") instanceof String named
+        && !named.equals(partition)
+        && listPartitions(operation).contains(named)) {
+      return null;
+    }
+    assumeOtherPartitions(operation);
+    return model.executeOperation(operation, session, verdict);
+  }
+
+  private void assumeOtherPartitions(Operation operation) {
+    Fields arguments = new Fields(operation.arguments());
+    String source = arguments.getText("partition");
+    switch (operation.procedure()) {
+      case "transfer_stock" -> assumeStock(source, arguments);
+      case "reserve_order" ->
+          arguments
+              .getObjects("lines")
+              .forEach(line -> assumeStock(line.getText("partition", source), line));
+      case "move_pallet" -> assumePallet(source, arguments);
+      default -> {}
+    }
+  }
+
+  private void assumeStock(String source, Fields line) {
+    if (!source.equals(partition)) {
+      state.putValue(
+          source,
+          StockModel.STOCK_PREFIX + line.getText("sku"),
+          Map.of("available", Long.MAX_VALUE / 2));
+    }
+  }
+
+  private void assumePallet(String source, Fields move) {
+    String target = move.getText("to_partition", source);
+    if (source.equals(target)) {
+      return;
+    }
+    String key = PalletModel.PALLET_PREFIX + move.getText("pallet_id");
+    if (source.equals(partition)) {
+      state.putValue(target, key, null);
+    } else {
+      state.putValue(source, key, Map.of("location", move.getText("from")));
+    }
+  }
+}

@@ -354,7 +354,6 @@ public final class CommitNode implements NodeService {
     @Override
     public void onLeaderChanged(long term, @Nullable String leader) {
       isLeader = nodeName.equals(leader);
-      pipeline.onLeaderChanged(leader);
       environment
           .getMainLoop()
           .execute(

@@ -52,8 +52,6 @@ public final class SimulationRun {
           "digest_matches",
           "consensus_checkpoints_fetched",
           "commit_duplicates",
-          "commit_shared_commands",
-          "commit_withheld_commands",
           "commit_skipped_blocks");
 
   private final Simulation simulation;

@@ -40,7 +40,6 @@ class SimulationTest {
             "sequence_reused_verdicts",
             "swept_member_digests",
             "swept_site_digests",
-            "commit_withheld_commands",
             "member_replacements",
             "excess_site_disk_losses",
             "progress_with_site_cut",

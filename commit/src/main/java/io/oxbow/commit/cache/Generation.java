@@ -22,7 +22,6 @@ public final class Generation {
       new PartitionChanges[RECENT_PARTITION_SLOTS];
 
   private final ChangedPartitions epochPartitions = new ChangedPartitions();
-  private final ChangedPartitions commandPartitions = new ChangedPartitions();
   private @Nullable PartitionChanges lastPartition;
 
   private long sizeBytes;
@@ -51,7 +50,6 @@ public final class Generation {
   public void addChange(RecordKey key, long address, int entryBytes) {
     PartitionChanges changes = getOrCreatePartition(key);
     epochPartitions.recordChange(changes);
-    commandPartitions.recordChange(changes);
     changes.addAddress(address, entryBytes);
     sizeBytes += entryBytes;
     largestPartitionBytes = Math.max(largestPartitionBytes, changes.getSizeBytes());
@@ -64,10 +62,6 @@ public final class Generation {
 
   public ChangedPartitions getEpochPartitions() {
     return epochPartitions;
-  }
-
-  public ChangedPartitions getCommandPartitions() {
-    return commandPartitions;
   }
 
   private PartitionChanges getOrCreatePartition(RecordKey key) {

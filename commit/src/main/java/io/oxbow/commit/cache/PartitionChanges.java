@@ -4,10 +4,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * The addresses of one partition's changes within a {@link Generation}, ascending. The executor
@@ -19,13 +15,6 @@ public final class PartitionChanges {
   /** Fills the unused elements, so that a reader can search the array without knowing the count. */
   private static final long UNUSED = Long.MAX_VALUE;
 
-  /** Smaller chunks compress worse than one chunk of many commands, and repeat more hot keys. */
-  private static final int MIN_ENCODED_RANGE_BYTES = 2 << 10;
-
-  /** The chunks of the changes in [{@code fromAddress}, {@code toAddress}). */
-  public record EncodedRange(long fromAddress, long toAddress, List<byte[]> chunks) {}
-
-  private final NavigableMap<Long, EncodedRange> encodedRanges = new ConcurrentSkipListMap<>();
   private final String partition;
   private final byte[] encodedPartition;
   private volatile long[] addresses = new long[0];
@@ -54,18 +43,6 @@ public final class PartitionChanges {
     long[] current = addresses;
     return Arrays.copyOfRange(
         current, findFirstIndex(current, fromAddress), findFirstIndex(current, toAddress));
-  }
-
-  /** Offers one command's chunks to the feed and the retained log. Any thread may call this. */
-  public void offerEncodedRange(long fromAddress, long toAddress, List<byte[]> chunks) {
-    if (chunks.getFirst().length >= MIN_ENCODED_RANGE_BYTES) {
-      encodedRanges.put(fromAddress, new EncodedRange(fromAddress, toAddress, chunks));
-    }
-  }
-
-  /** Returns the ranges between two command boundaries, ascending. Any thread may call this. */
-  public Collection<EncodedRange> listEncodedRanges(long fromAddress, long toAddress) {
-    return encodedRanges.subMap(fromAddress, toAddress).values();
   }
 
   boolean hasPartition(byte[] encodedKey, int partitionLength) {

@@ -12,7 +12,7 @@ import java.util.List;
  * The execution of one command. A worker constructs it, which decodes the command, and calls {@link
  * #speculate}; the executor loop then calls {@link #commit} in log order.
  */
-final class CommandJob implements PreparedCommand {
+final class CommandJob {
   /** A key may depend on an earlier read, so each batch of reads can uncover another. */
   private static final int MAX_SPECULATIVE_PASSES = 4;
 
@@ -81,8 +81,7 @@ final class CommandJob implements PreparedCommand {
   }
 
   /** Runs the final pass after the applied state, and adds its changes to {@code generation}. */
-  @Override
-  public Summary commit(Generation generation, ExecutionMetrics metrics) {
+  CommandOutcome commit(Generation generation, ExecutionMetrics metrics) {
     AppliedState applied = state.getApplied();
     records.endSpeculation();
     VerdictWriter verdicts = new VerdictWriter(state, records, timeMillis, formatVersion);
@@ -101,7 +100,7 @@ final class CommandJob implements PreparedCommand {
     metrics.executions().add(runner.getExecutionCount());
     metrics.serialExecutions().add(runner.getExecutionCount() - speculativeExecutionCount);
 
-    return pass.createSummary();
+    return pass.createOutcome();
   }
 
   private PendingWrite prepareWrite(Write write) {

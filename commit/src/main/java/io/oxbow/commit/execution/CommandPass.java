@@ -73,8 +73,8 @@ final class CommandPass {
     this.csn = csn;
   }
 
-  PreparedCommand.Summary createSummary() {
-    return new PreparedCommand.Summary(
+  CommandOutcome createOutcome() {
+    return new CommandOutcome(
         csn,
         catalog,
         verdictCount,

@@ -7,7 +7,7 @@ import java.util.List;
  * What the submitters of an executed command need to know.
  *
  * @param term the term in which the command was proposed; 0 for an entry of Raft's own
- * @param sections in order; empty at a follower that installed the leader's effects
+ * @param sections in order
  */
 public record CommandResult(
     long term, List<SectionResult> sections, List<DirectResult> directResults) {

@@ -12,7 +12,6 @@ record ExecutionMetrics(
     Counter storeReads,
     Counter skippedBlocks,
     Counter interruptedSections,
-    Counter sharedCommands,
     Counter stalls) {
 
   ExecutionMetrics(Metrics metrics) {
@@ -25,7 +24,6 @@ record ExecutionMetrics(
         metrics.getCounter("commit_skipped_blocks", "Blocks that were out of order or malformed"),
         metrics.getCounter(
             "commit_interrupted_sections", "Blocks and batches that a budget interrupted"),
-        metrics.getCounter("commit_shared_commands", "Commands whose effects came from the leader"),
         metrics.getCounter("commit_flush_stalls", "Times that execution waited for a flush"));
   }
 

@@ -1,11 +1,7 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.Generation;
-import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.RecordCache;
-import io.oxbow.commit.effects.EffectPublisher;
-import io.oxbow.commit.effects.EffectSubscriber;
-import io.oxbow.commit.execution.PreparedCommand.Summary;
 import io.oxbow.commit.execution.SpeculationQueue.QueuedCommand;
 import io.oxbow.commit.feed.Epoch;
 import io.oxbow.commit.feed.FeedLog;
@@ -32,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The serial stage: it commits speculated commands in log order into the cache, and hands the
@@ -68,8 +63,7 @@ public final class ExecutionPipeline {
   private final Executor workers;
   private final StoreFetcher fetcher;
   private final GenerationFlusher flusher;
-  private final EffectPublisher publisher;
-  private final EffectSubscriber subscriber;
+  private final BlockPreparer preparer;
   private final ExecutionMetrics metrics;
   private SpeculationQueue queue;
 
@@ -108,17 +102,7 @@ public final class ExecutionPipeline {
     flusher =
         new GenerationFlusher(
             environment, settings, retention, state, components.feedLog(), components.log());
-    publisher =
-        new EffectPublisher(
-            environment, components.linkTimeouts(), state, components.log(), settings);
-    subscriber =
-        new EffectSubscriber(
-            environment,
-            loop,
-            components.linkTimeouts(),
-            components.nodeName(),
-            components.log(),
-            this::releaseAnsweredCommands);
+    preparer = new BlockPreparer();
     metrics = new ExecutionMetrics(environment.getMetrics());
     queue = createQueue();
     startFromApplied();
@@ -142,8 +126,9 @@ public final class ExecutionPipeline {
     return flusher.getCompactionDebtBytes();
   }
 
-  public void onLeaderChanged(@Nullable String leader) {
-    subscriber.onLeaderChanged(leader);
+  /** Returns the stage that uploads pass before they are ordered. Any thread may call this. */
+  public BlockPreparer getPreparer() {
+    return preparer;
   }
 
   public void addEntries(List<CommittedEntry> entries) {
@@ -202,11 +187,7 @@ public final class ExecutionPipeline {
 
   private SpeculationQueue createQueue() {
     return new SpeculationQueue(
-        loop, workers, fetcher, settings, state, subscriber, this::applyPreparedCommands);
-  }
-
-  private void releaseAnsweredCommands() {
-    queue.releaseAnsweredCommands();
+        loop, workers, fetcher, settings, state, this::applyPreparedCommands);
   }
 
   private void startFromApplied() {
@@ -239,45 +220,31 @@ public final class ExecutionPipeline {
     }
   }
 
-  private void applyCommand(QueuedCommand queued, PreparedCommand job, Generation generation) {
+  private void applyCommand(QueuedCommand queued, CommandJob job, Generation generation) {
     AppliedState before = state.getApplied();
     Invariants.check(
         queued.index == before.index() + 1,
         "entry %s follows entry %s",
         queued.index,
         before.index());
-    long generationBytes = generation.getSizeBytes();
-    Summary summary = job.commit(generation, metrics);
-    publishState(queued.index, summary.csn(), summary.catalog());
-    AppliedState after = state.getApplied();
-    List<PartitionChanges> partitions =
-        generation.getCommandPartitions().takePartitions(after.endAddress());
-    if (publisher.isAwaited(queued.sizeBytes) && queued.command.isUploadOnly()) {
-      publisher.publishEffects(
-          new EffectPublisher.AppliedCommand(
-              before,
-              after,
-              partitions,
-              generation.getSizeBytes() - generationBytes,
-              summary.verdictCount(),
-              summary.duplicateCount()));
-    }
+    CommandOutcome outcome = job.commit(generation, metrics);
+    publishState(queued.index, outcome.csn(), outcome.catalog());
     queue.removeApplied();
     while (!batchEndIndexes.isEmpty() && batchEndIndexes.peek() <= queued.index) {
       components.log().acknowledgeDelivery(batchEndIndexes.remove());
     }
-    generationReadCount += summary.storeReadCount();
-    metrics.storeReads().add(summary.storeReadCount());
-    metrics.verdicts().add(summary.verdictCount());
-    metrics.duplicates().add(summary.duplicateCount());
-    summary.sections().forEach(metrics::recordSection);
+    generationReadCount += outcome.storeReadCount();
+    metrics.storeReads().add(outcome.storeReadCount());
+    metrics.verdicts().add(outcome.verdictCount());
+    metrics.duplicates().add(outcome.duplicateCount());
+    outcome.sections().forEach(metrics::recordSection);
     components
         .onApplied()
         .accept(
             new CommandResult(
                 queued.command.sections().isEmpty() ? 0 : queued.term,
-                summary.sections(),
-                summary.directResults()));
+                outcome.sections(),
+                outcome.directResults()));
   }
 
   private long getMaxUnflushedBytes() {

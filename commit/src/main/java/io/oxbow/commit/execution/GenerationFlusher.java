@@ -204,11 +204,7 @@ final class GenerationFlusher {
       }
       String partition = changes.getPartition();
       if (!partition.equals(SessionRecord.PARTITION)) {
-        part.chunks.put(
-            partition,
-            changes.listEncodedRanges(0, end.endAddress()).isEmpty()
-                ? ChunkEncoder.encodeChunks(partition, window, sorted)
-                : ChunkEncoder.encodeChanges(changes, window, 0, end.endAddress()));
+        part.chunks.put(partition, ChunkEncoder.encodeChunks(partition, window, sorted));
       }
     }
     if (run != null) {

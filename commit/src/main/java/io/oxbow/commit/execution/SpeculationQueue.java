@@ -1,11 +1,9 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.commit.effects.EffectSubscriber;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.engine.WriteExecutor;
-import io.oxbow.replication.wire.CommandEffects;
 import io.oxbow.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  * wrote. Small sections are exempt: consecutive live commands nearly always share a replica set,
  * and waiting would put a round trip to a worker between any two of them.
  *
- * <p>A follower waits for the leader's effects of a large command, and speculates it only if they
- * do not come. Owned by the executor loop.
+ * <p>Owned by the executor loop.
  */
 final class SpeculationQueue {
   /** Speculated commands hold their records on the heap, so their number is bounded. */
@@ -55,13 +52,11 @@ final class SpeculationQueue {
   private final Executor workers;
   private final StoreFetcher fetcher;
   private final CommitState state;
-  private final EffectSubscriber leaderEffects;
   private final int maxStartedWeight;
   private final int smallSectionBytes;
   private final Runnable onPrepared;
   private final Deque<QueuedCommand> commands = new ArrayDeque<>();
   private final Map<String, QueuedCommand> lastCommandBySet = new HashMap<>();
-  private final Queue<QueuedCommand> awaitingLeader = new ArrayDeque<>();
   private final NavigableSet<QueuedCommand> startable = new TreeSet<>(LOG_ORDER);
 
   /** Started commands that no worker has taken. The earliest delays the most others. */
@@ -84,11 +79,9 @@ final class SpeculationQueue {
 
     private final List<QueuedCommand> successors = new ArrayList<>();
     private int unpreparedPredecessorCount;
-    private boolean awaitsLeader;
-    private @Nullable CommandEffects effects;
     private @Nullable WriteExecutor executor;
     private List<WorkingSet> predecessorRecords = List.of();
-    @Nullable PreparedCommand job;
+    @Nullable CommandJob job;
 
     QueuedCommand(CommittedEntry entry, int smallSectionBytes) {
       index = entry.index();
@@ -110,13 +103,11 @@ final class SpeculationQueue {
       StoreFetcher fetcher,
       PipelineSettings settings,
       CommitState state,
-      EffectSubscriber leaderEffects,
       Runnable onPrepared) {
     this.loop = loop;
     this.workers = workers;
     this.fetcher = fetcher;
     this.state = state;
-    this.leaderEffects = leaderEffects;
     this.maxStartedWeight = COMMANDS_PER_WORKER * MAX_COMMAND_WEIGHT * settings.workerThreadCount();
     this.smallSectionBytes = settings.smallSectionBytes();
     this.onPrepared = onPrepared;
@@ -139,23 +130,8 @@ final class SpeculationQueue {
         }
       }
     }
-    queued.awaitsLeader =
-        queued.command.isUploadOnly() && leaderEffects.awaitEffects(queued.index, queued.sizeBytes);
-    if (queued.awaitsLeader) {
-      awaitingLeader.add(queued);
-    } else {
-      takeEffects(queued);
-    }
-    startCommands();
-  }
-
-  /** Starts the commands for which the leader has answered, or no longer will. */
-  void releaseAnsweredCommands() {
-    for (QueuedCommand next;
-        (next = awaitingLeader.peek()) != null
-            && !leaderEffects.awaitEffects(next.index, next.sizeBytes); ) {
-      next.awaitsLeader = false;
-      takeEffects(awaitingLeader.remove());
+    if (queued.unpreparedPredecessorCount == 0) {
+      startable.add(queued);
     }
     startCommands();
   }
@@ -178,13 +154,6 @@ final class SpeculationQueue {
     startCommands();
   }
 
-  private void takeEffects(QueuedCommand queued) {
-    queued.effects = leaderEffects.takeEffects(queued.index);
-    if (queued.effects != null || queued.unpreparedPredecessorCount == 0) {
-      startable.add(queued);
-    }
-  }
-
   /** The next command in log order starts even at the limit, since all others wait for it. */
   private void startCommands() {
     while (!startable.isEmpty()
@@ -192,11 +161,6 @@ final class SpeculationQueue {
             || startable.first().index == commands.element().index)) {
       QueuedCommand queued = startable.removeFirst();
       startedWeight += queued.weight;
-      if (queued.effects != null) {
-        EffectsJob job = new EffectsJob(state, queued.effects);
-        loop.execute(() -> finishPreparation(queued, job));
-        continue;
-      }
       queued.executor =
           idleExecutors.isEmpty() ? WriteExecutor.createForCommitGroup() : idleExecutors.pop();
       queued.predecessorRecords = listPredecessorRecords(queued);
@@ -212,8 +176,8 @@ final class SpeculationQueue {
     candidates.addAll(queued.predecessors);
     while (!candidates.isEmpty() && records.size() < MAX_PREDECESSOR_COUNT) {
       QueuedCommand newest = candidates.removeLast();
-      if (newest.job instanceof CommandJob job) {
-        records.add(job.getRecords());
+      if (newest.job != null) {
+        records.add(newest.job.getRecords());
         candidates.addAll(newest.predecessors);
       }
     }
@@ -239,11 +203,11 @@ final class SpeculationQueue {
         Objects.requireNonNull(queued.executor));
   }
 
-  private void finishPreparation(QueuedCommand queued, PreparedCommand job) {
+  private void finishPreparation(QueuedCommand queued, CommandJob job) {
     queued.job = job;
     queued.predecessorRecords = List.of();
     for (QueuedCommand next : queued.successors) {
-      if (--next.unpreparedPredecessorCount == 0 && !next.awaitsLeader && next.effects == null) {
+      if (--next.unpreparedPredecessorCount == 0) {
         startable.add(next);
       }
     }

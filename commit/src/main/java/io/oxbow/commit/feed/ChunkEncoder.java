@@ -3,7 +3,6 @@ package io.oxbow.commit.feed;
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.EntrySorter;
 import io.oxbow.commit.cache.PartitionChanges;
-import io.oxbow.commit.cache.PartitionChanges.EncodedRange;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
@@ -20,21 +19,8 @@ public final class ChunkEncoder {
 
   private ChunkEncoder() {}
 
-  /** Returns the chunks of the changes between two command boundaries, reusing encoded ones. */
+  /** Returns the chunks of the changes between two command boundaries. */
   public static List<byte[]> encodeChanges(
-      PartitionChanges changes, CacheWindow window, long fromAddress, long toAddress) {
-    List<byte[]> chunks = new ArrayList<>(1);
-    long address = fromAddress;
-    for (EncodedRange range : changes.listEncodedRanges(fromAddress, toAddress)) {
-      chunks.addAll(encodeLatest(changes, window, address, range.fromAddress()));
-      chunks.addAll(range.chunks());
-      address = range.toAddress();
-    }
-    chunks.addAll(encodeLatest(changes, window, address, toAddress));
-    return chunks;
-  }
-
-  private static List<byte[]> encodeLatest(
       PartitionChanges changes, CacheWindow window, long fromAddress, long toAddress) {
     long[] addresses = changes.copyAddresses(fromAddress, toAddress);
     return addresses.length == 0

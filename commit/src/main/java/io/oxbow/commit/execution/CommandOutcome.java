@@ -1,0 +1,18 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.execution.CommandResult.DirectResult;
+import io.oxbow.commit.execution.CommandResult.SectionResult;
+import io.oxbow.engine.Catalog;
+import java.util.List;
+
+/**
+ * The state after a command's final pass, and what happened in it. Its effects are in the cache.
+ */
+record CommandOutcome(
+    long csn,
+    Catalog catalog,
+    int verdictCount,
+    int duplicateCount,
+    int storeReadCount,
+    List<SectionResult> sections,
+    List<DirectResult> directResults) {}

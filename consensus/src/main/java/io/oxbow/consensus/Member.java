@@ -349,7 +349,27 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       leadership.announceIfReady(delivery.getDeliveredIndex());
     }
     restartRule.recordSyncedPosition(log.getDurablePosition());
+    saveCommittedMembership();
     statusSink.accept(createStatus());
+  }
+
+  /**
+   * A restart forgets the commit index. A finished replacement would then look unfinished, and
+   * admission would wait for reports from the six voters before it.
+   */
+  private void saveCommittedMembership() {
+    Membership committed = log.getMembership(core.getCommitIndex());
+    if (committed.getRetiredCount()
+        > metadata.getContent().getCommittedMembership().getRetiredCount()) {
+      metadata.update(content -> content.setCommittedMembership(committed));
+    }
+  }
+
+  private Membership getCommittedMembership() {
+    Membership latest = log.getLatestMembership();
+    return latest.equals(metadata.getContent().getCommittedMembership())
+        ? latest
+        : log.getMembership(core.getCommitIndex());
   }
 
   private void sendReports() {
@@ -361,7 +381,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             .setLastTerm(last.term())
             .setLastIndex(last.index())
             .setLatestMembership(log.getLatestMembership())
-            .setCommittedMembership(log.getMembership(core.getCommitIndex()))
+            .setCommittedMembership(getCommittedMembership())
             .setCommitIndex(core.getCommitIndex())
             .setTick(peerReports.getTickCount())
             .setHasReachedFloor(restartRule.hasReachedFloor())

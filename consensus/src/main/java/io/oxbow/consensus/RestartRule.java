@@ -186,12 +186,20 @@ final class RestartRule {
       reporters.add(entry.getKey());
       Report report = entry.getValue();
       if (Quorums.intersectsEveryQuorum(report.getLatestMembership(), name, reporters::contains)
-          && Quorums.intersectsEveryQuorum(
-              report.getCommittedMembership(), name, reporters::contains)) {
+          && (isCommitted(report.getLatestMembership())
+              || Quorums.intersectsEveryQuorum(
+                  report.getCommittedMembership(), name, reporters::contains))) {
         return getPosition(report);
       }
     }
     return null;
+  }
+
+  /** Returns whether this member or any reporter has seen {@code membership} committed. */
+  private boolean isCommitted(Membership membership) {
+    return membership.equals(metadata.getContent().getCommittedMembership())
+        || reports.values().stream()
+            .anyMatch(report -> membership.equals(report.getCommittedMembership()));
   }
 
   private void startIncarnation() {

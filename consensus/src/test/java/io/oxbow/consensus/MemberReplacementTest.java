@@ -43,6 +43,19 @@ class MemberReplacementTest {
   }
 
   @Test
+  void fourOfFiveRestartDirectlyAfterAReplacement() {
+    awaitCompletion(leader.log.replaceMember(followers.getFirst(), NEW_MEMBER)).join();
+    group.simulation.runFor(50);
+    group.getRunningMembers().forEach(member -> group.getNode(member.getName()).crash());
+
+    List.of(leader.getName(), NEW_MEMBER, followers.get(2), followers.get(3))
+        .forEach(group::startMember);
+
+    group.commitEverywhere(10);
+    assertThat(group.getStatus(NEW_MEMBER).voters()).hasSize(5);
+  }
+
+  @Test
   void leaderReplacesItself() {
     assertThat(awaitCompletion(leader.log.replaceMember(leader.getName(), NEW_MEMBER)))
         .isCompleted();

@@ -138,7 +138,30 @@ public final class Connection {
     return topologyFile;
   }
 
-  private String getTarget() {
+  /** Returns the local cluster's key directory, or the directory of the CA certificate, or null. */
+public @Nullable Path findKeyDirectory() {
+resolveSource();
+if (cluster != null) {
+return cluster.getKeys().path();
+}
+return caCertificateFile == null ? null : caCertificateFile.toAbsolutePath().getParent();
+}
+
+/** Returns whether an option or the environment names nodes. */
+public boolean namesNodes() {
+return clusterDirectory != null || topologyFile != null || urls != null || System.getenv("OXBOW_DIR") != null || System.getenv("OXBOW_TOPOLOGY") != null;
+}
+
+/** Returns options for each of the nodes that the user named. */
+public List<ClientOptions> createOptionsForEachNode() {
+resolveSource();
+if (urls != null) {
+return urls.stream().map(url -> completeOptions(List.of(url))).toList();
+}
+return getTopology().nodes().stream().filter(node -> node.name().equals(getTarget()) || node.site().equals(getTarget())).map(node -> createOptions(node.name())).toList();
+}
+
+private String getTarget() {
     return Objects.requireNonNullElse(target, ClusterNames.HEADQUARTERS);
   }
 

@@ -1,5 +1,6 @@
 package io.oxbow.cli;
 
+import io.oxbow.cli.data.DevicesCommand;
 import io.oxbow.cli.admin.AdminCommand;
 import io.oxbow.cli.admin.MachineCommand;
 import io.oxbow.cli.bench.BenchCommand;
@@ -41,7 +42,7 @@ public final class OxbowCommand {
           GetCommand.class,
           ScanCommand.class,
           VerdictCommand.class,
-          ExceptionsCommand.class,
+          ExceptionsCommand.class, DevicesCommand.class,
           ImportCommand.class,
           ExportCommand.class,
           ProcedureCommand.class,

@@ -136,9 +136,7 @@ record ClusterFiles(Path directory) {
     topology.write(getTopologyFile());
     String adminToken =
         getKeys()
-            .readTokenIssuer()
-            .issueToken("admin", Role.ADMIN, Credential.ALL_SITES, TokenIssuer.DEFAULT_LIFETIME)
-            .bearerToken();
+            .issueToken("admin", Role.ADMIN, Credential.ALL_SITES);
     ConfigurationFiles.writeSecretFile(getAdminTokenFile(), adminToken.getBytes(UTF_8));
     for (Topology.Node node : topology.nodes()) {
       NodeDirectory nodeDirectory = getNodeDirectory(node.name());

@@ -149,9 +149,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns a scanner token for {@code principal} at {@code site}. */
   public String issueToken(String principal, String site) {
     return getKeys()
-        .readTokenIssuer()
-        .issueToken(principal, Role.SCANNER, List.of(site), TokenIssuer.DEFAULT_LIFETIME)
-        .bearerToken();
+        .issueToken(principal, Role.SCANNER, List.of(site));
   }
 
   /** Returns the CA certificate (PEM) of a secure cluster. */

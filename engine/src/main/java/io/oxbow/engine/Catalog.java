@@ -274,9 +274,16 @@ public final class Catalog {
   }
 
   public boolean isRevoked(Caller caller) {
-    return records.revokedCredentials.containsKey(caller.credentialId())
-        || records.revokedPrincipals.containsKey(caller.principal());
-  }
+    return isCredentialRevoked(caller.credentialId()) || isPrincipalRevoked(caller.principal());
+}
+
+public boolean isCredentialRevoked(String credentialId) {
+return records.revokedCredentials.containsKey(credentialId);
+}
+
+public boolean isPrincipalRevoked(String principal) {
+return records.revokedPrincipals.containsKey(principal);
+}
 
   @Nullable Revocation findCredentialRevocation(Write write) {
     return revokedCredentials.get(write.getBuffer(), write.credentialStart, write.credentialEnd);

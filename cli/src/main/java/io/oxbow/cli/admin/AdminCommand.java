@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       KeyCommands.CreateKeys.class,
       KeyCommands.RenewCertificates.class,
-      KeyCommands.IssueToken.class,
+      RotationCommands.RotateAuthority.class, RotationCommands.RotateTokenKey.class, IssueTokenCommand.class, RevocationCommands.ListCredentials.class,
       RevocationCommands.Revoke.class,
       RevocationCommands.Reinstate.class,
       ApplyTopologyCommand.class,

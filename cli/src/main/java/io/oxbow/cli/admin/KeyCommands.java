@@ -1,5 +1,6 @@
 package io.oxbow.cli.admin;
 
+import io.oxbow.server.security.NodeIdentity;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.cli.CommandException;
@@ -72,12 +73,14 @@ final class KeyCommands {
       Topology topology = Topology.read(options.topologyFile);
       KeyDirectory keys = new KeyDirectory(options.keyDirectory);
       keys.createTokenKey();
-      options.issueCertificates(
-          topology,
-          topology.nodes().stream()
-              .filter(node -> !Files.exists(keys.getTlsFiles(node.name()).identity()))
-              .toList(),
-          output);
+      List<Topology.Node> nodes = new ArrayList<>();
+for (Topology.Node node : topology.nodes()) {
+Path file = keys.getTlsFiles(node.name()).identity();
+if (!Files.exists(file) || !NodeIdentity.readFile(file).matchesNode(node)) {
+nodes.add(node);
+}
+}
+options.issueCertificates(topology, nodes, output);
       return ExitCode.OK;
     }
   }
@@ -106,67 +109,7 @@ final class KeyCommands {
     }
   }
 
-  @Command(name = "issue-token", description = "Issues a bearer token. Issue another to renew it.")
-  static final class IssueToken implements Callable<Integer> {
-    @Parameters(
-        paramLabel = "PRINCIPAL",
-        description = "The user or device that owns its sessions.")
-    private String principal;
-
-    @Option(
-        names = "--keys",
-        required = true,
-        paramLabel = "DIR",
-        description = "The key directory. A local cluster's is D/keys.")
-    private Path keyDirectory;
-
-    @Option(names = "--role", paramLabel = "R", description = "scanner, supervisor or admin.")
-    private Role role = Role.SCANNER;
-
-    @Option(
-        names = "--site",
-        split = ",",
-        paramLabel = "SITE",
-        description = "Where it is valid. Default for an admin: everywhere.")
-    private List<String> sites = new ArrayList<>();
-
-    @Option(names = "--lifetime", paramLabel = "TIME", description = "Default: 90d.")
-    private Duration lifetime = TokenIssuer.DEFAULT_LIFETIME;
-
-    @Option(names = "--output", paramLabel = "FILE", description = "Default: standard output.")
-    private @Nullable Path outputFile;
-
-    @Mixin private Output output;
-
-    @Override
-    public Integer call() throws IOException {
-      checkLifetime(lifetime);
-      if (sites.isEmpty() && role != Role.ADMIN) {
-        throw new CommandException("a scanner's or supervisor's token needs --site");
-      }
-      TokenIssuer.IssuedToken token =
-          new KeyDirectory(keyDirectory)
-              .readTokenIssuer()
-              .issueToken(
-                  principal, role, sites.isEmpty() ? Credential.ALL_SITES : sites, lifetime);
-      Credential credential = token.credential();
-      Map<String, String> json = new LinkedHashMap<>();
-      json.put("credential_id", credential.id());
-      json.put("expires_at", credential.expiresAt().toString());
-      String summary = "Credential " + credential.id() + " expires at " + credential.expiresAt();
-      if (outputFile == null) {
-        json.put("token", token.bearerToken());
-        output.printProgress(summary);
-        output.printResult(token.bearerToken(), json);
-      } else {
-        ConfigurationFiles.writeSecretFile(outputFile, token.bearerToken().getBytes(UTF_8));
-        output.printResult(summary, json);
-      }
-      return ExitCode.OK;
-    }
-  }
-
-  private static void checkLifetime(Duration lifetime) {
+  static void checkLifetime(Duration lifetime) {
     if (lifetime.toSeconds() < 1) {
       throw new CommandException("--lifetime must be at least 1s");
     }

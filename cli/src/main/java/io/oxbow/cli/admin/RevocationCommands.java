@@ -4,91 +4,173 @@ import io.oxbow.api.ApiJson;
 import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
+import io.oxbow.cli.CredentialOptions;
 import io.oxbow.cli.Output;
+import io.oxbow.cli.TextTable;
+import io.oxbow.client.ProcedureCall;
+import io.oxbow.client.View;
 import io.oxbow.cluster.fleet.CatalogAdmin;
+import io.oxbow.cluster.fleet.CredentialInventory;
+import io.oxbow.cluster.fleet.KeyDirectory;
+import io.oxbow.engine.Catalog;
+import java.io.IOException;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The commands that revoke and reinstate credentials. */
+/** The commands that list, revoke and reinstate credentials. */
 final class RevocationCommands {
   private RevocationCommands() {}
 
   static final class Subject {
-    @Option(names = "--credential-id", paramLabel = "ID", description = "A token or certificate.")
-    private @Nullable String credentialId;
-
-    @Option(names = "--principal", paramLabel = "NAME", description = "All tokens of a principal.")
-    private @Nullable String principal;
-
+    @Mixin private CredentialOptions credential;
+    @Mixin private KeysOption keysOption;
     @Mixin private Connection connection;
     @Mixin private Output output;
 
-    void commitChange(
-        String procedure, Map<String, Object> options, String pastTense, String consequence) {
-      Map<String, Object> arguments = new HashMap<>(options);
-      if (credentialId != null && principal == null) {
-        arguments.put("credential_id", credentialId);
-      } else if (principal != null && credentialId == null) {
-        arguments.put("principal", principal);
-      } else {
-        throw new CommandException("name either --credential-id or --principal");
-      }
-      WriteReply verdict =
-          new CatalogAdmin(connection.createClient()).commitCall(procedure, arguments);
-      output.printResult(
-          pastTense
-              + " at CSN "
-              + verdict.csn()
-              + ". A site learns of it when its link is up."
-              + consequence,
-          ApiJson.MAPPER.valueToTree(verdict));
+    Catalog readCatalog() {
+      return new CatalogAdmin(connection.createClient()).readCatalog(View.LATEST);
+    }
+
+    boolean isRevoked(Catalog catalog, String name) {
+      return credential.isPrincipal() ? catalog.isPrincipalRevoked(name) : catalog.isCredentialRevoked(name);
+    }
+
+    /** Returns the inventory's entries that the options name. */
+    List<CredentialInventory.Entry> listEntries() throws IOException {
+      KeyDirectory keys = keysOption.findKeys(connection);
+      List<String> spellings = credential.listSpellings();
+      return keys == null ? List.of() : keys.listCredentials().stream().filter(entry -> spellings.contains(selectName(entry))).toList();
+    }
+
+    String selectName(CredentialInventory.Entry entry) {
+      return credential.isPrincipal() ? entry.principal() : entry.credentialId();
+    }
+
+    /** Calls {@code procedure} for each of {@code names}, and prints the last verdict. */
+    void commitChange(String procedure, List<String> names, Map<String, Object> options, String summary, String consequence) {
+      WriteReply verdict = new CatalogAdmin(connection.createClient())
+          .commitCalls(names.stream().map(name -> ProcedureCall.of(procedure, options).withArgument(credential.getField(), name)).toList()).getLast();
+      output.printResult("%s %s at CSN %d. A site learns of it when its link is up.%s".formatted(summary, credential, verdict.csn(), consequence), ApiJson.MAPPER.valueToTree(verdict));
     }
   }
 
   @Command(name = "revoke", description = "Revokes a token, a node certificate or a principal.")
-  static final class Revoke implements Runnable {
+  static final class Revoke implements Callable<Integer> {
     @Mixin private Subject subject;
 
-    @Option(
-        names = "--since",
-        paramLabel = "TIME",
-        description = "Also rejects pending writes accepted from TIME, as in 2027-03-01T09:00:00Z.")
+    @Option(names = "--since", paramLabel = "TIME", description = "Also rejects pending writes accepted from TIME, as in 2027-03-01T09:00:00Z.")
     private @Nullable OffsetDateTime since;
 
-    @Option(
-        names = "--all-pending-writes",
-        description = "Rejects every write that has no verdict yet.")
+    @Option(names = "--all-pending-writes", description = "Rejects every write that has no verdict yet.")
     private boolean rejectsAllPendingWrites;
 
+    @Option(names = "--force", description = "Revokes a name that the inventory lacks.")
+    private boolean isForced;
+
     @Override
-    public void run() {
+    public Integer call() throws IOException {
+      List<String> names = subject.listEntries().stream().map(subject::selectName).distinct().toList();
+      Catalog catalog = subject.readCatalog();
+      if (names.isEmpty()) {
+        checkUnrecordedName(catalog);
+        names = subject.credential.listSpellings();
+      }
+      boolean isRepeated = names.stream().allMatch(name -> subject.isRevoked(catalog, name));
       Map<String, Object> options = new HashMap<>();
       options.put("all_pending_writes", rejectsAllPendingWrites);
-      String consequence = " Writes that it accepted until then run, and are listed as exceptions.";
+      String consequence = isRepeated ? " The earlier revocation's options still apply." : " Writes that it accepted until then run, and are listed as exceptions.";
       if (since != null) {
         options.put("since", since.toInstant().toString());
         consequence = " Pending writes accepted from " + since.toInstant() + " are rejected.";
       }
-      subject.commitChange(
-          "revoke",
-          options,
-          "Revoked",
-          rejectsAllPendingWrites ? " All pending writes are rejected." : consequence);
+      subject.commitChange("revoke", names, options, isRepeated ? "Repeated the revocation of" : "Revoked", rejectsAllPendingWrites ? " All pending writes are rejected." : consequence);
+      return ExitCode.OK;
+    }
+
+    private void checkUnrecordedName(Catalog catalog) throws IOException {
+      String name = subject.credential.getName();
+      String nodePrincipal = Catalog.NODE_PRINCIPAL_PREFIX + name;
+      KeyDirectory keys = subject.keysOption.findKeys(subject.connection);
+      List<String> principals = keys == null ? List.of() : keys.listCredentials().stream().map(CredentialInventory.Entry::principal).toList();
+      if (catalog.findSiteOfNode(name) != null || principals.contains(nodePrincipal)) {
+        throw new CommandException("nothing was revoked: " + name + " is a node; use --principal " + nodePrincipal);
+      }
+      if (principals.contains(name)) {
+        throw new CommandException("nothing was revoked: " + name + " is a principal; use --principal");
+      }
+      if (!isForced) {
+        String problem = keys == null ? "cannot be checked without --keys" : "is not in `oxbow admin list-credentials`";
+        throw new CommandException("nothing was revoked: %s %s; pass --force if release 0.1.0 or another system issued it".formatted(subject.credential, problem));
+      }
     }
   }
 
   @Command(name = "reinstate", description = "Ends a revocation.")
-  static final class Reinstate implements Runnable {
+  static final class Reinstate implements Callable<Integer> {
     @Mixin private Subject subject;
 
     @Override
-    public void run() {
-      subject.commitChange("reinstate", Map.of(), "Reinstated", "");
+    public Integer call() throws IOException {
+      List<CredentialInventory.Entry> entries = subject.listEntries();
+      Catalog catalog = subject.readCatalog();
+      List<String> names = subject.credential.listSpellings().stream().filter(name -> subject.isRevoked(catalog, name)).toList();
+      boolean isPrincipal = subject.credential.isPrincipal();
+      String remainingRevocations = entries.stream()
+          .filter(entry -> isPrincipal ? catalog.isCredentialRevoked(entry.credentialId()) : catalog.isPrincipalRevoked(entry.principal()))
+          .map(entry -> (isPrincipal ? " Credential " + entry.credentialId() : " Principal " + entry.principal()) + " is still revoked.")
+          .collect(Collectors.joining());
+      if (names.isEmpty()) {
+        throw new CommandException("no revocation names " + subject.credential + "." + remainingRevocations);
+      }
+      subject.commitChange("reinstate", names, Map.of(), "Reinstated", remainingRevocations);
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "list-credentials", description = "Lists the issued tokens and certificates. Given nodes, it also shows revocations.")
+  static final class ListCredentials implements Callable<Integer> {
+    @Option(names = "--principal", paramLabel = "NAME", description = "Only this principal's.")
+    private @Nullable String principal;
+
+    @Mixin private KeysOption keysOption;
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+      List<CredentialInventory.Entry> entries = keysOption.getKeys(connection).listCredentials();
+      Catalog catalog = connection.namesNodes() ? new CatalogAdmin(connection.createClient()).readCatalog(View.LATEST) : null;
+      TextTable table = new TextTable("CREDENTIAL ID", "PRINCIPAL", "ROLE", "SITES", "EXPIRES", "STATE");
+      List<Map<String, Object>> rows = new ArrayList<>();
+      for (CredentialInventory.Entry entry : entries) {
+        if (principal == null || principal.equals(entry.principal())) {
+          String state = describeState(entry, catalog);
+          table.addRow(entry.credentialId(), entry.principal(), entry.role(), String.join(",", entry.sites()), entry.expiresAt(), state);
+          rows.add(Map.of("credential_id", entry.credentialId(), "principal", entry.principal(), "role", entry.role(), "sites", entry.sites(), "expires_at", entry.expiresAt(), "state", state));
+        }
+      }
+      output.printResult(table, Map.of("credentials", rows));
+      return ExitCode.OK;
+    }
+
+    private static String describeState(CredentialInventory.Entry entry, @Nullable Catalog catalog) {
+      if (catalog != null && entry.isRevokedIn(catalog)) {
+        return "revoked";
+      }
+      if (entry.hasExpired()) {
+        return "expired";
+      }
+      return catalog == null ? "unexpired" : "valid";
     }
   }
 }

@@ -1,5 +1,10 @@
 package io.oxbow.cluster.fleet;
 
+import io.oxbow.server.security.NodeIdentity;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.ArrayList;
+import io.oxbow.engine.Role;
 import io.oxbow.cluster.ClusterException;
 import io.oxbow.server.config.TlsFiles;
 import io.oxbow.server.config.Topology;
@@ -14,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The fleet's keys. The operator keeps {@code ca.key} and {@code token.key}. A machine needs only
+ * The fleet's keys. The operator keeps {@code ca.key}, {@code token.key} and {@code inventory/}. A machine needs only
  * {@code ca.crt}, {@code token.jwks} and the files of its own nodes in {@code nodes/}.
  */
 public record KeyDirectory(Path path) {
@@ -30,7 +35,36 @@ public record KeyDirectory(Path path) {
     return new TlsFiles(getCaCertificateFile(), path.resolve("nodes").resolve(nodeName + ".pem"));
   }
 
-  public TokenIssuer readTokenIssuer() {
+  /** Issues a token to each principal, and records them before it returns any. */
+public List<TokenIssuer.IssuedToken> issueTokens(List<String> principals, Role role, List<String> sites, Duration lifetime) {
+TokenIssuer issuer = readTokenIssuer();
+List<TokenIssuer.IssuedToken> tokens = principals.stream().map(name -> issuer.issueToken(name, role, sites, lifetime)).toList();
+try {
+getInventory().addEntries(tokens.stream().map(token -> CredentialInventory.Entry.fromToken(token.credential(), issuer.getKeyId())).toList());
+} catch (IOException e) {
+throw new ClusterException("cannot record the tokens in " + getInventory().directory() + ": " + e, e);
+}
+return tokens;
+}
+
+/** Returns a recorded bearer token with the default lifetime. */
+public String issueToken(String principal, Role role, List<String> sites) {
+return issueTokens(List.of(principal), role, sites, TokenIssuer.DEFAULT_LIFETIME).getFirst().bearerToken();
+}
+
+/** Returns the recorded credentials and the certificates in {@code nodes/}, ordered by principal. */
+public List<CredentialInventory.Entry> listCredentials() throws IOException {
+List<CredentialInventory.Entry> entries = new ArrayList<>(getInventory().readEntries());
+entries.addAll(readCertificates(CredentialInventory.listFiles(path.resolve("nodes"), ".pem")));
+return entries.stream().distinct().sorted(Comparator.comparing(CredentialInventory.Entry::principal).thenComparing(CredentialInventory.Entry::expiresAt)).toList();
+}
+
+/** Returns whether this is the operator's directory, and not a machine's copy of a part of it. */
+public boolean hasTokenKey() {
+return Files.exists(getTokenPrivateKeyFile());
+}
+
+TokenIssuer readTokenIssuer() {
     return TokenIssuer.read(getTokenPrivateKeyFile());
   }
 
@@ -52,14 +86,32 @@ public record KeyDirectory(Path path) {
       throw new ClusterException(path + " has no ca.key; use the operator's key directory");
     }
     FleetAuthority authority = FleetAuthority.openOrCreate(path, topology.clusterId());
-    Map<String, String> credentialIds = new LinkedHashMap<>();
+    List<Path> files = nodes.stream().map(node -> getTlsFiles(node.name()).identity()).toList();
+// Release 0.1.0 recorded no certificate, and a replaced one stays valid until it expires.
+List<CredentialInventory.Entry> replaced = readCertificates(files.stream().filter(Files::exists).toList());
+replaced.removeAll(Set.copyOf(getInventory().readEntries()));
+getInventory().addEntries(replaced);
+Map<String, String> credentialIds = new LinkedHashMap<>();
     for (Topology.Node node : nodes) {
       credentialIds.put(node.name(), authority.issueNodeCertificate(node, lifetime).credentialId());
     }
-    return credentialIds;
+    getInventory().addEntries(readCertificates(files));
+return credentialIds;
   }
 
-  private Path getTokenPrivateKeyFile() {
+  private CredentialInventory getInventory() {
+return new CredentialInventory(path.resolve("inventory"));
+}
+
+private static List<CredentialInventory.Entry> readCertificates(List<Path> files) throws IOException {
+List<CredentialInventory.Entry> entries = new ArrayList<>();
+for (Path file : files) {
+entries.add(CredentialInventory.Entry.fromCertificate(NodeIdentity.readFile(file)));
+}
+return entries;
+}
+
+Path getTokenPrivateKeyFile() {
     return path.resolve("token.key");
   }
 }

@@ -9,14 +9,14 @@ import io.oxbow.runtime.MalformedDataException;
  * The first message of a link, from the node that connects. The reply is a version byte and a
  * string, which is empty or the reason for a refusal.
  */
-record Hello(String clusterId, Channel channel, String sourceName, String targetName) {
+public record Hello(String clusterId, Channel channel, String sourceName, String targetName) {
   /** The version of the framing and of every channel's messages. */
   static final int PROTOCOL_VERSION = 2;
 
   /** The limit on a message until the handshake has succeeded. */
   static final int MAX_BYTES = 4096;
 
-  byte[] encode() {
+  public byte[] encode() {
     ByteWriter output = new ByteWriter(128);
     output.writeByte(PROTOCOL_VERSION);
     output.writeString(clusterId);

@@ -1,5 +1,7 @@
 package io.oxbow.cli;
 
+import io.oxbow.cluster.fleet.Polling;
+import java.util.concurrent.atomic.AtomicReference;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.UnavailableException;
@@ -114,13 +116,22 @@ public final class Connection {
     if (urls != null || target != null) {
       return createSingleNodeOptions();
     }
-    for (Topology.Node node : getTopology().listCommitNodes()) {
-      if (isLeader(createOptions(node.name()).setRequestTimeout(FAILOVER_TIMEOUT))) {
-        return createOptions(node.name());
-      }
-    }
-    throw new CommandException("no commit node reports that it is the leader");
-  }
+    AtomicReference<@Nullable String> leader = new AtomicReference<>();
+// During an election no node is the leader.
+Polling.waitUntil(timeout, () -> {
+leader.set(findLeaderName());
+return leader.get() != null;
+});
+String leaderName = leader.get();
+if (leaderName == null) {
+throw new CommandException("no commit node reports that it is the leader");
+}
+return createOptions(leaderName);
+}
+
+private @Nullable String findLeaderName() {
+return getTopology().listCommitNodes().stream().map(Topology.Node::name).filter(name -> isLeader(createOptions(name).setRequestTimeout(FAILOVER_TIMEOUT))).findFirst().orElse(null);
+}
 
   public Topology getTopology() {
     resolveSource();

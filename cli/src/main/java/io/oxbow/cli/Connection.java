@@ -1,13 +1,12 @@
 package io.oxbow.cli;
 
-import io.oxbow.cluster.fleet.Polling;
-import java.util.concurrent.atomic.AtomicReference;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.UnavailableException;
 import io.oxbow.cluster.ClusterNames;
 import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.LocalCluster;
+import io.oxbow.cluster.fleet.Polling;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -117,21 +117,27 @@ public final class Connection {
       return createSingleNodeOptions();
     }
     AtomicReference<@Nullable String> leader = new AtomicReference<>();
-// During an election no node is the leader.
-Polling.waitUntil(timeout, () -> {
-leader.set(findLeaderName());
-return leader.get() != null;
-});
-String leaderName = leader.get();
-if (leaderName == null) {
-throw new CommandException("no commit node reports that it is the leader");
-}
-return createOptions(leaderName);
-}
+    // During an election no node is the leader.
+    Polling.waitUntil(
+        timeout,
+        () -> {
+          leader.set(findLeaderName());
+          return leader.get() != null;
+        });
+    String leaderName = leader.get();
+    if (leaderName == null) {
+      throw new CommandException("no commit node reports that it is the leader");
+    }
+    return createOptions(leaderName);
+  }
 
-private @Nullable String findLeaderName() {
-return getTopology().listCommitNodes().stream().map(Topology.Node::name).filter(name -> isLeader(createOptions(name).setRequestTimeout(FAILOVER_TIMEOUT))).findFirst().orElse(null);
-}
+  private @Nullable String findLeaderName() {
+    return getTopology().listCommitNodes().stream()
+        .map(Topology.Node::name)
+        .filter(name -> isLeader(createOptions(name).setRequestTimeout(FAILOVER_TIMEOUT)))
+        .findFirst()
+        .orElse(null);
+  }
 
   public Topology getTopology() {
     resolveSource();
@@ -150,29 +156,36 @@ return getTopology().listCommitNodes().stream().map(Topology.Node::name).filter(
   }
 
   /** Returns the local cluster's key directory, or the directory of the CA certificate, or null. */
-public @Nullable Path findKeyDirectory() {
-resolveSource();
-if (cluster != null) {
-return cluster.getKeys().path();
-}
-return caCertificateFile == null ? null : caCertificateFile.toAbsolutePath().getParent();
-}
+  public @Nullable Path findKeyDirectory() {
+    resolveSource();
+    if (cluster != null) {
+      return cluster.getKeys().path();
+    }
+    return caCertificateFile == null ? null : caCertificateFile.toAbsolutePath().getParent();
+  }
 
-/** Returns whether an option or the environment names nodes. */
-public boolean namesNodes() {
-return clusterDirectory != null || topologyFile != null || urls != null || System.getenv("OXBOW_DIR") != null || System.getenv("OXBOW_TOPOLOGY") != null;
-}
+  /** Returns whether an option or the environment names nodes. */
+  public boolean namesNodes() {
+    return clusterDirectory != null
+        || topologyFile != null
+        || urls != null
+        || System.getenv("OXBOW_DIR") != null
+        || System.getenv("OXBOW_TOPOLOGY") != null;
+  }
 
-/** Returns options for each of the nodes that the user named. */
-public List<ClientOptions> createOptionsForEachNode() {
-resolveSource();
-if (urls != null) {
-return urls.stream().map(url -> completeOptions(List.of(url))).toList();
-}
-return getTopology().nodes().stream().filter(node -> node.name().equals(getTarget()) || node.site().equals(getTarget())).map(node -> createOptions(node.name())).toList();
-}
+  /** Returns options for each of the nodes that the user named. */
+  public List<ClientOptions> createOptionsForEachNode() {
+    resolveSource();
+    if (urls != null) {
+      return urls.stream().map(url -> completeOptions(List.of(url))).toList();
+    }
+    return getTopology().nodes().stream()
+        .filter(node -> node.name().equals(getTarget()) || node.site().equals(getTarget()))
+        .map(node -> createOptions(node.name()))
+        .toList();
+  }
 
-private String getTarget() {
+  private String getTarget() {
     return Objects.requireNonNullElse(target, ClusterNames.HEADQUARTERS);
   }
 

@@ -12,7 +12,10 @@ public final class CredentialOptions {
   @Option(names = "--credential-id", paramLabel = "ID", description = "One token or certificate.")
   private @Nullable String credentialId;
 
-  @Option(names = "--principal", paramLabel = "NAME", description = "All credentials of a principal.")
+  @Option(
+      names = "--principal",
+      paramLabel = "NAME",
+      description = "All credentials of a principal.")
   private @Nullable String principal;
 
   public boolean isPrincipal() {
@@ -37,7 +40,9 @@ public final class CredentialOptions {
    */
   public List<String> listSpellings() {
     String digits = getName().toLowerCase(Locale.ROOT).replaceAll("^0x|[: ]", "");
-    return isPrincipal() || !digits.matches("[0-9a-f]{16}") ? List.of(getName()) : Stream.of(getName(), digits).distinct().toList();
+    return isPrincipal() || !digits.matches("[0-9a-f]{16}")
+        ? List.of(getName())
+        : Stream.of(getName(), digits).distinct().toList();
   }
 
   @Override

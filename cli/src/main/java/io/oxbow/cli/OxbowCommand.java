@@ -1,6 +1,5 @@
 package io.oxbow.cli;
 
-import io.oxbow.cli.data.DevicesCommand;
 import io.oxbow.cli.admin.AdminCommand;
 import io.oxbow.cli.admin.MachineCommand;
 import io.oxbow.cli.bench.BenchCommand;
@@ -8,6 +7,7 @@ import io.oxbow.cli.bench.CheckCommand;
 import io.oxbow.cli.bench.TortureCommand;
 import io.oxbow.cli.bulk.ExportCommand;
 import io.oxbow.cli.bulk.ImportCommand;
+import io.oxbow.cli.data.DevicesCommand;
 import io.oxbow.cli.data.ExceptionsCommand;
 import io.oxbow.cli.data.GetCommand;
 import io.oxbow.cli.data.ProcedureCommand;
@@ -42,7 +42,8 @@ public final class OxbowCommand {
           GetCommand.class,
           ScanCommand.class,
           VerdictCommand.class,
-          ExceptionsCommand.class, DevicesCommand.class,
+          ExceptionsCommand.class,
+          DevicesCommand.class,
           ImportCommand.class,
           ExportCommand.class,
           ProcedureCommand.class,

@@ -1,9 +1,9 @@
 package io.oxbow.client;
 
-import io.oxbow.api.DevicesReply;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.BatchReply;
 import io.oxbow.api.ChangesReply;
+import io.oxbow.api.DevicesReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.ExceptionsReply;
 import io.oxbow.api.RecordReply;
@@ -200,12 +200,16 @@ public final class OxbowClient {
             .withParameter("after", afterCsn));
   }
 
-  public WriteReply clearException(long csn, Duration verdictWait) { return fetchReply( HttpCall.create(WriteReply.class, "DELETE", "/v1/exceptions/%s", csn) .withWait(verdictWait)); }
+  public WriteReply clearException(long csn, Duration verdictWait) {
+    return fetchReply(
+        HttpCall.create(WriteReply.class, "DELETE", "/v1/exceptions/%s", csn)
+            .withWait(verdictWait));
+  }
 
-/** Returns the site's blocks, and the tokens that one node has seen. Needs a supervisor. */
-public DevicesReply getDevices() {
-return fetchReply(HttpCall.create(DevicesReply.class, "GET", "/v1/devices"));
-}
+  /** Returns the site's blocks, and the tokens that one node has seen. Needs a supervisor. */
+  public DevicesReply getDevices() {
+    return fetchReply(HttpCall.create(DevicesReply.class, "GET", "/v1/devices"));
+  }
 
   public StatusReply getStatus() {
     return fetchReply(HttpCall.create(StatusReply.class, "GET", "/v1/status"));

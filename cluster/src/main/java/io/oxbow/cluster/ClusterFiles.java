@@ -13,7 +13,6 @@ import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.security.Credential;
 import io.oxbow.server.security.FleetAuthority;
-import io.oxbow.server.security.TokenIssuer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,9 +133,7 @@ record ClusterFiles(Path directory) {
   private void writeConfiguration(ClusterManifest manifest, Topology topology, boolean linksProxied)
       throws IOException {
     topology.write(getTopologyFile());
-    String adminToken =
-        getKeys()
-            .issueToken("admin", Role.ADMIN, Credential.ALL_SITES);
+    String adminToken = getKeys().issueToken("admin", Role.ADMIN, Credential.ALL_SITES);
     ConfigurationFiles.writeSecretFile(getAdminTokenFile(), adminToken.getBytes(UTF_8));
     for (Topology.Node node : topology.nodes()) {
       NodeDirectory nodeDirectory = getNodeDirectory(node.name());

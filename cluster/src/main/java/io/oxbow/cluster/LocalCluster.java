@@ -11,7 +11,6 @@ import io.oxbow.cluster.fleet.ProcessGroup;
 import io.oxbow.cluster.proxy.ConditionChange;
 import io.oxbow.engine.Role;
 import io.oxbow.server.config.Topology;
-import io.oxbow.server.security.TokenIssuer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -148,8 +147,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns a scanner token for {@code principal} at {@code site}. */
   public String issueToken(String principal, String site) {
-    return getKeys()
-        .issueToken(principal, Role.SCANNER, List.of(site));
+    return getKeys().issueToken(principal, Role.SCANNER, List.of(site));
   }
 
   /** Returns the CA certificate (PEM) of a secure cluster. */

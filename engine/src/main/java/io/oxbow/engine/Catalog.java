@@ -275,15 +275,15 @@ public final class Catalog {
 
   public boolean isRevoked(Caller caller) {
     return isCredentialRevoked(caller.credentialId()) || isPrincipalRevoked(caller.principal());
-}
+  }
 
-public boolean isCredentialRevoked(String credentialId) {
-return records.revokedCredentials.containsKey(credentialId);
-}
+  public boolean isCredentialRevoked(String credentialId) {
+    return records.revokedCredentials.containsKey(credentialId);
+  }
 
-public boolean isPrincipalRevoked(String principal) {
-return records.revokedPrincipals.containsKey(principal);
-}
+  public boolean isPrincipalRevoked(String principal) {
+    return records.revokedPrincipals.containsKey(principal);
+  }
 
   @Nullable Revocation findCredentialRevocation(Write write) {
     return revokedCredentials.get(write.getBuffer(), write.credentialStart, write.credentialEnd);

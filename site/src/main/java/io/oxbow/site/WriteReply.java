@@ -147,19 +147,19 @@ final class WriteReply {
       responder.respond(results, token);
     } else {
       awaitVerdicts(listLastTentativeWrites());
-}
-}
+    }
+  }
 
-/** A verdict that was fetched from the commit group may never reach this site's view. */
-private List<Map.Entry<SessionKey, Long>> listLastTentativeWrites() {
-Map<SessionKey, Long> sequences = new LinkedHashMap<>();
-for (int index = 0; index < results.size(); index++) {
-if (results.get(index) instanceof WriteStatus status && status.isTentative()) {
-sequences.merge(slots.get(index).session(), status.sequence(), Math::max);
-}
-}
-return new ArrayList<>(sequences.entrySet());
-}
+  /** A verdict that was fetched from the commit group may never reach this site's view. */
+  private List<Map.Entry<SessionKey, Long>> listLastTentativeWrites() {
+    Map<SessionKey, Long> sequences = new LinkedHashMap<>();
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index) instanceof WriteStatus status && status.isTentative()) {
+        sequences.merge(slots.get(index).session(), status.sequence(), Math::max);
+      }
+    }
+    return new ArrayList<>(sequences.entrySet());
+  }
 
   private void awaitVerdicts(List<Map.Entry<SessionKey, Long>> remaining) {
     while (!remaining.isEmpty() && hasVerdict(remaining.getLast())) {

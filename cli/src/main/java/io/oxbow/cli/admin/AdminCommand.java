@@ -9,7 +9,10 @@ import picocli.CommandLine.Command;
     subcommands = {
       KeyCommands.CreateKeys.class,
       KeyCommands.RenewCertificates.class,
-      RotationCommands.RotateAuthority.class, RotationCommands.RotateTokenKey.class, IssueTokenCommand.class, RevocationCommands.ListCredentials.class,
+      RotationCommands.RotateAuthority.class,
+      RotationCommands.RotateTokenKey.class,
+      IssueTokenCommand.class,
+      RevocationCommands.ListCredentials.class,
       RevocationCommands.Revoke.class,
       RevocationCommands.Reinstate.class,
       ApplyTopologyCommand.class,

@@ -33,25 +33,45 @@ import picocli.CommandLine.Parameters;
 /** {@code oxbow admin issue-token}. It needs no running node. */
 @Command(name = "issue-token", description = "Issues bearer tokens. Issue another to renew one.")
 final class IssueTokenCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "PRINCIPAL", arity = "1..*", description = "The user or device that owns its sessions. Each gets one token.")
+  @Parameters(
+      paramLabel = "PRINCIPAL",
+      arity = "1..*",
+      description = "The user or device that owns its sessions. Each gets one token.")
   private List<String> principals;
 
-  @Option(names = "--keys", required = true, paramLabel = "DIR", description = "The key directory. A local cluster's is D/keys.")
+  @Option(
+      names = "--keys",
+      required = true,
+      paramLabel = "DIR",
+      description = "The key directory. A local cluster's is D/keys.")
   private Path keyDirectory;
 
-  @Option(names = "--role", paramLabel = "R", description = "reader, scanner (the default), supervisor or admin.")
+  @Option(
+      names = "--role",
+      paramLabel = "R",
+      description = "reader, scanner (the default), supervisor or admin.")
   private Role role = Role.SCANNER;
 
-  @Option(names = "--site", split = ",", paramLabel = "SITE", description = "Where it is valid, or * for everywhere, which is the default for an admin.")
+  @Option(
+      names = "--site",
+      split = ",",
+      paramLabel = "SITE",
+      description = "Where it is valid, or * for everywhere, which is the default for an admin.")
   private List<String> sites = new ArrayList<>();
 
   @Option(names = "--lifetime", paramLabel = "TIME", description = "Default: 90d.")
   private Duration lifetime = TokenIssuer.DEFAULT_LIFETIME;
 
-  @Option(names = "--output", paramLabel = "FILE", description = "For one token. Default: standard output.")
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      description = "For one token. Default: standard output.")
   private @Nullable Path outputFile;
 
-  @Option(names = "--output-directory", paramLabel = "DIR", description = "Gets a file PRINCIPAL.token for each principal.")
+  @Option(
+      names = "--output-directory",
+      paramLabel = "DIR",
+      description = "Gets a file PRINCIPAL.token for each principal.")
   private @Nullable Path outputDirectory;
 
   @Option(names = "--force", description = "Allows a site none of whose nodes has a certificate.")
@@ -65,7 +85,12 @@ final class IssueTokenCommand implements Callable<Integer> {
     KeyCommands.checkLifetime(lifetime);
     checkPrincipals();
     checkSites(keys);
-    List<IssuedToken> tokens = keys.issueTokens(principals, role, sites.isEmpty() || sites.contains(Caller.ANY_SITE) ? Credential.ALL_SITES : sites, lifetime);
+    List<IssuedToken> tokens =
+        keys.issueTokens(
+            principals,
+            role,
+            sites.isEmpty() || sites.contains(Caller.ANY_SITE) ? Credential.ALL_SITES : sites,
+            lifetime);
     if (outputDirectory == null) {
       writeToken(tokens.getFirst());
     } else {
@@ -76,7 +101,8 @@ final class IssueTokenCommand implements Callable<Integer> {
 
   private void checkPrincipals() {
     if (outputDirectory == null ? principals.size() > 1 : outputFile != null) {
-      throw new CommandException("several principals need --output-directory, which excludes --output");
+      throw new CommandException(
+          "several principals need --output-directory, which excludes --output");
     }
     Set<String> checked = new HashSet<>();
     for (String principal : principals) {
@@ -87,7 +113,8 @@ final class IssueTokenCommand implements Callable<Integer> {
         throw new CommandException("principal " + principal + " has the prefix of nodes");
       }
       if (outputDirectory != null && principal.contains("/")) {
-        throw new CommandException("principal " + principal + " is not a file name; issue its token with --output");
+        throw new CommandException(
+            "principal " + principal + " is not a file name; issue its token with --output");
       }
     }
   }
@@ -96,14 +123,20 @@ final class IssueTokenCommand implements Callable<Integer> {
     if (sites.isEmpty() && role != Role.ADMIN) {
       throw new CommandException("every token but an admin's needs --site");
     }
-    Set<String> knownSites = keys.listCredentials().stream().filter(entry -> entry.tokenKeyId() == null).flatMap(entry -> entry.sites().stream()).collect(Collectors.toSet());
+    Set<String> knownSites =
+        keys.listCredentials().stream()
+            .filter(entry -> entry.tokenKeyId() == null)
+            .flatMap(entry -> entry.sites().stream())
+            .collect(Collectors.toSet());
     // A plaintext cluster has no certificates.
     if (isForced || knownSites.isEmpty()) {
       return;
     }
     for (String site : sites) {
       if (!site.equals(Caller.ANY_SITE) && !knownSites.contains(site)) {
-        throw new CommandException("no node of site %s has a certificate in %s; correct --site, run create-keys first, or pass --force".formatted(site, keyDirectory));
+        throw new CommandException(
+            "no node of site %s has a certificate in %s; correct --site, run create-keys first, or pass --force"
+                .formatted(site, keyDirectory));
       }
     }
   }
@@ -117,7 +150,8 @@ final class IssueTokenCommand implements Callable<Integer> {
       output.printProgress(summary);
       output.printResult(token.bearerToken(), json);
     } else {
-      ConfigurationFiles.writeSecretFile(outputFile, token.bearerToken().getBytes(StandardCharsets.UTF_8));
+      ConfigurationFiles.writeSecretFile(
+          outputFile, token.bearerToken().getBytes(StandardCharsets.UTF_8));
       output.printResult(summary, json);
     }
   }
@@ -128,7 +162,8 @@ final class IssueTokenCommand implements Callable<Integer> {
     for (IssuedToken token : tokens) {
       Credential credential = token.credential();
       Path file = directory.resolve(credential.principal() + ".token");
-      ConfigurationFiles.writeSecretFile(file, token.bearerToken().getBytes(StandardCharsets.UTF_8));
+      ConfigurationFiles.writeSecretFile(
+          file, token.bearerToken().getBytes(StandardCharsets.UTF_8));
       table.addRow(credential.principal(), credential.id(), credential.expiresAt(), file);
       Map<String, String> row = describeCredential(credential);
       row.put("file", file.toString());

@@ -1,28 +1,20 @@
 package io.oxbow.cli.admin;
 
-import io.oxbow.server.security.NodeIdentity;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
 import io.oxbow.cluster.fleet.KeyDirectory;
-import io.oxbow.engine.Role;
-import io.oxbow.server.config.ConfigurationFiles;
 import io.oxbow.server.config.Topology;
-import io.oxbow.server.security.Credential;
 import io.oxbow.server.security.FleetAuthority;
-import io.oxbow.server.security.TokenIssuer;
+import io.oxbow.server.security.NodeIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -74,13 +66,13 @@ final class KeyCommands {
       KeyDirectory keys = new KeyDirectory(options.keyDirectory);
       keys.createTokenKey();
       List<Topology.Node> nodes = new ArrayList<>();
-for (Topology.Node node : topology.nodes()) {
-Path file = keys.getTlsFiles(node.name()).identity();
-if (!Files.exists(file) || !NodeIdentity.readFile(file).matchesNode(node)) {
-nodes.add(node);
-}
-}
-options.issueCertificates(topology, nodes, output);
+      for (Topology.Node node : topology.nodes()) {
+        Path file = keys.getTlsFiles(node.name()).identity();
+        if (!Files.exists(file) || !NodeIdentity.readFile(file).matchesNode(node)) {
+          nodes.add(node);
+        }
+      }
+      options.issueCertificates(topology, nodes, output);
       return ExitCode.OK;
     }
   }

@@ -42,14 +42,20 @@ final class RevocationCommands {
     }
 
     boolean isRevoked(Catalog catalog, String name) {
-      return credential.isPrincipal() ? catalog.isPrincipalRevoked(name) : catalog.isCredentialRevoked(name);
+      return credential.isPrincipal()
+          ? catalog.isPrincipalRevoked(name)
+          : catalog.isCredentialRevoked(name);
     }
 
     /** Returns the inventory's entries that the options name. */
     List<CredentialInventory.Entry> listEntries() throws IOException {
       KeyDirectory keys = keysOption.findKeys(connection);
       List<String> spellings = credential.listSpellings();
-      return keys == null ? List.of() : keys.listCredentials().stream().filter(entry -> spellings.contains(selectName(entry))).toList();
+      return keys == null
+          ? List.of()
+          : keys.listCredentials().stream()
+              .filter(entry -> spellings.contains(selectName(entry)))
+              .toList();
     }
 
     String selectName(CredentialInventory.Entry entry) {
@@ -57,10 +63,26 @@ final class RevocationCommands {
     }
 
     /** Calls {@code procedure} for each of {@code names}, and prints the last verdict. */
-    void commitChange(String procedure, List<String> names, Map<String, Object> options, String summary, String consequence) {
-      WriteReply verdict = new CatalogAdmin(connection.createClient())
-          .commitCalls(names.stream().map(name -> ProcedureCall.of(procedure, options).withArgument(credential.getField(), name)).toList()).getLast();
-      output.printResult("%s %s at CSN %d. A site learns of it when its link is up.%s".formatted(summary, credential, verdict.csn(), consequence), ApiJson.MAPPER.valueToTree(verdict));
+    void commitChange(
+        String procedure,
+        List<String> names,
+        Map<String, Object> options,
+        String summary,
+        String consequence) {
+      WriteReply verdict =
+          new CatalogAdmin(connection.createClient())
+              .commitCalls(
+                  names.stream()
+                      .map(
+                          name ->
+                              ProcedureCall.of(procedure, options)
+                                  .withArgument(credential.getField(), name))
+                      .toList())
+              .getLast();
+      output.printResult(
+          "%s %s at CSN %d. A site learns of it when its link is up.%s"
+              .formatted(summary, credential, verdict.csn(), consequence),
+          ApiJson.MAPPER.valueToTree(verdict));
     }
   }
 
@@ -68,10 +90,15 @@ final class RevocationCommands {
   static final class Revoke implements Callable<Integer> {
     @Mixin private Subject subject;
 
-    @Option(names = "--since", paramLabel = "TIME", description = "Also rejects pending writes accepted from TIME, as in 2027-03-01T09:00:00Z.")
+    @Option(
+        names = "--since",
+        paramLabel = "TIME",
+        description = "Also rejects pending writes accepted from TIME, as in 2027-03-01T09:00:00Z.")
     private @Nullable OffsetDateTime since;
 
-    @Option(names = "--all-pending-writes", description = "Rejects every write that has no verdict yet.")
+    @Option(
+        names = "--all-pending-writes",
+        description = "Rejects every write that has no verdict yet.")
     private boolean rejectsAllPendingWrites;
 
     @Option(names = "--force", description = "Revokes a name that the inventory lacks.")
@@ -79,7 +106,8 @@ final class RevocationCommands {
 
     @Override
     public Integer call() throws IOException {
-      List<String> names = subject.listEntries().stream().map(subject::selectName).distinct().toList();
+      List<String> names =
+          subject.listEntries().stream().map(subject::selectName).distinct().toList();
       Catalog catalog = subject.readCatalog();
       if (names.isEmpty()) {
         checkUnrecordedName(catalog);
@@ -88,12 +116,20 @@ final class RevocationCommands {
       boolean isRepeated = names.stream().allMatch(name -> subject.isRevoked(catalog, name));
       Map<String, Object> options = new HashMap<>();
       options.put("all_pending_writes", rejectsAllPendingWrites);
-      String consequence = isRepeated ? " The earlier revocation's options still apply." : " Writes that it accepted until then run, and are listed as exceptions.";
+      String consequence =
+          isRepeated
+              ? " The earlier revocation's options still apply."
+              : " Writes that it accepted until then run, and are listed as exceptions.";
       if (since != null) {
         options.put("since", since.toInstant().toString());
         consequence = " Pending writes accepted from " + since.toInstant() + " are rejected.";
       }
-      subject.commitChange("revoke", names, options, isRepeated ? "Repeated the revocation of" : "Revoked", rejectsAllPendingWrites ? " All pending writes are rejected." : consequence);
+      subject.commitChange(
+          "revoke",
+          names,
+          options,
+          isRepeated ? "Repeated the revocation of" : "Revoked",
+          rejectsAllPendingWrites ? " All pending writes are rejected." : consequence);
       return ExitCode.OK;
     }
 
@@ -101,16 +137,26 @@ final class RevocationCommands {
       String name = subject.credential.getName();
       String nodePrincipal = Catalog.NODE_PRINCIPAL_PREFIX + name;
       KeyDirectory keys = subject.keysOption.findKeys(subject.connection);
-      List<String> principals = keys == null ? List.of() : keys.listCredentials().stream().map(CredentialInventory.Entry::principal).toList();
+      List<String> principals =
+          keys == null
+              ? List.of()
+              : keys.listCredentials().stream().map(CredentialInventory.Entry::principal).toList();
       if (catalog.findSiteOfNode(name) != null || principals.contains(nodePrincipal)) {
-        throw new CommandException("nothing was revoked: " + name + " is a node; use --principal " + nodePrincipal);
+        throw new CommandException(
+            "nothing was revoked: " + name + " is a node; use --principal " + nodePrincipal);
       }
       if (principals.contains(name)) {
-        throw new CommandException("nothing was revoked: " + name + " is a principal; use --principal");
+        throw new CommandException(
+            "nothing was revoked: " + name + " is a principal; use --principal");
       }
       if (!isForced) {
-        String problem = keys == null ? "cannot be checked without --keys" : "is not in `oxbow admin list-credentials`";
-        throw new CommandException("nothing was revoked: %s %s; pass --force if release 0.1.0 or another system issued it".formatted(subject.credential, problem));
+        String problem =
+            keys == null
+                ? "cannot be checked without --keys"
+                : "is not in `oxbow admin list-credentials`";
+        throw new CommandException(
+            "nothing was revoked: %s %s; pass --force if release 0.1.0 or another system issued it"
+                .formatted(subject.credential, problem));
       }
     }
   }
@@ -123,21 +169,38 @@ final class RevocationCommands {
     public Integer call() throws IOException {
       List<CredentialInventory.Entry> entries = subject.listEntries();
       Catalog catalog = subject.readCatalog();
-      List<String> names = subject.credential.listSpellings().stream().filter(name -> subject.isRevoked(catalog, name)).toList();
+      List<String> names =
+          subject.credential.listSpellings().stream()
+              .filter(name -> subject.isRevoked(catalog, name))
+              .toList();
       boolean isPrincipal = subject.credential.isPrincipal();
-      String remainingRevocations = entries.stream()
-          .filter(entry -> isPrincipal ? catalog.isCredentialRevoked(entry.credentialId()) : catalog.isPrincipalRevoked(entry.principal()))
-          .map(entry -> (isPrincipal ? " Credential " + entry.credentialId() : " Principal " + entry.principal()) + " is still revoked.")
-          .collect(Collectors.joining());
+      String remainingRevocations =
+          entries.stream()
+              .filter(
+                  entry ->
+                      isPrincipal
+                          ? catalog.isCredentialRevoked(entry.credentialId())
+                          : catalog.isPrincipalRevoked(entry.principal()))
+              .map(
+                  entry ->
+                      (isPrincipal
+                              ? " Credential " + entry.credentialId()
+                              : " Principal " + entry.principal())
+                          + " is still revoked.")
+              .collect(Collectors.joining());
       if (names.isEmpty()) {
-        throw new CommandException("no revocation names " + subject.credential + "." + remainingRevocations);
+        throw new CommandException(
+            "no revocation names " + subject.credential + "." + remainingRevocations);
       }
       subject.commitChange("reinstate", names, Map.of(), "Reinstated", remainingRevocations);
       return ExitCode.OK;
     }
   }
 
-  @Command(name = "list-credentials", description = "Lists the issued tokens and certificates. Given nodes, it also shows revocations.")
+  @Command(
+      name = "list-credentials",
+      description =
+          "Lists the issued tokens and certificates. Given nodes, it also shows revocations.")
   static final class ListCredentials implements Callable<Integer> {
     @Option(names = "--principal", paramLabel = "NAME", description = "Only this principal's.")
     private @Nullable String principal;
@@ -149,21 +212,45 @@ final class RevocationCommands {
     @Override
     public Integer call() throws IOException {
       List<CredentialInventory.Entry> entries = keysOption.getKeys(connection).listCredentials();
-      Catalog catalog = connection.namesNodes() ? new CatalogAdmin(connection.createClient()).readCatalog(View.LATEST) : null;
-      TextTable table = new TextTable("CREDENTIAL ID", "PRINCIPAL", "ROLE", "SITES", "EXPIRES", "STATE");
+      Catalog catalog =
+          connection.namesNodes()
+              ? new CatalogAdmin(connection.createClient()).readCatalog(View.LATEST)
+              : null;
+      TextTable table =
+          new TextTable("CREDENTIAL ID", "PRINCIPAL", "ROLE", "SITES", "EXPIRES", "STATE");
       List<Map<String, Object>> rows = new ArrayList<>();
       for (CredentialInventory.Entry entry : entries) {
         if (principal == null || principal.equals(entry.principal())) {
           String state = describeState(entry, catalog);
-          table.addRow(entry.credentialId(), entry.principal(), entry.role(), String.join(",", entry.sites()), entry.expiresAt(), state);
-          rows.add(Map.of("credential_id", entry.credentialId(), "principal", entry.principal(), "role", entry.role(), "sites", entry.sites(), "expires_at", entry.expiresAt(), "state", state));
+          table.addRow(
+              entry.credentialId(),
+              entry.principal(),
+              entry.role(),
+              String.join(",", entry.sites()),
+              entry.expiresAt(),
+              state);
+          rows.add(
+              Map.of(
+                  "credential_id",
+                  entry.credentialId(),
+                  "principal",
+                  entry.principal(),
+                  "role",
+                  entry.role(),
+                  "sites",
+                  entry.sites(),
+                  "expires_at",
+                  entry.expiresAt(),
+                  "state",
+                  state));
         }
       }
       output.printResult(table, Map.of("credentials", rows));
       return ExitCode.OK;
     }
 
-    private static String describeState(CredentialInventory.Entry entry, @Nullable Catalog catalog) {
+    private static String describeState(
+        CredentialInventory.Entry entry, @Nullable Catalog catalog) {
       if (catalog != null && entry.isRevokedIn(catalog)) {
         return "revoked";
       }

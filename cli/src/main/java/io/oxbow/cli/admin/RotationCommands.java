@@ -1,11 +1,11 @@
 package io.oxbow.cli.admin;
 
-import io.oxbow.client.View;
 import io.oxbow.api.StatusReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.client.View;
 import io.oxbow.cluster.fleet.AuthorityRotation;
 import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.cluster.fleet.KeyDirectory;
@@ -38,10 +38,15 @@ final class RotationCommands {
   private RotationCommands() {}
 
   static final class StepOptions {
-    @Parameters(paramLabel = "STEP", description = "start trusts a new key, switch signs with it, and finish distrusts the old one.")
+    @Parameters(
+        paramLabel = "STEP",
+        description =
+            "start trusts a new key, switch signs with it, and finish distrusts the old one.")
     private KeyRotation.Step step;
 
-    @Option(names = "--force", description = "Takes the step although it may lock out nodes or clients.")
+    @Option(
+        names = "--force",
+        description = "Takes the step although it may lock out nodes or clients.")
     private boolean isForced;
 
     @Mixin private KeysOption keysOption;
@@ -51,16 +56,19 @@ final class RotationCommands {
     int takeStep(Function<KeyDirectory, KeyRotation> createRotation) throws IOException {
       KeyRotation rotation = createRotation.apply(keysOption.getKeys(connection));
       if (step != rotation.findNextStep()) {
-        throw new CommandException("nothing was changed: the rotation's next step is " + formatStep(rotation.findNextStep()));
+        throw new CommandException(
+            "nothing was changed: the rotation's next step is "
+                + formatStep(rotation.findNextStep()));
       }
       if (step != KeyRotation.Step.START && !isForced) {
         checkNoLockout(rotation);
       }
-      String instructions = switch (step) {
-        case START -> rotation.addNewKey(connection.getTopology().clusterId());
-        case SWITCH -> rotation.switchToNewKey();
-        case FINISH -> rotation.removeOldKey();
-      };
+      String instructions =
+          switch (step) {
+            case START -> rotation.addNewKey(connection.getTopology().clusterId());
+            case SWITCH -> rotation.switchToNewKey();
+            case FINISH -> rotation.removeOldKey();
+          };
       output.printResult(instructions, Map.of("step", formatStep(step)));
       return ExitCode.OK;
     }
@@ -69,18 +77,27 @@ final class RotationCommands {
       List<String> blockers = new ArrayList<>();
       for (Map.Entry<String, Future<StatusReply>> entry : fetchStatuses().entrySet()) {
         Future<StatusReply> status = entry.getValue();
-        String blocker = status.state() == Future.State.SUCCESS
-            ? rotation.findNodeBlocker(step, status.resultNow().details().path("keys"))
-            : "did not report its keys (" + status.exceptionNow().getMessage() + ")";
+        String blocker =
+            status.state() == Future.State.SUCCESS
+                ? rotation.findNodeBlocker(step, status.resultNow().details().path("keys"))
+                : "did not report its keys (" + status.exceptionNow().getMessage() + ")";
         if (blocker != null) {
           blockers.add(entry.getKey() + " " + blocker);
         }
       }
       if (step == KeyRotation.Step.FINISH) {
-        blockers.addAll(rotation.listClientBlockers(new CatalogAdmin(connection.createClient()).readCatalog(View.LATEST)));
+        blockers.addAll(
+            rotation.listClientBlockers(
+                new CatalogAdmin(connection.createClient()).readCatalog(View.LATEST)));
       }
       if (!blockers.isEmpty()) {
-        throw new CommandException("nothing was changed, because %d nodes or tokens could be locked out: %s. Repeat the step later, or pass --force".formatted(blockers.size(), blockers.stream().limit(MAX_LISTED_BLOCKERS).collect(Collectors.joining("; "))));
+        throw new CommandException(
+            "nothing was changed, because %d nodes or tokens could be locked out: %s. Repeat the step later, or pass --force"
+                .formatted(
+                    blockers.size(),
+                    blockers.stream()
+                        .limit(MAX_LISTED_BLOCKERS)
+                        .collect(Collectors.joining("; "))));
       }
     }
 
@@ -111,7 +128,9 @@ final class RotationCommands {
     }
   }
 
-  @Command(name = "rotate-token-key", description = "Replaces the token signing key, in three steps.")
+  @Command(
+      name = "rotate-token-key",
+      description = "Replaces the token signing key, in three steps.")
   static final class RotateTokenKey implements Callable<Integer> {
     @Mixin private StepOptions options;
 

@@ -14,7 +14,6 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.UnavailableException;
 import io.oxbow.engine.Catalog;
-import io.oxbow.replication.Blocks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,8 +26,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code oxbow devices}. */
-@Command(name = "devices", description = "Lists, blocks and unblocks devices at one site, also while it is disconnected.",
-    subcommands = {DevicesCommand.ListDevices.class, DevicesCommand.Block.class, DevicesCommand.Unblock.class})
+@Command(
+    name = "devices",
+    description = "Lists, blocks and unblocks devices at one site, also while it is disconnected.",
+    subcommands = {
+      DevicesCommand.ListDevices.class,
+      DevicesCommand.Block.class,
+      DevicesCommand.Unblock.class
+    })
 public final class DevicesCommand {
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -39,7 +44,8 @@ public final class DevicesCommand {
       throw new CommandException("name a site with --site; headquarters uses `oxbow admin revoke`");
     }
     DevicesReply reply = client.getDevices();
-    Set<Device> seen = new TreeSet<>(Comparator.comparing(Device::principal).thenComparing(Device::credentialId));
+    Set<Device> seen =
+        new TreeSet<>(Comparator.comparing(Device::principal).thenComparing(Device::credentialId));
     seen.addAll(reply.seen());
     for (ClientOptions options : connection.createOptionsForEachNode()) {
       try {
@@ -48,7 +54,8 @@ public final class DevicesCommand {
         output.printProgress("The devices of one node are not listed: " + e.getMessage());
       }
     }
-    return new DevicesReply(reply.blockedCredentialIds(), reply.blockedPrincipals(), List.copyOf(seen));
+    return new DevicesReply(
+        reply.blockedCredentialIds(), reply.blockedPrincipals(), List.copyOf(seen));
   }
 
   private static boolean isAdmin(Device device) {
@@ -69,17 +76,28 @@ public final class DevicesCommand {
       OxbowClient client = connection.createClient();
       List<WriteReply> replies = new ArrayList<>();
       for (String name : names) {
-        WriteReply reply = client.sendWrite(ProcedureCall.of(procedure, Map.of(credential.getField(), name)), Duration.ZERO);
+        WriteReply reply =
+            client.sendWrite(
+                ProcedureCall.of(procedure, Map.of(credential.getField(), name)), Duration.ZERO);
         if (reply.outcome() != WriteReply.Outcome.APPLIED) {
           throw new CommandException(procedure + " is " + WriteText.describeStatus(reply));
         }
         replies.add(reply);
       }
-      output.printResult("%s %s at site %s (%s).".formatted(summary, credential, client.getStatus().site(), WriteText.describeStatus(replies.getLast())), ApiJson.MAPPER.valueToTree(replies.getLast()));
+      output.printResult(
+          "%s %s at site %s (%s)."
+              .formatted(
+                  summary,
+                  credential,
+                  client.getStatus().site(),
+                  WriteText.describeStatus(replies.getLast())),
+          ApiJson.MAPPER.valueToTree(replies.getLast()));
     }
   }
 
-  @Command(name = "list", description = "Lists the blocks, and the tokens that the nodes have seen.")
+  @Command(
+      name = "list",
+      description = "Lists the blocks, and the tokens that the nodes have seen.")
   static final class ListDevices implements Runnable {
     @Mixin private Connection connection;
     @Mixin private Output output;
@@ -90,7 +108,11 @@ public final class DevicesCommand {
       TextTable table = new TextTable("ENTRY", "PRINCIPAL", "CREDENTIAL ID", "ROLE");
       devices.blockedPrincipals().forEach(name -> table.addRow("blocked", name, "", ""));
       devices.blockedCredentialIds().forEach(id -> table.addRow("blocked", "", id, ""));
-      devices.seen().forEach(device -> table.addRow("seen", device.principal(), device.credentialId(), device.role()));
+      devices
+          .seen()
+          .forEach(
+              device ->
+                  table.addRow("seen", device.principal(), device.credentialId(), device.role()));
       output.printResult(table, ApiJson.MAPPER.valueToTree(devices));
     }
   }
@@ -105,14 +127,25 @@ public final class DevicesCommand {
     @Override
     public void run() {
       List<String> spellings = subject.credential.listSpellings();
-      List<Device> matches = fetchDevices(subject.connection, subject.output).seen().stream().filter(device -> spellings.contains(subject.selectName(device))).toList();
+      List<Device> matches =
+          fetchDevices(subject.connection, subject.output).seen().stream()
+              .filter(device -> spellings.contains(subject.selectName(device)))
+              .toList();
       if (!matches.isEmpty() && matches.stream().allMatch(DevicesCommand::isAdmin)) {
-        throw new CommandException("nothing was blocked: only `oxbow admin revoke` stops an admin's token");
+        throw new CommandException(
+            "nothing was blocked: only `oxbow admin revoke` stops an admin's token");
       }
       if (matches.isEmpty() && !isForced) {
-        throw new CommandException("nothing was blocked: no node has seen %s since its start; check `oxbow devices list`, or pass --force".formatted(subject.credential));
+        throw new CommandException(
+            "nothing was blocked: no node has seen %s since its start; check `oxbow devices list`, or pass --force"
+                .formatted(subject.credential));
       }
-      subject.sendChange("block_device", matches.isEmpty() ? spellings : matches.stream().map(subject::selectName).distinct().toList(), "Blocked");
+      subject.sendChange(
+          "block_device",
+          matches.isEmpty()
+              ? spellings
+              : matches.stream().map(subject::selectName).distinct().toList(),
+          "Blocked");
     }
   }
 
@@ -123,10 +156,15 @@ public final class DevicesCommand {
     @Override
     public void run() {
       DevicesReply devices = fetchDevices(subject.connection, subject.output);
-      List<String> blocked = subject.credential.isPrincipal() ? devices.blockedPrincipals() : devices.blockedCredentialIds();
-      List<String> names = subject.credential.listSpellings().stream().filter(blocked::contains).toList();
+      List<String> blocked =
+          subject.credential.isPrincipal()
+              ? devices.blockedPrincipals()
+              : devices.blockedCredentialIds();
+      List<String> names =
+          subject.credential.listSpellings().stream().filter(blocked::contains).toList();
       if (names.isEmpty()) {
-        throw new CommandException("no block names " + subject.credential + "; see `oxbow devices list`");
+        throw new CommandException(
+            "no block names " + subject.credential + "; see `oxbow devices list`");
       }
       subject.sendChange("unblock_device", names, "Removed the block of");
     }

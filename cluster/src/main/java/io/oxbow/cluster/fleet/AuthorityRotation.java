@@ -24,9 +24,15 @@ public record AuthorityRotation(KeyDirectory keys) implements KeyRotation {
   public @Nullable String findNodeBlocker(Step step, JsonNode nodeKeys) throws IOException {
     FleetAuthority authority = openAuthority();
     if (step == Step.SWITCH) {
-      return KeyRotation.readStrings(nodeKeys.path("trusted_authorities")).containsAll(authority.listTrustedNames()) ? null : "has not loaded the new ca.crt";
+      return KeyRotation.readStrings(nodeKeys.path("trusted_authorities"))
+              .containsAll(authority.listTrustedNames())
+          ? null
+          : "has not loaded the new ca.crt";
     }
-    return KeyRotation.readStrings(nodeKeys.path("certificate_issuers")).contains(authority.getName()) ? null : "has no certificate from the new CA";
+    return KeyRotation.readStrings(nodeKeys.path("certificate_issuers"))
+            .contains(authority.getName())
+        ? null
+        : "has no certificate from the new CA";
   }
 
   /** Clients have no certificates. */

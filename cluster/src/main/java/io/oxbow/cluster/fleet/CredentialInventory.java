@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tokens and certificates that a key directory has issued. It holds no secret. Each command adds
- * one file atomically, so concurrent commands need no lock.
+ * The tokens and certificates that a key directory has issued. It holds no secret. Each command
+ * adds one file atomically, so concurrent commands need no lock.
  */
 public record CredentialInventory(Path directory) {
   private static final int FORMAT_VERSION = 1;
@@ -27,13 +27,31 @@ public record CredentialInventory(Path directory) {
    * @param role a token's role, or {@code node} for a certificate
    * @param tokenKeyId the key that signed a token; null for a certificate
    */
-  public record Entry(String credentialId, String principal, String role, List<String> sites, String expiresAt, @Nullable String tokenKeyId) {
+  public record Entry(
+      String credentialId,
+      String principal,
+      String role,
+      List<String> sites,
+      String expiresAt,
+      @Nullable String tokenKeyId) {
     static Entry fromToken(Credential credential, String tokenKeyId) {
-      return new Entry(credential.id(), credential.principal(), credential.role().name().toLowerCase(Locale.ROOT), credential.sites(), credential.expiresAt().toString(), tokenKeyId);
+      return new Entry(
+          credential.id(),
+          credential.principal(),
+          credential.role().name().toLowerCase(Locale.ROOT),
+          credential.sites(),
+          credential.expiresAt().toString(),
+          tokenKeyId);
     }
 
     static Entry fromCertificate(NodeIdentity identity) {
-      return new Entry(identity.credentialId(), Catalog.NODE_PRINCIPAL_PREFIX + identity.name(), "node", List.of(identity.site()), identity.expiresAt().toString(), null);
+      return new Entry(
+          identity.credentialId(),
+          Catalog.NODE_PRINCIPAL_PREFIX + identity.name(),
+          "node",
+          List.of(identity.site()),
+          identity.expiresAt().toString(),
+          null);
     }
 
     public boolean hasExpired() {
@@ -53,12 +71,17 @@ public record CredentialInventory(Path directory) {
 
   void addEntries(List<Entry> entries) throws IOException {
     if (!entries.isEmpty()) {
-      ConfigurationFiles.writeJson(directory.resolve(UUID.randomUUID() + ".json"), new InventoryFile(FORMAT_VERSION, entries));
+      ConfigurationFiles.writeJson(
+          directory.resolve(UUID.randomUUID() + ".json"),
+          new InventoryFile(FORMAT_VERSION, entries));
     }
   }
 
   List<Entry> readEntries() throws IOException {
-    return listFiles(directory, ".json").stream().flatMap(file -> ConfigurationFiles.readJson(file, InventoryFile.class).credentials().stream()).toList();
+    return listFiles(directory, ".json").stream()
+        .flatMap(
+            file -> ConfigurationFiles.readJson(file, InventoryFile.class).credentials().stream())
+        .toList();
   }
 
   static List<Path> listFiles(Path directory, String suffix) throws IOException {

@@ -24,7 +24,9 @@ public interface KeyRotation {
 
   Step findNextStep() throws IOException;
 
-  /** Returns why a node would be locked out by {@code step}, given the {@code keys} of its status. */
+  /**
+   * Returns why a node would be locked out by {@code step}, given the {@code keys} of its status.
+   */
   @Nullable String findNodeBlocker(Step step, JsonNode nodeKeys) throws IOException;
 
   /** Returns why clients would be locked out by {@link Step#FINISH}. */

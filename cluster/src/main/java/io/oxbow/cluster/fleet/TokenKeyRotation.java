@@ -12,8 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rotation of the token key. The new key is {@code token.next.key} until the switch, and the old
- * one is {@code token.previous.key} after it. Other issuers' keys stay in the key set.
+ * The rotation of the token key. The new key is {@code token.next.key} until the switch, and the
+ * old one is {@code token.previous.key} after it. Other issuers' keys stay in the key set.
  */
 public record TokenKeyRotation(KeyDirectory keys) implements KeyRotation {
   @Override
@@ -26,8 +26,11 @@ public record TokenKeyRotation(KeyDirectory keys) implements KeyRotation {
 
   @Override
   public @Nullable String findNodeBlocker(Step step, JsonNode nodeKeys) {
-    TokenIssuer newIssuer = step == Step.SWITCH ? TokenIssuer.read(getNextKeyFile()) : keys.readTokenIssuer();
-    return KeyRotation.readStrings(nodeKeys.path("token_key_ids")).contains(newIssuer.getKeyId()) ? null : "has not loaded the new token.jwks";
+    TokenIssuer newIssuer =
+        step == Step.SWITCH ? TokenIssuer.read(getNextKeyFile()) : keys.readTokenIssuer();
+    return KeyRotation.readStrings(nodeKeys.path("token_key_ids")).contains(newIssuer.getKeyId())
+        ? null
+        : "has not loaded the new token.jwks";
   }
 
   @Override
@@ -35,8 +38,12 @@ public record TokenKeyRotation(KeyDirectory keys) implements KeyRotation {
     TokenIssuer previous = TokenIssuer.read(getPreviousKeyFile());
     List<String> blockers = new ArrayList<>();
     for (CredentialInventory.Entry entry : keys.listCredentials()) {
-      if (previous.getKeyId().equals(entry.tokenKeyId()) && !entry.hasExpired() && !entry.isRevokedIn(catalog)) {
-        blockers.add("token %s of %s needs the old key until %s".formatted(entry.credentialId(), entry.principal(), entry.expiresAt()));
+      if (previous.getKeyId().equals(entry.tokenKeyId())
+          && !entry.hasExpired()
+          && !entry.isRevokedIn(catalog)) {
+        blockers.add(
+            "token %s of %s needs the old key until %s"
+                .formatted(entry.credentialId(), entry.principal(), entry.expiresAt()));
       }
     }
     if (!previous.hasCompleteInventory()) {

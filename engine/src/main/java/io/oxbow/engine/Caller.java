@@ -30,6 +30,12 @@ public record Caller(
             .anyMatch(site -> isValidAt(site.name()));
   }
 
+  /** Returns whether one of the credential's sites may read {@code partition}. */
+  public boolean canReadPartition(Catalog catalog, String partition) {
+    return isValidAt(Catalog.HEADQUARTERS)
+        || sites.stream().anyMatch(site -> catalog.canRead(site, partition));
+  }
+
   public boolean isAdmin() {
     return role == Role.ADMIN;
   }

@@ -56,7 +56,7 @@ public record SiteRecord(
   }
 
   /** Returns the entry with the rights that were removed after {@code csn} added back. */
-  SiteRecord withRightsRemovedAfter(long csn) {
+  public SiteRecord withRightsRemovedAfter(long csn) {
     return new SiteRecord(
         name,
         replicaSet,

@@ -417,7 +417,7 @@ public final class Write {
   }
 
   /** Returns the reason of a predicted conflict that the client made binding, otherwise null. */
-  byte @Nullable [] getBindingReason() {
+  public byte @Nullable [] getBindingReason() {
     return isRejectOnPredictedConflict() && getPredictedOutcome() == Outcome.CONFLICT
         ? readPredictionPayload()
         : null;

@@ -15,8 +15,9 @@ import java.util.List;
  */
 public record ExceptionRecord(Write write, Verdict verdict, List<byte[]> causes) {
   /**
-   * Still written if {@code causes} is empty: a member that replays a command after an upgrade must
-   * produce the bytes that the other replicas stored before it.
+   * Still written if {@code causes} is empty and the verdict has no partitions: a member that
+   * replays a command after an upgrade must produce the bytes that the other replicas stored before
+   * it.
    */
   private static final int VERSION_WITHOUT_CAUSES = 1;
 
@@ -24,10 +25,11 @@ public record ExceptionRecord(Write write, Verdict verdict, List<byte[]> causes)
 
   public byte[] encode() {
     ByteWriter output = new ByteWriter(write.getLength() + 128);
-    output.writeByte(causes.isEmpty() ? VERSION_WITHOUT_CAUSES : FORMAT_VERSION);
+    output.writeByte(
+        causes.isEmpty() && verdict.partitions() == null ? VERSION_WITHOUT_CAUSES : FORMAT_VERSION);
     output.writeVarint(write.getLength());
     output.writeRaw(write.getBuffer(), write.getOffset(), write.getLength());
-    verdict.writeTo(output, 0);
+    verdict.writeTo(output, 0, new PartitionLists());
     causes.forEach(output::writeBytes);
     return output.toByteArray();
   }
@@ -38,7 +40,7 @@ public record ExceptionRecord(Write write, Verdict verdict, List<byte[]> causes)
     input.expectVersion(hasCauses ? FORMAT_VERSION : VERSION_WITHOUT_CAUSES, "exception record");
     int length = input.readLength();
     Write write = Write.wrap(value, input.skip(length), length);
-    Verdict verdict = Verdict.readFrom(input, write.getSequence(), 0);
+    Verdict verdict = Verdict.readFrom(input, write.getSequence(), 0, new PartitionLists());
     List<byte[]> causes = new ArrayList<>();
     while (hasCauses && input.hasRemaining()) {
       causes.add(input.readBytes());

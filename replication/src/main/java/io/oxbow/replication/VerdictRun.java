@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record VerdictRun(
     long firstSequence, long lastSequence, long commitTimeMillis, List<Verdict> verdicts) {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 2 adds the verdicts' partitions. A run without any is still written as version 1. */
+  private static final int FORMAT_VERSION = 2;
 
   public boolean isExpired() {
     return verdicts.isEmpty();
@@ -31,13 +32,15 @@ public record VerdictRun(
 
   public static VerdictRun decode(long lastSequence, byte[] value) {
     ByteReader input = new ByteReader(value);
-    input.expectVersion(FORMAT_VERSION, "verdict run");
+    input.readVersion(FORMAT_VERSION, "verdict run");
+    PartitionLists partitionLists = new PartitionLists();
     long firstSequence = input.readVarint();
     long commitTimeMillis = input.readVarint();
     List<Verdict> verdicts = new ArrayList<>();
     long csn = 0;
     while (input.hasRemaining()) {
-      Verdict verdict = Verdict.readFrom(input, firstSequence + verdicts.size(), csn);
+      Verdict verdict =
+          Verdict.readFrom(input, firstSequence + verdicts.size(), csn, partitionLists);
       verdicts.add(verdict);
       csn = verdict.csn();
     }
@@ -54,6 +57,7 @@ public record VerdictRun(
   /** Encodes a run. Without any verdict added, it encodes an expired one. */
   public static final class Builder {
     private final ByteWriter output;
+    private final PartitionLists partitionLists = new PartitionLists();
     private long nextSequence;
     private long lastCsn;
 
@@ -64,7 +68,7 @@ public record VerdictRun(
     /** {@code expectedBytes} sizes the buffer; see {@link Verdict#estimateBytes}. */
     public Builder(long firstSequence, long commitTimeMillis, int expectedBytes) {
       output = new ByteWriter(expectedBytes + 64);
-      output.writeByte(FORMAT_VERSION);
+      output.writeByte(1);
       output.writeVarint(firstSequence);
       output.writeVarint(commitTimeMillis);
       nextSequence = firstSequence;
@@ -78,7 +82,10 @@ public record VerdictRun(
       if (verdict.sequence() != nextSequence) {
         Invariants.check(false, "sequence %s follows %s", verdict.sequence(), nextSequence - 1);
       }
-      verdict.writeTo(output, lastCsn);
+      if (verdict.partitions() != null) {
+        output.getBuffer()[0] = FORMAT_VERSION;
+      }
+      verdict.writeTo(output, lastCsn, partitionLists);
       lastCsn = verdict.csn();
       nextSequence++;
     }

@@ -323,6 +323,27 @@ class AccessControlTest {
     assertThat(waitForVerdict(fleet.createClient(bothSites, SECOND_SITE), rejection).reason())
         .isEqualTo(rejection.reason());
 
+    ProcedureCall sharedCall = createCall("receive_stock", "global", "sku", "G", "quantity", 2);
+    WriteReply sharedVerdict = commitWrite(atFirstSite, sharedCall);
+    WriteReply binding =
+        atFirstSite.sendWrite(
+            createCall(
+                    "reserve_stock",
+                    FIRST_SITE,
+                    "sku",
+                    "P",
+                    "reservation_id",
+                    "q",
+                    "quantity",
+                    999999)
+                .withBindingConflict(),
+            TIMEOUT);
+    assertThat(waitForVerdict(atSecondSite, sharedVerdict).result())
+        .isEqualTo(sharedVerdict.result());
+    assertThat(waitForVerdict(atSecondSite, binding).toString())
+        .contains("insufficient_stock")
+        .doesNotContain("987654");
+
     cluster.cut(SECOND_SITE);
     WriteReply original = atFirstSite.sendWrite(shared, TIMEOUT);
     assertThat(atSecondSite.sendWrite(shared, Duration.ZERO).hasVerdict()).isFalse();
@@ -515,10 +536,11 @@ class AccessControlTest {
         """
         {"name": "get_caller", "role": "%s", "parameters": {},
          "update": [{"result": {"caller": "principal() + ' ' + site() + ' ' + role()"}}]}
-        """;
+        """
+            .formatted(role);
     fleet.runAdmin(
         "procedure register "
-            + Files.writeString(directory.resolve("get_caller.json"), definition.formatted(role)));
+            + Files.writeString(directory.resolve("get_caller.json"), definition));
   }
 
   private static List<String> listStates(String principal) {

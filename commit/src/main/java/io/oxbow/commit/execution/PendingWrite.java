@@ -21,6 +21,9 @@ final class PendingWrite {
 
   @Nullable Execution execution;
 
+  /** The partitions that the detail of {@code execution} may show; null if unknown. */
+  @Nullable List<String> partitions;
+
   /** The catalog that {@code execution} ran with. */
   @Nullable Catalog catalog;
 

@@ -3,11 +3,11 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
-import io.oxbow.engine.ArgumentRights;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
@@ -136,7 +136,8 @@ final class VerdictWriter {
     } else if (first != null
         && ownRun == null
         && commandVersion > 1
-        && !ArgumentRights.canReadPartitions(catalog, pending.write.getSite(), pending.write)) {
+        && !(WriteRunner.isAcceptedBy(catalog, pending.write, source.replicaSet())
+            && isReadableAtSite(catalog, pending, first))) {
       verdict = first.withholdDetail();
     }
     if (ownRun == null) {
@@ -169,9 +170,23 @@ final class VerdictWriter {
     }
   }
 
-  private static Verdict createVerdict(PendingWrite pending, Execution execution, long csn) {
+  /** Judges by the rights that the duplicate's site had when it accepted the duplicate. */
+  private static boolean isReadableAtSite(Catalog catalog, PendingWrite duplicate, Verdict first) {
+    SiteRecord site = catalog.getAcceptingOrRetiredSite(duplicate.write);
+    return site == null
+        || first.showsOnly(site.withRightsRemovedAfter(duplicate.write.getAcceptedCsn())::canRead);
+  }
+
+  private Verdict createVerdict(PendingWrite pending, Execution execution, long csn) {
+    // Any other execution is a rejection by the session's rules, which read no partition.
+    List<String> partitions = execution.equals(pending.execution) ? pending.partitions : List.of();
     return new Verdict(
-        pending.sequence, csn, execution.getOutcome(), execution.getDetail(), pending.contentHash);
+        pending.sequence,
+        csn,
+        execution.getOutcome(),
+        execution.getDetail(),
+        pending.contentHash,
+        commandVersion > 1 ? partitions : null);
   }
 
   private OpenRun extendRun(Source source, PendingWrite pending, boolean expired, long csn) {

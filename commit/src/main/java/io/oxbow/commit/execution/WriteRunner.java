@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.engine.ArgumentPartitions;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
@@ -9,7 +10,10 @@ import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,11 @@ final class WriteRunner implements RecordReader {
   private byte[] @Nullable [] accessedValues;
   private int accessCount;
   private int executionCount;
+
+  /** The last list of one partition, and a key in it. Consecutive writes mostly share the list. */
+  private List<String> lastPartitions = List.of();
+
+  private @Nullable RecordKey lastPartitionKey;
 
   WriteRunner(WorkingSet records, WriteExecutor executor, int writeCount) {
     this.records = records;
@@ -101,12 +110,42 @@ final class WriteRunner implements RecordReader {
     pending.execution = execution;
     pending.costSteps = executor.getTotalCostSteps() - startSteps;
     pending.catalog = catalog;
+    // A binding conflict repeats what its site read, and reads nothing here.
+    pending.partitions =
+        execution.getOutcome() == Outcome.CONFLICT && write.getBindingReason() != null
+            ? ArgumentPartitions.listPartitions(catalog, write)
+            : listAccessedPartitions(pending.accessIndex);
     pending.mispredicted = isMispredicted(write, execution);
     return execution;
   }
 
+  private List<String> listAccessedPartitions(int firstIndex) {
+    RecordKey firstKey = null;
+    Set<String> names = null;
+    for (int index = firstIndex; index < accessCount; index++) {
+      RecordKey key = accessedSlots[index].key;
+      if (key.isInternal()) {
+        continue;
+      }
+      if (firstKey == null) {
+        firstKey = key;
+      } else if (!key.hasSamePartition(firstKey)) {
+        names = names == null ? new TreeSet<>(List.of(firstKey.getPartition())) : names;
+        names.add(key.getPartition());
+      }
+    }
+    if (firstKey == null || names != null) {
+      return names == null ? List.of() : List.copyOf(names);
+    }
+    if (lastPartitionKey == null || !firstKey.hasSamePartition(lastPartitionKey)) {
+      lastPartitionKey = firstKey;
+      lastPartitions = List.of(firstKey.getPartition());
+    }
+    return lastPartitions;
+  }
+
   /** A node may submit only the writes that its own replica set accepted. */
-  private static boolean isAcceptedBy(Catalog catalog, Write write, String replicaSet) {
+  static boolean isAcceptedBy(Catalog catalog, Write write, String replicaSet) {
     SiteRecord site = catalog.getAcceptingOrRetiredSite(write);
     return site != null
         ? site.replicaSet().equals(replicaSet)

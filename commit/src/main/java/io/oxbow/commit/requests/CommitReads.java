@@ -23,7 +23,7 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
 import io.oxbow.service.WriteStatus;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /**
  * The reads of a commit node, which has no tentative writes. A look-up of a session's verdicts does
@@ -69,7 +69,7 @@ public final class CommitReads implements ReadService {
       long sequence,
       long waitMillis,
       Responder<WriteStatus> responder) {
-    Predicate<String> isReadableSet = createSetFilter(context);
+    BiPredicate<Verdict, String> isReadable = createDetailFilter(context);
     SessionKey key = SessionKey.of(context.caller().principal(), session);
     reads.read(
         SessionToken.fromCsn(context.token().csn()),
@@ -88,7 +88,8 @@ public final class CommitReads implements ReadService {
             if (verdict != null) {
               first =
                   Verdict.selectEarlier(
-                      first, isReadableSet.test(replicaSet) ? verdict : verdict.withholdDetail());
+                      first,
+                      isReadable.test(verdict, replicaSet) ? verdict : verdict.withholdDetail());
             }
           }
           return first == null
@@ -125,7 +126,7 @@ public final class CommitReads implements ReadService {
       int limit,
       long waitMillis,
       Responder<List<WriteStatus>> responder) {
-    Predicate<String> isReadableSet = createSetFilter(context);
+    BiPredicate<Verdict, String> isReadable = createDetailFilter(context);
     SessionKey key = SessionKey.of(context.caller().principal(), session);
     reads.read(
         SessionToken.fromCsn(context.token().csn()),
@@ -138,7 +139,7 @@ public final class CommitReads implements ReadService {
               afterSequence >= record.getHighWaterMark()
                   ? List.of()
                   : StoredVerdicts.listVerdicts(
-                      state, key, record, afterSequence, limit, isReadableSet);
+                      state, key, record, afterSequence, limit, isReadable);
           return verdicts.isEmpty() && mayWait
               ? null
               : Answer.createResponse(
@@ -182,9 +183,9 @@ public final class CommitReads implements ReadService {
                 new SetReader(state, HEADQUARTERS_RECORDS).listExceptions(afterCsn, limit), token));
   }
 
-  private Predicate<String> createSetFilter(RequestContext context) {
+  private BiPredicate<Verdict, String> createDetailFilter(RequestContext context) {
     Catalog catalog = reads.getCatalog();
-    return replicaSet -> context.caller().canReadReplicaSet(catalog, replicaSet);
+    return (verdict, replicaSet) -> verdict.isReadableBy(context.caller(), catalog, replicaSet);
   }
 
   private static SessionToken advanceToken(

@@ -12,7 +12,7 @@ import io.oxbow.replication.state.StateView;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** Reads a session's verdicts, which lie in the partitions of the replica sets that it has used. */
 public final class StoredVerdicts {
@@ -32,12 +32,12 @@ public final class StoredVerdicts {
   /** Lists verdicts with all their details. */
   public static List<Verdict> listVerdicts(
       StateView view, SessionKey session, SessionRecord record, long afterSequence, int limit) {
-    return listVerdicts(view, session, record, afterSequence, limit, _ -> true);
+    return listVerdicts(view, session, record, afterSequence, limit, (_, _) -> true);
   }
 
   /**
    * Returns up to {@code limit} retained verdicts after {@code afterSequence}, with details only
-   * from the replica sets that pass {@code isReadableSet}.
+   * where {@code isReadable} accepts a verdict and its replica set.
    */
   public static List<Verdict> listVerdicts(
       StateView view,
@@ -45,13 +45,13 @@ public final class StoredVerdicts {
       SessionRecord record,
       long afterSequence,
       int limit,
-      Predicate<String> isReadableSet) {
+      BiPredicate<Verdict, String> isReadable) {
     NavigableMap<Long, Verdict> verdicts = new TreeMap<>();
     // Beyond the sequence at which one set's page ends, the result could have a gap.
     long lastSequence = Long.MAX_VALUE;
     for (String replicaSet : record.getReplicaSets()) {
       SetRecords set = new SetRecords(replicaSet);
-      boolean isReadable = isReadableSet.test(replicaSet);
+
       RecordKey after = set.createVerdictRunKey(session, afterSequence);
       KeyRange range = KeyRange.ofPrefix(set.createSessionPrefix(session)).startAfter(after);
       try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
@@ -63,7 +63,7 @@ public final class StoredVerdicts {
             if (verdict.sequence() > afterSequence) {
               verdicts.merge(
                   verdict.sequence(),
-                  isReadable ? verdict : verdict.withholdDetail(),
+                  isReadable.test(verdict, replicaSet) ? verdict : verdict.withholdDetail(),
                   Verdict::selectEarlier);
               count++;
             }

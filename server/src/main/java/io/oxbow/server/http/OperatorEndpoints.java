@@ -3,7 +3,6 @@ package io.oxbow.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.ArgumentRights;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.DeviceBlocks;
@@ -161,8 +160,7 @@ final class OperatorEndpoints {
                   json.writeStartObject();
                   json.writeArrayFieldStart("exceptions");
                   for (ExceptionRecord exception : exceptions) {
-                    writeException(
-                        json, exception, canReadWrite(exchange.getCaller(), exception.write()));
+                    writeException(json, exception, canReadWrite(exchange.getCaller(), exception));
                   }
                   json.writeEndArray();
                   json.writeNumberField(
@@ -172,13 +170,13 @@ final class OperatorEndpoints {
   }
 
   /** A write of another replica set may also have used partitions that this site cannot read. */
-  private boolean canReadWrite(Caller caller, Write write) {
+  private boolean canReadWrite(Caller caller, ExceptionRecord exception) {
     Catalog catalog = api.service().getCatalog();
-    SiteRecord site = catalog.getAcceptingOrRetiredSite(write);
-    return caller.canReadReplicaSet(
-            catalog, site == null ? Catalog.HEADQUARTERS : site.replicaSet())
-        || caller.isValidAt(write.getSite())
-        || ArgumentRights.canReadPartitions(catalog, api.self().site(), write);
+    SiteRecord site = catalog.getAcceptingOrRetiredSite(exception.write());
+    return caller.isValidAt(exception.write().getSite())
+        || exception
+            .verdict()
+            .isReadableBy(caller, catalog, site == null ? Catalog.HEADQUARTERS : site.replicaSet());
   }
 
   private static void writeException(

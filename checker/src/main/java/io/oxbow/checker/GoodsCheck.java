@@ -89,7 +89,7 @@ final class GoodsCheck {
                   new WriteId(write.session(), write.sequence()),
                   String.valueOf(arguments.get("sku"))));
       case "release_stock", "pick_stock" -> consumeReservation(write, verdict);
-      case "create_pallet" -> {
+      case "create_pallet", "receive_pallet" -> {
         if (createdPallets.add(partition + "/" + arguments.get("pallet_id"))) {
           addGoods("pallet/" + arguments.get("pallet_id"), 1);
         }

@@ -91,7 +91,8 @@ public final class FreightPack {
     return catalog;
   }
 
-  private static Catalog applyRequest(Catalog catalog, WriteRequest request, long csn) {
+  /** Returns {@code catalog} after an admin's compiled {@code request}, which must commit. */
+  public static Catalog applyRequest(Catalog catalog, WriteRequest request, long csn) {
     Write write = Write.create(request, ADMIN, Catalog.HEADQUARTERS, 0);
     Execution execution = WriteExecutor.createForCommitGroup().execute(catalog, write, _ -> null);
     Invariants.check(execution.getOutcome() == Outcome.APPLIED, "%s ended as %s", write, execution);

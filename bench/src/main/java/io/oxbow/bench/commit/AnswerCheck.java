@@ -2,6 +2,7 @@ package io.oxbow.bench.commit;
 
 import io.oxbow.bench.load.ParallelTasks;
 import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.bench.workload.PalletDetails;
 import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryEvent.SessionSite;
@@ -10,6 +11,7 @@ import io.oxbow.checker.history.Outcome;
 import io.oxbow.checker.history.RecordDigest;
 import io.oxbow.checker.model.ModelResult;
 import io.oxbow.checker.model.PartitionModel;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
@@ -27,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +67,8 @@ final class AnswerCheck {
   private final Map<String, ChunkFile> chunkFiles;
   private final Map<String, Queue<DecidedWrite>> writesBySharedPartition =
       new ConcurrentHashMap<>();
+  private final Map<String, Queue<DecidedWrite>> headquartersWritesBySite =
+      new ConcurrentHashMap<>();
   private final BitSet usedCsns = new BitSet();
   private final LongAdder rejectedCount = new LongAdder();
 
@@ -76,12 +81,35 @@ final class AnswerCheck {
     return rejectedCount.doubleValue() / usedCsns.cardinality();
   }
 
+  /** Takes headquarters' writes in CSN order, before the checks. Each uses one site's partition. */
+  void addHeadquartersWrite(WorkloadWrite write, HistoryEvent.Verdict verdict) {
+    headquartersWritesBySite
+        .computeIfAbsent(
+            String.valueOf(write.operation().arguments().get("partition")),
+            _ -> new ConcurrentLinkedQueue<>())
+        .add(
+            new DecidedWrite(
+                write.operation(),
+                new SessionSite(write.session(), Catalog.HEADQUARTERS, true),
+                verdict,
+                false));
+  }
+
   /** Checks a site's partition, and collects the site's writes to shared ones. */
   void checkSite(String site, WriteSources.Source writes, long writeCount) {
     Map<String, Session> sessionsByServerName = readSessions(site);
     Map<String, Session> sessions = new HashMap<>();
     PartitionModel model = new PartitionModel(site);
     LongStream.Builder csns = LongStream.builder();
+    Queue<DecidedWrite> foreignWrites =
+        headquartersWritesBySite.getOrDefault(site, new ArrayDeque<>());
+    LongConsumer checkForeignWritesBefore =
+        csn -> {
+          while (!foreignWrites.isEmpty() && foreignWrites.element().verdict().csn() < csn) {
+            csns.add(foreignWrites.element().verdict().csn());
+            checkVerdict(model, foreignWrites.remove());
+          }
+        };
     for (long index = 0; index < writeCount; index++) {
       WorkloadWrite write = writes.nextWrite();
       Session session =
@@ -95,6 +123,7 @@ final class AnswerCheck {
         addViolation(write + " has no verdict");
         return;
       }
+      checkForeignWritesBefore.accept(decided.verdict().csn());
       csns.add(decided.verdict().csn());
       for (String partition : model.listPartitions(write.operation())) {
         if (partition.equals(site)) {
@@ -106,6 +135,7 @@ final class AnswerCheck {
         }
       }
     }
+    checkForeignWritesBefore.accept(Long.MAX_VALUE);
     if (sessionsByServerName.values().stream().anyMatch(session -> session.pollVerdict() != null)) {
       addViolation(site + " received a verdict of a write that it never sent");
     }
@@ -191,7 +221,10 @@ final class AnswerCheck {
   private void checkRecords(String partition, PartitionModel model) {
     RecordDigest digest = new RecordDigest();
     getChunkFile(partition)
-        .visitFinalRecords((key, value) -> digest.addRecord(key.getKey(), decodeMap(value)));
+        .visitFinalRecords(
+            (key, value) ->
+                digest.addRecord(
+                    key.getKey(), PalletDetails.summarizeRecord(key.getKey(), decodeMap(value))));
     RecordDigest expected = model.getDigest();
     if (digest.getDigest() != expected.getDigest()) {
       addViolation(

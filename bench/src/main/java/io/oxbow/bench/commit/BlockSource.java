@@ -1,5 +1,6 @@
 package io.oxbow.bench.commit;
 
+import io.oxbow.bench.workload.PalletDetails;
 import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
@@ -209,6 +210,12 @@ final class BlockSource {
     for (int index = 0; index < execution.getEffectCount(); index++) {
       byte[] value = execution.getEffectValue(index);
       records.compute(execution.getEffectKey(index), (_, _) -> value);
+    }
+    // A pallet's details change no prediction, so the predicted state omits them.
+    if (generated.operation().procedure().equals(PalletDetails.PROCEDURE)) {
+      write =
+          encodeWrite(
+              generated, PalletDetails.expandArguments(generated.operation()), session, csn);
     }
     return write.withPrediction(execution);
   }

@@ -1,5 +1,6 @@
 package io.oxbow.bench.commit;
 
+import io.oxbow.bench.load.HeadquartersLoad;
 import io.oxbow.bench.load.LoadException;
 import io.oxbow.bench.load.ParallelTasks;
 import io.oxbow.bench.load.ProgressLog;
@@ -9,6 +10,7 @@ import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.report.Figure;
 import io.oxbow.bench.scenario.DirectoryTrees;
 import io.oxbow.bench.scenario.LocalSetup;
+import io.oxbow.bench.workload.HeadquartersWorkload;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.client.http.CertificateTrust;
 import io.oxbow.cluster.ClusterNames;
@@ -46,6 +48,7 @@ public final class CommitBenchmark {
   private final BenchmarkReport report = new BenchmarkReport("commit");
   private final WriteSources sources;
   private final StandInFleet fleet;
+  private final AnswerCheck check;
   private final List<RunningSite> sites;
   private final List<RunningSite> backlogSites;
   private final Recorder liveLatencyMicros = new Recorder(3);
@@ -56,10 +59,11 @@ public final class CommitBenchmark {
     this.group = group;
     this.fleet = fleet;
     sources = new WriteSources(plan);
+    check = new AnswerCheck(report, fleet.getChunkFiles());
     sites = fleet.startSites(plan.getTotalSiteCount(), sources);
     backlogSites = sites.subList(0, plan.siteCount());
     report.putField("workload", plan.workload().name().toLowerCase(Locale.ROOT));
-    report.putField("seed", plan.seed());
+    report.putField("seed", plan.shape().seed());
     report.putField("sites", plan.siteCount());
     report.putField("writes", countBacklogWrites());
     report.putField("processor_count", Runtime.getRuntime().availableProcessors());
@@ -129,9 +133,10 @@ public final class CommitBenchmark {
   private static CommitBenchmark runLoad(CommitPlan plan, CommitGroup group, Path directory)
       throws IOException, InterruptedException {
     try (StandInFleet fleet =
-        new StandInFleet(group, Files.createDirectory(getChunkDirectory(directory)))) {
+            new StandInFleet(group, Files.createDirectory(getChunkDirectory(directory)));
+        HeadquartersLoad headquarters = new HeadquartersLoad(group.createFleet())) {
       CommitBenchmark benchmark = new CommitBenchmark(plan, group, fleet);
-      benchmark.runPhases(directory.resolve("timeline.csv"));
+      benchmark.runPhases(headquarters, directory.resolve("timeline.csv"));
       return benchmark;
     }
   }
@@ -140,8 +145,9 @@ public final class CommitBenchmark {
     return directory.resolve("feed");
   }
 
-  private void runPhases(Path timelineFile) throws IOException, InterruptedException {
-    ProgressLog.printMessage("creating the records with seed " + plan.seed());
+  private void runPhases(HeadquartersLoad headquarters, Path timelineFile)
+      throws IOException, InterruptedException {
+    ProgressLog.printMessage("creating the records with seed " + plan.shape().seed());
     ParallelTasks.runOnProcessors(sites, this::createRecords);
     fleet.waitUntil(sites, site -> site.countTentativeEntries() == 0);
     backlogSites.forEach(site -> site.setConnected(false));
@@ -154,6 +160,11 @@ public final class CommitBenchmark {
             .map(site -> new LiveLoad(site, plan.liveWritesPerSecond(), liveLatencyMicros))
             .toList();
     liveLoads.forEach(LiveLoad::start);
+    if (plan.shape().isWarehouse()) {
+      headquarters.start(
+          new HeadquartersWorkload(plan.shape(), sites.stream().map(RunningSite::getName).toList()),
+          check::addHeadquartersWrite);
+    }
     ProgressLog.printMessage("building the backlogs");
     long cutNanos = System.nanoTime();
     ParallelTasks.runOnProcessors(backlogSites, this::buildBacklog);
@@ -161,6 +172,7 @@ public final class CommitBenchmark {
     report.putField("outage_seconds", (System.nanoTime() - cutNanos) / 1e9);
     drainBacklogs(timelineFile);
     liveLoads.forEach(LiveLoad::stop);
+    headquarters.stop();
     fleet.waitUntil(sites, site -> site.countTentativeEntries() == 0);
     long finalCsn = fleet.findHighestCsn();
     fleet.waitUntil(sites, site -> site.getCsn() >= finalCsn);
@@ -209,16 +221,12 @@ public final class CommitBenchmark {
         seconds = (System.nanoTime() - startNanos) / 1e9;
       }
       ProgressLog.printMessage(String.format(Locale.ROOT, "healed in %.1f s", seconds));
-      UplinkTraffic traffic = sumBacklogTraffic();
+      UplinkTraffic traffic = sumBacklogTraffic().subtractTraffic(trafficBefore);
       report.putFigure(Figure.HEAL_SECONDS, seconds);
       report.putFigure(Figure.VERDICTS_PER_SECOND, writeCount / seconds);
       reportLatency(timeline.getTotalLatencyMicros());
-      report.putFigure(
-          Figure.WIRE_BYTES_PER_WRITE,
-          (traffic.sentBytes() - trafficBefore.sentBytes()) / writeCount);
-      report.putFigure(
-          Figure.DOWNLOAD_BYTES_PER_WRITE,
-          (traffic.receivedBytes() - trafficBefore.receivedBytes()) / writeCount);
+      report.putFigure(Figure.WIRE_BYTES_PER_WRITE, traffic.sentBytes() / writeCount);
+      report.putFigure(Figure.DOWNLOAD_BYTES_PER_WRITE, traffic.receivedBytes() / writeCount);
       reportResources(resources.measureUse());
       MemberCounters.fetchCounters(group)
           .reportSince(countersBefore, (double) (fleet.findHighestCsn() - startCsn), report);
@@ -230,11 +238,7 @@ public final class CommitBenchmark {
   }
 
   private UplinkTraffic sumBacklogTraffic() {
-    List<UplinkTraffic> traffic =
-        backlogSites.stream().map(site -> site.network().getTraffic()).toList();
-    return new UplinkTraffic(
-        traffic.stream().mapToLong(UplinkTraffic::sentBytes).sum(),
-        traffic.stream().mapToLong(UplinkTraffic::receivedBytes).sum());
+    return UplinkTraffic.sumTraffic(backlogSites.stream().map(site -> site.network().getTraffic()));
   }
 
   private void reportLatency(Histogram latencyMicros) {
@@ -256,7 +260,7 @@ public final class CommitBenchmark {
 
   private void checkAnswers(Path directory) throws IOException {
     ProgressLog.printMessage("checking every verdict and record");
-    AnswerCheck check = new AnswerCheck(report, fleet.getChunkFiles());
+
     ParallelTasks.runOnProcessors(
         sites,
         site ->

@@ -1,5 +1,6 @@
 package io.oxbow.bench.commit;
 
+import io.oxbow.bench.load.Fleet;
 import io.oxbow.cluster.fleet.KeyDirectory;
 import io.oxbow.server.config.Topology;
 import java.net.URI;
@@ -26,6 +27,11 @@ record CommitGroup(
 
   List<String> listMemberNames() {
     return topology.listCommitNodes().stream().map(Topology.Node::name).toList();
+  }
+
+  Fleet createFleet() {
+    return Fleet.fromTopology(
+        topology, adminToken, keys == null ? null : keys.getCaCertificateFile());
   }
 
   HttpRequest createMetricsRequest(Topology.Node member) {

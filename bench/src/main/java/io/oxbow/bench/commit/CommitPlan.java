@@ -1,13 +1,15 @@
 package io.oxbow.bench.commit;
 
+import io.oxbow.bench.workload.WorkloadShape;
 import java.time.Duration;
 
 /**
  * The sizes of one run.
  *
+ * @param shape of the sites that run the mix of freight procedures, as live sites always do
  * @param siteCount sites that upload a backlog
  * @param writeCount the writes of all backlogs together
- * @param keyCount the stock records of the workloads other than {@code STANDARD}
+ * @param keyCount the stock records of {@code RESERVATIONS} and {@code COLD}
  * @param skuBytes their SKUs are padded to this length with incompressible characters
  * @param liveSiteCount further sites without a backlog, whose verdict latency is measured
  * @param liveWritesPerSecond the rate of each live site
@@ -15,7 +17,7 @@ import java.time.Duration;
  */
 public record CommitPlan(
     Workload workload,
-    long seed,
+    WorkloadShape shape,
     int siteCount,
     int writeCount,
     int keyCount,
@@ -32,6 +34,8 @@ public record CommitPlan(
     RESERVATIONS,
     /** The standard mix of freight procedures, with shared partitions. */
     STANDARD,
+    /** The same mix with large records, writes that span partitions, and headquarters' writes. */
+    WAREHOUSE,
     /** Reservations over uniform keys, so that caches smaller than the data do not help. */
     COLD
   }

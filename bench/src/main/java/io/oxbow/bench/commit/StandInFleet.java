@@ -1,12 +1,16 @@
 package io.oxbow.bench.commit;
 
 import io.oxbow.bench.load.LoadException;
+import io.oxbow.bench.workload.PalletDetails;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.cluster.fleet.KeyDirectory;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.PartitionSet;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.WriteValidator;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Network;
@@ -80,7 +84,7 @@ final class StandInFleet implements AutoCloseable {
   List<RunningSite> startSites(int siteCount, WriteSources sources) throws IOException {
     List<SiteRecord> records =
         IntStream.range(0, siteCount).mapToObj(StandInFleet::createSiteRecord).toList();
-    Catalog catalog = FreightPack.createCatalog(records);
+    Catalog catalog = createCatalog(records);
     for (SiteRecord record : records) {
       sites.add(createSite(sites.size(), record, catalog, sources));
       sites.getLast().setConnected(true);
@@ -187,6 +191,19 @@ final class StandInFleet implements AutoCloseable {
             ServerSettings.DEFAULTS.transport(),
             new AddressCache(null, InetAddress::getByName));
     return new SocketNetwork(options, threads, metrics);
+  }
+
+  private static Catalog createCatalog(List<SiteRecord> records) {
+    WriteRequest registration =
+        WriteRequest.createCall(
+            "bench", 1, "register_procedure", PalletDetails.getRegistrationArguments());
+    long csn = FreightPack.PROCEDURE_NAMES.size() + records.size() + 1L;
+    try {
+      return FreightPack.applyRequest(
+          FreightPack.createCatalog(records), WriteValidator.compile(registration), csn);
+    } catch (WriteRefusedException e) {
+      throw new IllegalStateException(PalletDetails.PROCEDURE + " does not compile", e);
+    }
   }
 
   private static SiteRecord createSiteRecord(int index) {

@@ -48,7 +48,11 @@ final class WriteSources {
 
   WriteSources(CommitPlan plan) {
     this.plan = plan;
-    skusBySite = plan.workload() == CommitPlan.Workload.STANDARD ? List.of() : drawSkus(plan);
+    skusBySite =
+        switch (plan.workload()) {
+          case STANDARD, WAREHOUSE -> List.of();
+          case RESERVATIONS, COLD -> drawSkus(plan);
+        };
   }
 
   /** Returns a site's writes from the start. Those of a live site never end. */
@@ -56,13 +60,11 @@ final class WriteSources {
     if (siteIndex < skusBySite.size()) {
       return openReservations(siteIndex);
     }
-    SiteWorkload workload =
-        new SiteWorkload(
-            WorkloadShape.createStandard(plan.seed(), plan.getTotalSiteCount()), siteIndex);
+    SiteWorkload workload = new SiteWorkload(plan.shape(), siteIndex);
     boolean isLive = siteIndex >= plan.siteCount();
     int backlogCount = isLive ? 0 : plan.writeCount() / plan.siteCount();
     return new Source(
-        workload.createInitialWrites().iterator(),
+        workload.createInitialWrites(),
         Stream.generate(workload::nextWrite)
             .limit(isLive ? Long.MAX_VALUE : backlogCount)
             .iterator(),
@@ -74,7 +76,7 @@ final class WriteSources {
     int firstSku = getFirstSku(siteIndex);
     int skuCount = getFirstSku(siteIndex + 1) - firstSku;
     int[] skus = skusBySite.get(siteIndex);
-    SplittableRandom random = new SplittableRandom(plan.seed() + siteIndex).split();
+    SplittableRandom random = new SplittableRandom(plan.shape().seed() + siteIndex).split();
     List<String> sessions =
         IntStream.range(0, SESSIONS_PER_SITE).mapToObj(index -> partition + "-" + index).toList();
     long[] sequences = new long[SESSIONS_PER_SITE];
@@ -151,7 +153,7 @@ final class WriteSources {
   private static List<int[]> drawSkus(CommitPlan plan) {
     List<IntStream.Builder> skus =
         Stream.generate(IntStream::builder).limit(plan.siteCount()).toList();
-    SplittableRandom random = new SplittableRandom(plan.seed());
+    SplittableRandom random = new SplittableRandom(plan.shape().seed());
     ZipfSampler ranks = new ZipfSampler(plan.keyCount());
     for (int index = 0; index < plan.writeCount(); index++) {
       long sku =

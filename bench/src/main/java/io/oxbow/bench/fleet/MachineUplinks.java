@@ -1,7 +1,6 @@
 package io.oxbow.bench.fleet;
 
 import io.oxbow.bench.load.ProgressLog;
-import io.oxbow.bench.measure.LoadCounter;
 import io.oxbow.bench.measure.MeasurementFiles;
 import io.oxbow.bench.measure.Measurements;
 import io.oxbow.bench.measure.ResourceSampler;
@@ -9,6 +8,7 @@ import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.scenario.LoadPlan;
 import io.oxbow.bench.scenario.StormPlan;
 import io.oxbow.bench.workload.WorkloadShape;
+import io.oxbow.cluster.UplinkTraffic;
 import io.oxbow.cluster.proxy.ConditionChange;
 import io.oxbow.cluster.proxy.LinkProxy;
 import io.oxbow.cluster.proxy.ProxyRoute;
@@ -85,7 +85,7 @@ public final class MachineUplinks implements AutoCloseable {
       FleetSchedule.awaitStep("the cut", schedule.getCutMicros(), measurements);
       ProgressLog.printMessage("cutting " + cutSites.size() + " sites");
       setCut(cutSites, true);
-      long initialBytes = sumSentBytes();
+      UplinkTraffic initialTraffic = sumTraffic();
       if (flapSeconds > 0) {
         flapLinks(WallClock.toMicros(flapSeconds), schedule);
       }
@@ -102,7 +102,7 @@ public final class MachineUplinks implements AutoCloseable {
         setCut(List.of(WorkloadShape.getSiteName(siteIndex)), false);
       }
       WallClock.sleepUntil(schedule.getEndMicros());
-      measurements.addCount(LoadCounter.UPLOADED_BYTES, sumSentBytes() - initialBytes);
+      measurements.addTraffic(sumTraffic().subtractTraffic(initialTraffic));
       measurements.resources().putAll(resources.measureUse());
     }
     Path file = Files.createDirectories(directory).resolve(name + MeasurementFiles.FILE_SUFFIX);
@@ -130,11 +130,11 @@ public final class MachineUplinks implements AutoCloseable {
     proxy.applyChange(new ConditionChange(sites, isCut, null, null));
   }
 
-  private long sumSentBytes() {
-    return proxy.getUplinkTraffic().entrySet().stream()
-        .filter(entry -> cutSites.contains(entry.getKey()))
-        .mapToLong(entry -> entry.getValue().sentBytes())
-        .sum();
+  private UplinkTraffic sumTraffic() {
+    return UplinkTraffic.sumTraffic(
+        proxy.getUplinkTraffic().entrySet().stream()
+            .filter(entry -> cutSites.contains(entry.getKey()))
+            .map(Map.Entry::getValue));
   }
 
   /** A node's process is the one whose last argument is its node file. */

@@ -91,6 +91,7 @@ public record ShardLoad(
       driver.sleepUntil(schedule.getEndMicros());
       driver.getClients().forEach(SiteClient::stopForeground);
       driver.beginPhase("unmeasured");
+      driver.stopHeadquartersWrites();
       measurements.resources().putAll(resources.measureUse());
       ParallelTasks.awaitResult(healing).countUploadedWrites();
     }

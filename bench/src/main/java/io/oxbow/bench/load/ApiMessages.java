@@ -11,6 +11,7 @@ import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.bench.http.HttpReply;
 import io.oxbow.bench.http.JsonObject;
+import io.oxbow.bench.workload.PalletDetails;
 import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
@@ -36,7 +37,7 @@ final class ApiMessages {
         session,
         write.sequence(),
         write.operation().procedure(),
-        new POJONode(write.operation().arguments()),
+        new POJONode(PalletDetails.expandArguments(write.operation())),
         write.requiredSequence() > 0 ? getRequires(write) : null,
         null,
         null,
@@ -82,7 +83,7 @@ final class ApiMessages {
   static ReadRecord toRecord(JsonObject record) {
     return new ReadRecord(
         record.getText("key"),
-        record.getObject("value").fields(),
+        PalletDetails.summarizeRecord(record.getText("key"), record.getObject("value").fields()),
         record.getInteger("version"),
         record.isTrue("tentative"));
   }

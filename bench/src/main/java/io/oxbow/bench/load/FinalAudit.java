@@ -56,6 +56,7 @@ public final class FinalAudit {
   public void completeHistory(List<Integer> siteIndexes, long refetchedCount) {
     List<SiteClient> clients = driver.getClients();
     clients.forEach(SiteClient::stopForeground);
+    driver.stopHeadquartersWrites();
     driver.beginPhase("audit");
     ProgressLog.printMessage("collecting verdicts");
     clients.forEach(client -> client.setVerdictsFollowed(true));

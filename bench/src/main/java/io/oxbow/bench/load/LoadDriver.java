@@ -4,9 +4,12 @@ import io.oxbow.bench.http.HttpTransport;
 import io.oxbow.bench.measure.LatencyRecorder;
 import io.oxbow.bench.measure.Measurements;
 import io.oxbow.bench.measure.WallClock;
+import io.oxbow.bench.workload.HeadquartersWorkload;
 import io.oxbow.bench.workload.SiteWorkload;
+import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryWriter;
+import io.oxbow.cluster.ClusterNames;
 import io.oxbow.server.process.ThreadPriority;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One load process: its event loops, its clients and its history file. A script's threads call it,
@@ -40,6 +44,7 @@ public final class LoadDriver implements AutoCloseable {
   private final List<SiteClient> clients = new CopyOnWriteArrayList<>();
   private final Map<List<String>, String> bearerTokens = new HashMap<>();
   private final FleetObserver observer;
+  private volatile @Nullable HeadquartersLoad headquarters;
 
   /**
    * Creates a driver. {@code roundTripMicros} is the uplinks', which the verdict limit includes.
@@ -93,8 +98,53 @@ public final class LoadDriver implements AutoCloseable {
     return client;
   }
 
-  /** Creates the clients' pallets and stock, and waits for those verdicts. */
+  /**
+   * Creates the clients' pallets and stock, and waits for those verdicts. For the warehouse
+   * workload, the first call also starts headquarters' writes to the clients' sites.
+   */
   public void loadInitialData(List<SiteClient> newClients) {
+    WorkloadShape shape = newClients.getFirst().getShape();
+    if (!shape.isWarehouse() || headquarters != null) {
+      createRecords(newClients);
+      return;
+    }
+    HeadquartersLoad load = new HeadquartersLoad(fleet);
+    headquarters = load;
+    awaitCsn(newClients, observer.fetchCommitCsn());
+    createRecords(newClients);
+    HeadquartersWorkload workload =
+        new HeadquartersWorkload(shape, newClients.stream().map(SiteClient::getSiteName).toList());
+    recordEvent(
+        new HistoryEvent.SessionSite(workload.getSessionName(), ClusterNames.HEADQUARTERS, true));
+    load.start(
+        workload,
+        (write, verdict) -> {
+          recordEvent(ApiMessages.toEvent(write, write.session()));
+          recordEvent(new HistoryEvent.Acknowledgement(write.session(), write.sequence()));
+          recordEvent(verdict);
+        });
+  }
+
+  /** Returns when headquarters' last write, if it sends any, has its verdict. */
+  public void stopHeadquartersWrites() {
+    if (headquarters != null) {
+      headquarters.stop();
+    }
+  }
+
+  private void awaitCsn(List<SiteClient> awaited, long csn) {
+    List<Fleet.Node> nodes =
+        awaited.stream().flatMap(client -> client.getNodes().stream()).toList();
+    long deadlineMicros = WallClock.getMicros() + PROGRESS_TIMEOUT_MICROS;
+    while (observer.fetchStatuses(nodes).stream().anyMatch(status -> status.csn() < csn)) {
+      if (WallClock.getMicros() > deadlineMicros) {
+        throw new LoadException("a site node does not reach CSN " + csn);
+      }
+      sleepSeconds(0.2);
+    }
+  }
+
+  private void createRecords(List<SiteClient> newClients) {
     for (SiteClient client : newClients) {
       client.setVerdictsFollowed(true);
       client.startInitialLoad();
@@ -154,6 +204,9 @@ public final class LoadDriver implements AutoCloseable {
   /** Stops all clients and completes the history file. */
   @Override
   public synchronized void close() throws IOException {
+    if (headquarters != null) {
+      headquarters.close();
+    }
     transport.close();
     workers.forEach(worker -> worker.history().flushEvents());
     scriptRecorder.flushEvents();

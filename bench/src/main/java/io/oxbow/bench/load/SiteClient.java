@@ -6,6 +6,7 @@ import io.oxbow.bench.measure.LoadCounter;
 import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.workload.SiteWorkload;
 import io.oxbow.bench.workload.WorkloadRead;
+import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.bench.workload.WorkloadWrite;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -55,8 +56,7 @@ public final class SiteClient {
   }
 
   public void startInitialLoad() {
-    worker.runTask(
-        () -> startBulkLoad(workload.createInitialWrites().iterator(), MAX_BATCH_WRITES));
+    worker.runTask(() -> startBulkLoad(workload.createInitialWrites(), MAX_BATCH_WRITES));
   }
 
   /**
@@ -123,6 +123,10 @@ public final class SiteClient {
                       session.recorder.getSession(), session.recorder.getAcknowledgedSequence()));
           return sequences;
         });
+  }
+
+  WorkloadShape getShape() {
+    return workload.getShape();
   }
 
   List<Fleet.Node> getNodes() {

@@ -24,6 +24,8 @@ public enum LoadCounter {
   UPLOADED_WRITES,
   /** Bytes that cut sites sent from the cut to the end of the measurement. */
   UPLOADED_BYTES,
+  /** Bytes that cut sites received in the same interval. */
+  DOWNLOADED_BYTES,
   /** Steps of a fleet's schedule that a process reached after their time. */
   LATE_STEPS
 }

@@ -1,5 +1,6 @@
 package io.oxbow.bench.measure;
 
+import io.oxbow.cluster.UplinkTraffic;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -41,6 +42,11 @@ public record Measurements(
         new TreeMap<>(),
         new TreeMap<>(),
         new TreeMap<>());
+  }
+
+  public void addTraffic(UplinkTraffic traffic) {
+    addCount(LoadCounter.UPLOADED_BYTES, traffic.sentBytes());
+    addCount(LoadCounter.DOWNLOADED_BYTES, traffic.receivedBytes());
   }
 
   public long getCount(LoadCounter counter) {

@@ -79,10 +79,13 @@ public final class LoadFigures {
     report.putField("storm_seconds", stormSeconds);
     report.putFigure(Figure.VERDICTS_PER_SECOND, backlogCount / stormSeconds + liveRate);
     if (measurements.getCount(LoadCounter.UPLOADED_BYTES) > 0) {
+      double writeCount = (double) measurements.getCount(LoadCounter.UPLOADED_WRITES);
       report.putFigure(
           Figure.WIRE_BYTES_PER_WRITE,
-          (double) measurements.getCount(LoadCounter.UPLOADED_BYTES)
-              / measurements.getCount(LoadCounter.UPLOADED_WRITES));
+          measurements.getCount(LoadCounter.UPLOADED_BYTES) / writeCount);
+      report.putFigure(
+          Figure.DOWNLOAD_BYTES_PER_WRITE,
+          measurements.getCount(LoadCounter.DOWNLOADED_BYTES) / writeCount);
     }
   }
 

@@ -79,6 +79,7 @@ public final class LocalRun {
     Path historyFile = directory.resolve("load" + HistoryWriter.FILE_SUFFIX);
     long seed = load.shape().seed();
     BenchmarkReport report = new BenchmarkReport(name);
+    report.putField("workload", load.shape().isWarehouse() ? "warehouse" : "standard");
     report.putField("seed", seed);
     report.putField("sites", load.shape().siteCount());
     report.putField("rate", load.writesPerSecondPerSite());

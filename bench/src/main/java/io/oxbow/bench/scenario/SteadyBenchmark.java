@@ -126,7 +126,8 @@ public record SteadyBenchmark(LoadPlan load, Duration duration, Set<Part> parts)
             PALLETS_PER_CAPACITY_CLIENT,
             standard.skusPerSite(),
             standard.sharedRecordCount(),
-            standard.sharedRatio());
+            standard.sharedRatio(),
+            standard.isWarehouse());
     List<SiteClient> clients =
         IntStream.rangeClosed(1, SINGLE_WRITE_CLIENTS)
             .mapToObj(stream -> SiteWorkload.createStream(shape, 0, stream))

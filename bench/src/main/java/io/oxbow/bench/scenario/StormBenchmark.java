@@ -7,7 +7,6 @@ import io.oxbow.bench.load.LoadDriver;
 import io.oxbow.bench.load.ParallelTasks;
 import io.oxbow.bench.load.ProgressLog;
 import io.oxbow.bench.load.SiteClient;
-import io.oxbow.bench.measure.LoadCounter;
 import io.oxbow.bench.measure.Measurements;
 import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.report.BenchmarkReport;
@@ -17,7 +16,6 @@ import io.oxbow.cluster.LocalCluster;
 import io.oxbow.cluster.UplinkTraffic;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -73,7 +71,7 @@ public record StormBenchmark(
     List<Fleet.Node> cutNodes =
         cutSites.stream().flatMap(site -> observer.getFleet().getNodes(site).stream()).toList();
     long initialExecutions = observer.fetchMetricSum(cutNodes, REPLAY_METRIC);
-    long initialBytes = sumSentBytes(cluster, cutSites);
+    UplinkTraffic initialTraffic = sumTraffic(cluster, cutSites);
     long halfwayCsn = observer.fetchCommitCsn() + storm.backlog() * storm.cutSiteCount() / 2;
     CompletableFuture<Optional<String>> killedLeader =
         ParallelTasks.startTask(
@@ -81,8 +79,8 @@ public record StormBenchmark(
     run.beginMeasurement();
     steps.healSites(WallClock.getMicros(), cluster::heal);
     steps.countUploadedWrites();
-    long sentBytes = sumSentBytes(cluster, cutSites) - initialBytes;
-    driver.updateMeasurements(counts -> counts.addCount(LoadCounter.UPLOADED_BYTES, sentBytes));
+    UplinkTraffic traffic = sumTraffic(cluster, cutSites).subtractTraffic(initialTraffic);
+    driver.updateMeasurements(counts -> counts.addTraffic(traffic));
     Measurements measurements = run.endMeasurement();
 
     BenchmarkReport report = run.getReport();
@@ -125,8 +123,7 @@ public record StormBenchmark(
     return leader;
   }
 
-  private static long sumSentBytes(LocalCluster cluster, List<String> sites) {
-    Map<String, UplinkTraffic> traffic = cluster.getUplinkTraffic();
-    return sites.stream().map(traffic::get).mapToLong(UplinkTraffic::sentBytes).sum();
+  private static UplinkTraffic sumTraffic(LocalCluster cluster, List<String> sites) {
+    return UplinkTraffic.sumTraffic(sites.stream().map(cluster.getUplinkTraffic()::get));
   }
 }

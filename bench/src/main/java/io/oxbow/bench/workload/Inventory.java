@@ -1,6 +1,5 @@
 package io.oxbow.bench.workload;
 
-import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -13,17 +12,32 @@ final class Inventory {
    */
   private static final long ID_STRIDE = 6_180_339;
 
+  private static final long MIN_BARCODE = 100_000_000_000_000_000L;
+
   private final String partition;
-  private final String[] palletIds;
-  private final String[] skus;
+  private final boolean isWarehouse;
+  private final String palletPrefix;
+  private final int palletCount;
+  private final int skuCount;
+  private final long palletOffset;
+  private final long skuOffset;
   private final ZipfSampler palletSampler;
   private final ZipfSampler skuSampler;
 
-  Inventory(long seed, String partition, String palletPrefix, int palletCount, int skuCount) {
-    SplittableRandom random = new SplittableRandom(seed ^ partition.hashCode());
+  Inventory(
+      WorkloadShape shape, String partition, String palletPrefix, int palletCount, int skuCount) {
+    SplittableRandom random = new SplittableRandom(shape.seed() ^ partition.hashCode());
     this.partition = partition;
-    this.palletIds = createIds(palletPrefix, palletCount, random.nextInt(ID_SPACE));
-    this.skus = createIds("A", skuCount, random.nextInt(ID_SPACE));
+    this.isWarehouse = shape.isWarehouse();
+    this.palletPrefix = palletPrefix;
+    this.palletCount = palletCount;
+    this.skuCount = skuCount;
+    this.palletOffset =
+        isWarehouse
+            ? random.nextLong() + ((long) palletPrefix.hashCode() << 32)
+            : random.nextInt(ID_SPACE);
+    // Warehouses transfer stock between partitions, so all of them have the same products.
+    this.skuOffset = isWarehouse ? Math.floorMod(shape.seed(), ID_SPACE) : random.nextInt(ID_SPACE);
     this.palletSampler = new ZipfSampler(palletCount);
     this.skuSampler = new ZipfSampler(skuCount);
   }
@@ -32,36 +46,43 @@ final class Inventory {
     return partition;
   }
 
+  String getCreationProcedure() {
+    return isWarehouse ? PalletDetails.PROCEDURE : "create_pallet";
+  }
+
   int getPalletCount() {
-    return palletIds.length;
+    return palletCount;
   }
 
   int getSkuCount() {
-    return skus.length;
+    return skuCount;
   }
 
   String getPalletId(int rank) {
-    return palletIds[rank];
+    return isWarehouse
+        ? Long.toString(
+            new SplittableRandom(palletOffset + rank).nextLong(MIN_BARCODE, 10 * MIN_BARCODE))
+        : formatId(palletPrefix, palletOffset, rank);
   }
 
   String getSku(int rank) {
-    return skus[rank];
+    return formatId("A", skuOffset, rank);
   }
 
   int nextPalletRank(RandomGenerator random) {
-    return palletSampler.nextRank(random);
+    return isWarehouse && random.nextBoolean()
+        ? random.nextInt(palletCount)
+        : palletSampler.nextRank(random);
   }
 
   String nextSku(RandomGenerator random) {
-    return skus[skuSampler.nextRank(random)];
+    return getSku(
+        isWarehouse && random.nextBoolean()
+            ? random.nextInt(skuCount)
+            : skuSampler.nextRank(random));
   }
 
-  private static String[] createIds(String prefix, int count, int offset) {
-    String[] ids = new String[count];
-    for (int rank = 0; rank < count; rank++) {
-      ids[rank] =
-          String.format(Locale.ROOT, "%s%07d", prefix, (offset + rank * ID_STRIDE) % ID_SPACE);
-    }
-    return ids;
+  private static String formatId(String prefix, long offset, int rank) {
+    return prefix + Long.toString(ID_SPACE + (offset + rank * ID_STRIDE) % ID_SPACE).substring(1);
   }
 }

@@ -2,12 +2,13 @@ package io.oxbow.bench.workload;
 
 import static io.oxbow.bench.workload.SessionSet.createMap;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Pallet moves and claims.
@@ -19,7 +20,8 @@ import java.util.stream.IntStream;
  */
 final class PalletWorkload {
   private static final int CHAIN_RANK = 0;
-  private static final int MAX_REQUIRES_DISTANCE = 1_024;
+  private static final int MAX_EXPORTED_TARGET = 50;
+  private static final int MAX_EXPORT_ATTEMPTS = 8;
   private static final String[] SHARED_LOCATIONS = {"yard", "cross-dock"};
   private static final String[] LOCATIONS =
       IntStream.range(0, 4_096)
@@ -37,6 +39,8 @@ final class PalletWorkload {
   private final String[] locations;
   private final boolean[] isHeld;
   private final FollowUpPool<Claim> sharedClaims = new FollowUpPool<>(1);
+  private final BitSet exportedRanks = new BitSet();
+  private final FollowUpPool<Integer> exports;
   private long lastChainSequence;
   private int lastMovedRank;
 
@@ -44,6 +48,7 @@ final class PalletWorkload {
     this.random = random;
     this.sessions = sessions;
     this.own = own;
+    this.exports = new FollowUpPool<>(Math.clamp(own.getPalletCount() / 8, 1, MAX_EXPORTED_TARGET));
     this.locations = new String[own.getPalletCount()];
     this.isHeld = new boolean[own.getPalletCount()];
     for (int rank = 0; rank < locations.length; rank++) {
@@ -51,13 +56,16 @@ final class PalletWorkload {
     }
   }
 
-  void createPallets(Inventory inventory, Consumer<WorkloadWrite> output) {
+  Stream<WorkloadWrite> createPallets(Inventory inventory) {
     boolean isOwn = inventory == own;
-    for (int rank = 0; rank < inventory.getPalletCount(); rank++) {
-      Map<String, Object> arguments = createArguments(inventory, rank);
-      arguments.put("location", isOwn ? locations[rank] : SHARED_LOCATIONS[0]);
-      output.accept(sessions.createWrite(getOwner(rank), "create_pallet", arguments, isOwn));
-    }
+    return IntStream.range(0, inventory.getPalletCount())
+        .mapToObj(
+            rank -> {
+              Map<String, Object> arguments = createArguments(inventory, rank);
+              arguments.put("location", isOwn ? locations[rank] : SHARED_LOCATIONS[0]);
+              return sessions.createWrite(
+                  getOwner(rank), inventory.getCreationProcedure(), arguments, isOwn);
+            });
   }
 
   WorkloadWrite nextCreation(Inventory inventory) {
@@ -71,7 +79,7 @@ final class PalletWorkload {
   }
 
   WorkloadWrite nextMove(Inventory inventory) {
-    int rank = inventory.nextPalletRank(random);
+    int rank = nextPresentRank(inventory);
     Map<String, Object> arguments = createArguments(inventory, rank);
     if (inventory != own) {
       int fromIndex = random.nextInt(2);
@@ -80,6 +88,34 @@ final class PalletWorkload {
       return sessions.createWrite(
           random.nextInt(sessions.getCount()), "move_pallet", arguments, false);
     }
+    return moveOwnPallet(rank, arguments);
+  }
+
+  /** Returns the move of a free pallet of the site to {@code region}, or back from there. */
+  WorkloadWrite nextSpanningMove(Inventory region) {
+    Integer returningRank = exports.pollItem(random);
+    if (returningRank != null) {
+      return moveBetweenPartitions(returningRank, region, own);
+    }
+    for (int attempt = 0; attempt < MAX_EXPORT_ATTEMPTS; attempt++) {
+      int rank = random.nextInt(own.getPalletCount());
+      if (rank != CHAIN_RANK && !exportedRanks.get(rank) && !isHeld[rank]) {
+        exports.addItem(rank);
+        return moveBetweenPartitions(rank, own, region);
+      }
+    }
+    return nextMove(own);
+  }
+
+  private WorkloadWrite moveBetweenPartitions(int rank, Inventory source, Inventory target) {
+    exportedRanks.flip(rank);
+    Map<String, Object> arguments = createArguments(own, rank);
+    arguments.put("partition", source.getPartition());
+    arguments.put("to_partition", target.getPartition());
+    return moveOwnPallet(rank, arguments);
+  }
+
+  private WorkloadWrite moveOwnPallet(int rank, Map<String, Object> arguments) {
     int owner = getOwner(rank);
     arguments.put("from", locations[rank]);
     locations[rank] = LOCATIONS[random.nextInt(LOCATIONS.length)];
@@ -88,20 +124,19 @@ final class PalletWorkload {
       arguments.put("holder", sessions.getName(owner));
     }
     lastMovedRank = rank;
-    long requiredSequence = 0;
-    if (rank == CHAIN_RANK) {
-      long sequence = sessions.getLastSequence(owner) + 1;
-      if (sequence - lastChainSequence <= MAX_REQUIRES_DISTANCE) {
-        requiredSequence = lastChainSequence;
-      }
-      lastChainSequence = sequence;
+    if (rank != CHAIN_RANK) {
+      return sessions.createWrite(owner, "move_pallet", arguments, true);
     }
+    long sequence = sessions.getLastSequence(owner) + 1;
+    long requiredSequence =
+        sequence - lastChainSequence <= SessionSet.MAX_REQUIRES_DISTANCE ? lastChainSequence : 0;
+    lastChainSequence = sequence;
     return sessions.createWrite(owner, "move_pallet", arguments, true, requiredSequence);
   }
 
   /** Returns a claim, or the release of an earlier one. */
   WorkloadWrite nextClaim(Inventory inventory) {
-    int rank = inventory.nextPalletRank(random);
+    int rank = nextPresentRank(inventory);
     Map<String, Object> arguments = createArguments(inventory, rank);
     if (inventory == own) {
       isHeld[rank] = !isHeld[rank];
@@ -128,6 +163,14 @@ final class PalletWorkload {
         isOwn && readRandom.nextBoolean() ? lastMovedRank : inventory.nextPalletRank(readRandom);
     String key = "pallet/" + inventory.getPalletId(rank);
     return new WorkloadRead(getOwner(rank), inventory.getPartition(), key, false, isOwn);
+  }
+
+  private int nextPresentRank(Inventory inventory) {
+    int rank;
+    do {
+      rank = inventory.nextPalletRank(random);
+    } while (inventory == own && exportedRanks.get(rank));
+    return rank;
   }
 
   private int getOwner(int rank) {

@@ -1,14 +1,20 @@
 package io.oxbow.bench.workload;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * The standard workload of one site: 45% pallet moves, 35% reservations with their releases and
  * picks, 10% receipts, 5% pallet claims and 5% dock bookings and cancellations, over keys that
  * follow Zipf 0.99.
+ *
+ * <p>The warehouse workload has the same mix, with large pallets, barcodes and UUIDs as ids, and
+ * half of its accesses uniform. 1.5% of its writes span the site's partition and a shared one, and
+ * 10% have a {@code requires}.
  *
  * <p>The writes depend only on the shape and the site index, never on responses or on the reads
  * drawn in between, so the generator serves open-loop clients. Not thread-safe.
@@ -18,8 +24,16 @@ public final class SiteWorkload {
 
   private static final double GLOBAL_RATIO_OF_SHARED = 0.2;
 
+  // Of the shared writes of each kind. They give 0.5%, 0.75% and 0.25% of all writes, since the
+  // pick of an order uses one partition.
+  private static final double SPANNING_RATIO_OF_MOVES = 2.0 / 9;
+  private static final double SPANNING_RATIO_OF_RESERVATIONS = 4.0 / 7;
+  private static final double SPANNING_RATIO_OF_RECEIPTS = 0.5;
+
+  private final WorkloadShape shape;
   private final int siteIndex;
   private final boolean isFirstStream;
+  private final boolean hasSpanningWrites;
   private final double sharedRatio;
   private final SplittableRandom random;
   private final SplittableRandom readRandom;
@@ -42,26 +56,29 @@ public final class SiteWorkload {
     String idPrefix = String.format(Locale.ROOT, "%03d%s", siteIndex + 1, streamSuffix);
     long streamSeed =
         new SplittableRandom(seed).nextLong() + siteIndex + ((long) streamIndex << 32);
+    this.shape = shape;
     this.siteIndex = siteIndex;
+    this.hasSpanningWrites = shape.isWarehouse() && !isRoaming;
     this.isFirstStream = streamIndex == 0;
     this.sharedRatio = isRoaming ? 1 : shape.sharedRatio();
     this.random = new SplittableRandom(streamSeed).split();
     this.readRandom = random.split();
-    this.sessions = new SessionSet(idPrefix, shape.sessionsPerSite());
+    this.sessions =
+        new SessionSet(idPrefix, shape.sessionsPerSite(), shape.isWarehouse() ? random : null);
     this.own =
         new Inventory(
-            seed,
+            shape,
             WorkloadShape.getSiteName(siteIndex),
             "P" + streamSuffix,
             shape.palletsPerSite(),
             shape.skusPerSite());
     this.global =
-        new Inventory(seed, WorkloadShape.GLOBAL_PARTITION, "P", sharedCount, sharedCount);
+        new Inventory(shape, WorkloadShape.GLOBAL_PARTITION, "P", sharedCount, sharedCount);
     this.region =
         isRoaming
             ? global
             : new Inventory(
-                seed, WorkloadShape.getRegionName(siteIndex), "P", sharedCount, sharedCount);
+                shape, WorkloadShape.getRegionName(siteIndex), "P", sharedCount, sharedCount);
     this.pallets = new PalletWorkload(random, sessions, own);
     this.stock = new StockWorkload(random, sessions, own);
     this.docks = new DockWorkload(random, sessions, own);
@@ -83,6 +100,10 @@ public final class SiteWorkload {
     return new SiteWorkload(shape, siteIndex, streamIndex, false);
   }
 
+  public WorkloadShape getShape() {
+    return shape;
+  }
+
   public int getSessionCount() {
     return sessions.getCount();
   }
@@ -94,10 +115,10 @@ public final class SiteWorkload {
 
   /**
    * Returns the writes that create the site's pallets and stock. The first site of a region also
-   * fills the region's partition, and site 0 fills {@code global}. Call once, before {@link
-   * #nextWrite}.
+   * fills the region's partition, and site 0 fills {@code global}. They are generated on demand.
+   * Call once, and take all before {@link #nextWrite}.
    */
-  public List<WorkloadWrite> createInitialWrites() {
+  public Iterator<WorkloadWrite> createInitialWrites() {
     List<Inventory> inventories = new ArrayList<>(List.of(own));
     if (isFirstStream && siteIndex % WorkloadShape.SITES_PER_REGION == 0) {
       inventories.add(region);
@@ -105,24 +126,32 @@ public final class SiteWorkload {
     if (isFirstStream && siteIndex == 0) {
       inventories.add(global);
     }
-    List<WorkloadWrite> writes = new ArrayList<>();
+    // The iterator of a flatMap would buffer each inner stream.
+    Stream<WorkloadWrite> writes = Stream.empty();
     for (Inventory inventory : inventories) {
-      pallets.createPallets(inventory, writes::add);
-      stock.createStock(inventory, writes::add);
+      writes =
+          Stream.concat(
+              writes,
+              Stream.concat(pallets.createPallets(inventory), stock.createStock(inventory)));
     }
-    stock.createKits(writes::add);
-    return writes;
+    return Stream.concat(writes, stock.createKits()).iterator();
   }
 
   public WorkloadWrite nextWrite() {
     Inventory inventory = nextInventory(random);
     int percentile = random.nextInt(100);
     if (percentile < 45) {
-      return pallets.nextMove(inventory);
+      return nextIsSpanning(inventory, SPANNING_RATIO_OF_MOVES)
+          ? pallets.nextSpanningMove(region)
+          : pallets.nextMove(inventory);
     } else if (percentile < 80) {
-      return stock.nextReservation(inventory);
+      return nextIsSpanning(inventory, SPANNING_RATIO_OF_RESERVATIONS)
+          ? stock.nextSpanningOrder(inventory)
+          : stock.nextReservation(inventory);
     } else if (percentile < 90) {
-      return stock.nextReceipt(inventory);
+      return nextIsSpanning(inventory, SPANNING_RATIO_OF_RECEIPTS)
+          ? stock.nextTransfer(inventory)
+          : stock.nextReceipt(inventory);
     } else if (percentile < 95) {
       return pallets.nextClaim(inventory);
     }
@@ -140,6 +169,10 @@ public final class SiteWorkload {
     return readRandom.nextBoolean()
         ? pallets.nextRead(inventory, readRandom)
         : stock.nextRead(inventory, readRandom);
+  }
+
+  private boolean nextIsSpanning(Inventory inventory, double ratio) {
+    return hasSpanningWrites && inventory != own && random.nextDouble() < ratio;
   }
 
   private Inventory nextInventory(SplittableRandom source) {

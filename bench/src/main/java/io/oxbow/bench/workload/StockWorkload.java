@@ -4,8 +4,9 @@ import static io.oxbow.bench.workload.SessionSet.createMap;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Receipts, and reservations with their releases and picks.
@@ -28,6 +29,7 @@ final class StockWorkload {
   private final Inventory own;
   private final FollowUpPool<Reservation> ownReservations = new FollowUpPool<>(200);
   private final FollowUpPool<Reservation> sharedReservations = new FollowUpPool<>(10);
+  private final FollowUpPool<Reservation> spanningOrders = new FollowUpPool<>(10);
   private int lastOrderSessionIndex;
 
   StockWorkload(RandomGenerator random, SessionSet sessions, Inventory own) {
@@ -36,22 +38,53 @@ final class StockWorkload {
     this.own = own;
   }
 
-  void createStock(Inventory inventory, Consumer<WorkloadWrite> output) {
+  Stream<WorkloadWrite> createStock(Inventory inventory) {
     long quantity = inventory == own ? INITIAL_OWN_QUANTITY : INITIAL_SHARED_QUANTITY;
-    for (int rank = 0; rank < inventory.getSkuCount(); rank++) {
-      int sessionIndex = rank % sessions.getCount();
-      output.accept(
-          createReceipt(sessionIndex, inventory, inventory.getSku(rank), quantity, false));
-    }
+    return IntStream.range(0, inventory.getSkuCount())
+        .mapToObj(
+            rank ->
+                createReceipt(
+                    rank % sessions.getCount(),
+                    inventory,
+                    inventory.getSku(rank),
+                    quantity,
+                    false));
   }
 
-  void createKits(Consumer<WorkloadWrite> output) {
-    for (int sessionIndex = 0; sessionIndex < sessions.getCount(); sessionIndex++) {
-      for (String part : KIT_PARTS) {
-        String sku = getKitPrefix(sessionIndex) + part;
-        output.accept(createReceipt(sessionIndex, own, sku, INITIAL_KIT_QUANTITY, true));
-      }
+  Stream<WorkloadWrite> createKits() {
+    return IntStream.range(0, sessions.getCount() * KIT_PARTS.size())
+        .mapToObj(
+            index -> {
+              int sessionIndex = index / KIT_PARTS.size();
+              String sku = getKitPrefix(sessionIndex) + KIT_PARTS.get(index % KIT_PARTS.size());
+              return createReceipt(sessionIndex, own, sku, INITIAL_KIT_QUANTITY, true);
+            });
+  }
+
+  /** Returns a transfer. Two thirds go to {@code shared}, in place of its receipts. */
+  WorkloadWrite nextTransfer(Inventory shared) {
+    boolean isInbound = random.nextInt(3) == 0;
+    Map<String, Object> arguments =
+        createMap("sku", shared.nextSku(random), "quantity", random.nextLong(1, 10));
+    arguments.put("partition", (isInbound ? shared : own).getPartition());
+    arguments.put("to_partition", (isInbound ? own : shared).getPartition());
+    return sessions.createWrite(
+        random.nextInt(sessions.getCount()), "transfer_stock", arguments, false);
+  }
+
+  /** Returns an order of the site's stock and that of {@code shared}, or its release or pick. */
+  WorkloadWrite nextSpanningOrder(Inventory shared) {
+    Reservation open = spanningOrders.pollItem(random);
+    if (open != null) {
+      return closeReservation(open);
     }
+    int sessionIndex = random.nextInt(sessions.getCount());
+    String id = sessions.nextId('R');
+    spanningOrders.addItem(new Reservation(sessionIndex, own.getPartition(), id, false));
+    Map<String, Object> arguments =
+        createMap("partition", own.getPartition(), "reservation_id", id);
+    arguments.put("lines", List.of(nextLine(own), nextLine(shared)));
+    return sessions.createWrite(sessionIndex, "reserve_order", arguments, false);
   }
 
   WorkloadWrite nextReceipt(Inventory inventory) {
@@ -65,11 +98,7 @@ final class StockWorkload {
     FollowUpPool<Reservation> pool = inventory == own ? ownReservations : sharedReservations;
     Reservation open = pool.pollItem(random);
     if (open != null) {
-      return sessions.createWrite(
-          open.sessionIndex(),
-          random.nextBoolean() ? "pick_stock" : "release_stock",
-          createMap("partition", open.partition(), "reservation_id", open.id()),
-          open.isExclusive());
+      return closeReservation(open);
     }
     int sessionIndex = random.nextInt(sessions.getCount());
     boolean isOrder = inventory == own && random.nextDouble() < ORDER_RATIO;
@@ -104,6 +133,21 @@ final class StockWorkload {
     int sessionIndex = readRandom.nextInt(sessions.getCount());
     String key = "stock/" + inventory.nextSku(readRandom);
     return new WorkloadRead(sessionIndex, inventory.getPartition(), key, false, false);
+  }
+
+  private Map<String, Object> nextLine(Inventory inventory) {
+    Map<String, Object> line =
+        createMap("partition", inventory.getPartition(), "sku", inventory.nextSku(random));
+    line.put("quantity", random.nextLong(1, 6));
+    return line;
+  }
+
+  private WorkloadWrite closeReservation(Reservation open) {
+    return sessions.createWrite(
+        open.sessionIndex(),
+        random.nextBoolean() ? "pick_stock" : "release_stock",
+        createMap("partition", open.partition(), "reservation_id", open.id()),
+        open.isExclusive());
   }
 
   private WorkloadWrite createReceipt(

@@ -8,6 +8,8 @@ import java.util.Locale;
  *
  * @param sharedRecordCount pallets, and also SKUs, in each regional partition and in {@code global}
  * @param sharedRatio the fraction of writes that go to a regional partition or to {@code global}
+ * @param isWarehouse whether records and ids are large, and writes span partitions; see {@link
+ *     SiteWorkload}
  */
 public record WorkloadShape(
     long seed,
@@ -16,7 +18,8 @@ public record WorkloadShape(
     int palletsPerSite,
     int skusPerSite,
     int sharedRecordCount,
-    double sharedRatio) {
+    double sharedRatio,
+    boolean isWarehouse) {
   public static final String GLOBAL_PARTITION = "global";
   static final int SITES_PER_REGION = 10;
   private static final double BUSIEST_SITE_FACTOR = 8;
@@ -32,7 +35,12 @@ public record WorkloadShape(
   }
 
   public static WorkloadShape createStandard(long seed, int siteCount) {
-    return new WorkloadShape(seed, siteCount, 30, 2_000, 1_000, 200, 0.05);
+    return new WorkloadShape(seed, siteCount, 30, 2_000, 1_000, 200, 0.05, false);
+  }
+
+  public static WorkloadShape createWarehouse(long seed, int siteCount, int palletsPerSite) {
+    return new WorkloadShape(
+        seed, siteCount, 30, palletsPerSite, Math.max(1, palletsPerSite / 10), 200, 0.05, true);
   }
 
   /** Returns a site's name, which is also the name of its own partition. */

@@ -71,7 +71,7 @@ final class SiteWorkloadTest {
     IntStream.range(0, 6).forEach(index -> workloads.add(new SiteWorkload(SHAPE, index)));
     workloads.add(SiteWorkload.createStream(SHAPE, 0, 1));
     List<WorkloadWrite> writes = new ArrayList<>();
-    workloads.forEach(workload -> writes.addAll(workload.createInitialWrites()));
+    workloads.forEach(workload -> workload.createInitialWrites().forEachRemaining(writes::add));
     int initialCount = writes.size();
     for (int round = 0; round < 10_000 / runLength; round++) {
       workloads.forEach(workload -> writes.addAll(generateWrites(workload, runLength)));

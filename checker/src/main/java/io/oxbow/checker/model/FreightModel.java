@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs valid calls of the freight procedures, one at a time, as docs/freight.md specifies them. */
 public final class FreightModel {
+  /**
+   * Stands for the further fields of a pallet from the benchmarks' {@code receive_pallet}, which a
+   * client has compared.
+   */
+  public static final String DETAILS_MARKER = "has_intact_details";
+
   private final ModelState state;
   private final HolderModel holders;
   private final StockModel stock;
@@ -67,7 +73,8 @@ public final class FreightModel {
       case "pick_stock" -> stock.closeReservation(arguments, false);
       case "count_stock" -> stock.countStock(arguments);
       case "transfer_stock" -> stock.transferStock(arguments);
-      case "create_pallet" -> pallets.createPallet(arguments);
+      case "create_pallet" -> pallets.createPallet(arguments, Map.of());
+      case "receive_pallet" -> pallets.createPallet(arguments, Map.of(DETAILS_MARKER, true));
       case "move_pallet" -> pallets.movePallet(arguments);
       case "claim_pallet" -> pallets.claimPallet(arguments);
       case "release_pallet" -> pallets.releasePallet(arguments);

@@ -24,14 +24,14 @@ final class PalletModel {
     this.holders = holders;
   }
 
-  ModelResult createPallet(Fields arguments) {
+  ModelResult createPallet(Fields arguments, Map<String, Object> details) {
     String partition = arguments.getText("partition");
     String palletId = arguments.getText("pallet_id");
     String key = PALLET_PREFIX + palletId;
     if (findPallet(partition, key) != null || hasMarker(partition, palletId)) {
       return createRejection("already_exists", partition, key);
     }
-    putPallet(partition, key, arguments.getText("location"), null, List.of());
+    putPallet(partition, key, new Fields(details), arguments.getText("location"), null, List.of());
     return ModelResult.createApplied(Map.of("pallet_id", palletId));
   }
 
@@ -64,7 +64,12 @@ final class PalletModel {
       state.putValue(targetPartition, markerKey, null);
     }
     putPallet(
-        targetPartition, key, arguments.getText("to"), holder, pallet.getList("claim_candidates"));
+        targetPartition,
+        key,
+        pallet,
+        arguments.getText("to"),
+        holder,
+        pallet.getList("claim_candidates"));
     return ModelResult.createApplied(Map.of("location", arguments.getText("to")));
   }
 
@@ -76,7 +81,12 @@ final class PalletModel {
       Fields pallet = findPallet(partition, key);
       if (pallet != null && pallet.findText("holder") == null) {
         putPallet(
-            partition, key, pallet.getText("location"), arguments.getText("holder"), candidates);
+            partition,
+            key,
+            pallet,
+            pallet.getText("location"),
+            arguments.getText("holder"),
+            candidates);
         holders.addHolding(arguments, key);
         return createGrant(candidates, palletId);
       }
@@ -107,12 +117,8 @@ final class PalletModel {
     if (rejection != null) {
       return rejection;
     }
-    putPallet(
-        partition,
-        key,
-        Objects.requireNonNull(held.get(matches.getFirst())).getText("location"),
-        null,
-        List.of());
+    Fields pallet = Objects.requireNonNull(held.get(matches.getFirst()));
+    putPallet(partition, key, pallet, pallet.getText("location"), null, List.of());
     state.setHolderSite(partition, key, null);
     return createGrant(candidates, matches.getFirst());
   }
@@ -186,8 +192,16 @@ final class PalletModel {
   }
 
   private void putPallet(
-      String partition, String key, String location, @Nullable String holder, List<?> candidates) {
+      String partition,
+      String key,
+      Fields previous,
+      String location,
+      @Nullable String holder,
+      List<?> candidates) {
     Map<String, Object> value = createMap("location", location, "holder", holder);
+    if (previous.map().containsKey(FreightModel.DETAILS_MARKER)) {
+      value.put(FreightModel.DETAILS_MARKER, true);
+    }
     if (candidates.size() > 1) {
       value.put("claim_candidates", candidates);
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A write that spans partitions runs in the model of each. Each model assumes that the other
  * partitions permit the write, and skips a rejection whose reason names another partition. That
  * partition's model checks exactly those assumptions, so together they check the whole write. A
- * pallet that changes its partition must be free.
+ * pallet that changes its partition must be free and have details, as in the warehouse workload.
  */
 public final class PartitionModel {
   private final String partition;
@@ -99,7 +99,8 @@ public final class PartitionModel {
     if (source.equals(partition)) {
       state.putValue(target, key, null);
     } else {
-      state.putValue(source, key, Map.of("location", move.getText("from")));
+      state.putValue(
+          source, key, Map.of("location", move.getText("from"), FreightModel.DETAILS_MARKER, true));
     }
   }
 }

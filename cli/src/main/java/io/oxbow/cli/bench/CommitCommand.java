@@ -29,7 +29,7 @@ final class CommitCommand extends ReportCommand {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "One of reservations, standard and cold. Default: reservations.")
+      description = "One of reservations, standard, warehouse and cold. Default: reservations.")
   CommitPlan.Workload workload = CommitPlan.Workload.RESERVATIONS;
 
   @Option(
@@ -49,6 +49,9 @@ final class CommitCommand extends ReportCommand {
       paramLabel = "N",
       description = "Stock records. Default: 1000000, or 10000000 for the cold workload.")
   @Nullable Integer keyCount;
+
+  @Option(names = "--records", paramLabel = "N", description = WorkloadOptions.RECORDS_DESCRIPTION)
+  @Nullable Integer recordCount;
 
   @Option(
       names = "--sku-bytes",
@@ -125,7 +128,11 @@ final class CommitCommand extends ReportCommand {
       plan =
           new CommitPlan(
               workload,
-              seed,
+              WorkloadOptions.createShape(
+                  workload == CommitPlan.Workload.WAREHOUSE,
+                  recordCount,
+                  seed,
+                  siteCount + liveSiteCount),
               siteCount,
               writeCount,
               keyCount != null ? keyCount : isCold ? 10_000_000 : 1_000_000,

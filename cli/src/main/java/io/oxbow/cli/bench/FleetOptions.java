@@ -59,13 +59,14 @@ final class FleetOptions {
   @Nullable URI collector;
 
   @Mixin StormOptions stormOptions = new StormOptions();
+  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin LoadOptions loadOptions = new LoadOptions();
 
   LoadPlan createLoadPlan(Topology topology) {
     if (loadOptions.seed == null) {
       throw new CommandException("--seed is required, and must be the same on all machines");
     }
-    return loadOptions.createPlan(topology.sites().size());
+    return loadOptions.createPlan(topology.sites().size(), workloadOptions);
   }
 
   FleetSchedule createSchedule() {

@@ -39,9 +39,9 @@ final class LoadOptions {
   int threadCount =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_DEFAULT_THREADS);
 
-  LoadPlan createPlan(int siteCount) {
+  LoadPlan createPlan(int siteCount, WorkloadOptions workload) {
     long runSeed = seed != null ? seed : ThreadLocalRandom.current().nextLong(SEED_BOUND);
-    WorkloadShape shape = WorkloadShape.createStandard(runSeed, siteCount);
+    WorkloadShape shape = workload.createShape(runSeed, siteCount);
     return new LoadPlan(
         shape,
         rate,

@@ -25,12 +25,13 @@ final class LongTailCommand extends ReportCommand {
   @Option(names = "--heal-timeout", paramLabel = "DURATION", description = "Default: 1h.")
   Duration healTimeout = Duration.ofHours(1);
 
+  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin LoadOptions loadOptions = new LoadOptions();
   @Mixin LocalOptions localOptions = new LocalOptions();
 
   @Override
   BenchmarkReport createReport() throws IOException {
-    LoadPlan load = loadOptions.createPlan(SITE_COUNT);
+    LoadPlan load = loadOptions.createPlan(SITE_COUNT, workloadOptions);
     StormPlan storm = new StormPlan(SITE_COUNT, 1, backlog, 0, healTimeout);
     return LocalRun.runBenchmark(
         "long-tail",

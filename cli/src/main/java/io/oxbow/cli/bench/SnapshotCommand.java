@@ -33,7 +33,7 @@ final class SnapshotCommand extends ReportCommand {
 
   @Override
   BenchmarkReport createReport() throws IOException {
-    LoadPlan load = loadOptions.createPlan(siteCount);
+    LoadPlan load = loadOptions.createPlan(siteCount, new WorkloadOptions());
     return LocalRun.runBenchmark(
         "snapshot",
         localOptions.createSetup(SETTINGS),

@@ -33,12 +33,13 @@ final class SteadyCommand extends ReportCommand {
       description = "Any of peak, kill, pause and capacity. Default: all.")
   Set<Part> parts = EnumSet.allOf(Part.class);
 
+  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin LoadOptions loadOptions = new LoadOptions();
   @Mixin LocalOptions localOptions = new LocalOptions();
 
   @Override
   BenchmarkReport createReport() throws IOException {
-    LoadPlan load = loadOptions.createPlan(siteCount);
+    LoadPlan load = loadOptions.createPlan(siteCount, workloadOptions);
     return LocalRun.runBenchmark(
         "steady",
         localOptions.createSetup(Map.of()),

@@ -22,12 +22,13 @@ final class StormCommand extends ReportCommand {
   boolean isLeaderKilled;
 
   @Mixin StormOptions stormOptions = new StormOptions();
+  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin LoadOptions loadOptions = new LoadOptions();
   @Mixin LocalOptions localOptions = new LocalOptions();
 
   @Override
   BenchmarkReport createReport() throws IOException {
-    LoadPlan load = loadOptions.createPlan(siteCount);
+    LoadPlan load = loadOptions.createPlan(siteCount, workloadOptions);
     return LocalRun.runBenchmark(
         "storm",
         localOptions.createSetup(Map.of()),

@@ -28,12 +28,13 @@ public final class TortureCommand extends ReportCommand {
       description = "Of the faults. Default: 3m.")
   Duration duration = Duration.ofMinutes(3);
 
+  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin LoadOptions loadOptions = new LoadOptions();
   @Mixin LocalOptions localOptions = new LocalOptions();
 
   @Override
   BenchmarkReport createReport() throws IOException {
-    LoadPlan load = loadOptions.createPlan(siteCount);
+    LoadPlan load = loadOptions.createPlan(siteCount, workloadOptions);
     return LocalRun.runBenchmark(
         "torture",
         localOptions.createSetup(SETTINGS),

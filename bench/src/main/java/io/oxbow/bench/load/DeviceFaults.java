@@ -11,6 +11,7 @@ import io.oxbow.client.core.Request;
 import io.oxbow.client.core.SessionCore;
 import io.oxbow.client.core.StoredWrite;
 import io.oxbow.client.http.HttpCodec;
+import io.oxbow.engine.Caller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -66,7 +67,9 @@ public final class DeviceFaults {
       for (String principal : PRINCIPALS) {
         contexts.put(
             List.of(site, principal),
-            driver.createContext(site, principal, ClientKind.RETRYING, worker));
+            // A carried device reads its results for a site's own partition at other sites.
+            driver.createContext(
+                site, principal, ClientKind.RETRYING, worker, _ -> Caller.ANY_SITE));
       }
     }
   }

@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -217,22 +218,32 @@ public final class LoadDriver implements AutoCloseable {
     return workers.getFirst();
   }
 
+  SiteContext createContext(String site, String principal, ClientKind kind, LoadWorker worker) {
+    return createContext(site, principal, kind, worker, Fleet.Node::site);
+  }
+
+  /** {@code tokenSite} returns the audience of the token that is sent to a node. */
   synchronized SiteContext createContext(
-      String site, String principal, ClientKind kind, LoadWorker worker) {
+      String site,
+      String principal,
+      ClientKind kind,
+      LoadWorker worker,
+      Function<Fleet.Node, String> tokenSite) {
     List<Fleet.Node> nodes =
         kind == ClientKind.ROAMING ? fleet.getSiteNodes() : fleet.getNodes(site);
     var endpoints =
         nodes.stream()
             .map(
                 node ->
-                    transport.createEndpoint(worker.loop(), node.url(), getToken(principal, node)))
+                    transport.createEndpoint(
+                        worker.loop(), node.url(), getToken(principal, tokenSite.apply(node))))
             .toList();
     return new SiteContext(site, principal, kind, nodes, endpoints, worker);
   }
 
-  private String getToken(String principal, Fleet.Node node) {
+  private String getToken(String principal, String site) {
     return bearerTokens.computeIfAbsent(
-        List.of(principal, node.site()), _ -> fleet.scannerTokens().apply(principal, node.site()));
+        List.of(principal, site), _ -> fleet.scannerTokens().apply(principal, site));
   }
 
   private boolean awaitProgress(

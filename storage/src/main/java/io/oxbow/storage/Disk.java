@@ -29,6 +29,9 @@ public interface Disk extends AutoCloseable {
   /** Atomically renames a file, replacing {@code target}, or a directory to an unused path. */
   void rename(String source, String target);
 
+  /** Creates {@code target} as a hard link to a file, with the durability of {@link #openFile}. */
+  void linkFile(String source, String target);
+
   /** Makes the creations, deletions and renames in {@code directory} durable. */
   void syncDirectory(String directory);
 

@@ -167,6 +167,12 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public void linkFile(String source, String target) {
+    createDirectory(Disk.getParent(target));
+    applyOperation("link", source, path -> Files.createLink(resolvePath(target), path));
+  }
+
+  @Override
   public void syncDirectory(String directory) {
     applyOperation("sync", directory, LocalDisk::forceDirectory);
   }
@@ -186,6 +192,7 @@ public final class LocalDisk implements Disk {
   @Override
   public void verifyCheckpointFile(String path) {
     RocksCheckpoints.verifyFile(resolvePath(path));
+    ExportedSegments.verifyFile(this, path);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.oxbow.storage;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.oxbow.runtime.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -73,8 +74,9 @@ final class Segment implements AutoCloseable {
     endPosition = nextStartPosition;
   }
 
-  /** Finds the last valid record, and removes what follows it. */
-  void recoverTail(int readAheadBytes) {
+  /** Returns where the valid records end, or throws if that is below the sync mark. */
+  @CanIgnoreReturnValue
+  long verifyRecords(int readAheadBytes) {
     long markPosition = readMark();
     extendToFileEnd(Long.MAX_VALUE);
     SegmentReader reader = new SegmentReader(readAheadBytes);
@@ -87,9 +89,15 @@ final class Segment implements AutoCloseable {
           "has an invalid record at position %d, but was synced to %d"
               .formatted(position, markPosition));
     }
+    return position;
+  }
+
+  /** Finds the last valid record, and removes what follows it. */
+  void recoverTail(int readAheadBytes) {
+    long position = verifyRecords(readAheadBytes);
     // Records above the mark may be in the page cache only. After a failed sync their pages count
     // as clean, so syncing them takes a second write.
-    for (long start = markPosition; start < position; start += readAheadBytes) {
+    for (long start = readMark(); start < position; start += readAheadBytes) {
       int length = (int) Math.min(readAheadBytes, position - start);
       file.write(getOffset(start), read(start, length));
     }

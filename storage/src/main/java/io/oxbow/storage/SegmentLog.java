@@ -212,14 +212,21 @@ public final class SegmentLog implements AutoCloseable {
 
   /** Removes all records, and blocks. Positions go on growing. A crash may leave a suffix. */
   public void clear() {
-    changeFiles(
-        () -> {
-          syncQueue();
-          if (getLastSegment().getStartPosition() < durablePosition) {
-            startSegment();
-          }
-        });
+    sealRecords();
     truncatePrefix(getLastSegment().getStartPosition());
+  }
+
+  /**
+   * Durably links the records appended so far into {@link ExportedSegments}, which later appends do
+   * not change. No truncation may run concurrently.
+   */
+  public void exportSegments(String pathPrefix) {
+    sealRecords();
+    for (Segment segment : segments.headMap(segments.lastKey()).values()) {
+      disk.linkFile(
+          segment.getPath(), ExportedSegments.getPath(pathPrefix, segment.getStartPosition()));
+    }
+    disk.syncDirectory(Disk.getParent(pathPrefix));
   }
 
   /** Closes the files without syncing. A later {@link #sync} does nothing. */
@@ -239,6 +246,17 @@ public final class SegmentLog implements AutoCloseable {
 
   static long parseStartPosition(String segmentName) {
     return HexFormat.fromHexDigitsToLong(segmentName, 0, segmentName.indexOf('.'));
+  }
+
+  /** Syncs the queued records, and leaves the last segment empty. */
+  private void sealRecords() {
+    changeFiles(
+        () -> {
+          syncQueue();
+          if (getLastSegment().getStartPosition() < durablePosition) {
+            startSegment();
+          }
+        });
   }
 
   private void recoverSegments() {
@@ -403,6 +421,10 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   private String getSegmentPath(long startPosition) {
+    return getSegmentPath(directory, startPosition);
+  }
+
+  static String getSegmentPath(String directory, long startPosition) {
     return directory + "/" + HexFormat.of().toHexDigits(startPosition) + ".log";
   }
 

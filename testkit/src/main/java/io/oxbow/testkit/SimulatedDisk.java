@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.DiskFile;
+import io.oxbow.storage.ExportedSegments;
 import io.oxbow.storage.KeyValueStore;
 import io.oxbow.storage.StoreDirectories;
 import io.oxbow.storage.StoreOptions;
@@ -262,6 +263,16 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void linkFile(String source, String target) {
+    countOperation();
+    if (!(findEntry(source) instanceof FileContent file) || exists(target)) {
+      throw createError("cannot link " + source + " to " + target);
+    }
+    createDirectories(Disk.getParent(target))
+        .changeEntries(entries -> entries.put(getName(target), file));
+  }
+
+  @Override
   public void syncDirectory(String directory) {
     countOperation();
     getDirectory(directory).sync();
@@ -287,10 +298,11 @@ public final class SimulatedDisk implements Disk {
     return store;
   }
 
-  /** Does nothing, because opening a simulated store verifies all its records. */
+  /** Skips the store's own files, because opening a simulated store verifies all its records. */
   @Override
   public void verifyCheckpointFile(String path) {
     checkPowered();
+    ExportedSegments.verifyFile(this, path);
   }
 
   /** Opens a copy, because opening a simulated store writes to its log. */

@@ -8,7 +8,9 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,13 @@ public record SessionToken(
     public boolean isCommitted() {
       return writtenSequence <= verdictSequence;
     }
+
+    Mark merge(Mark other) {
+      return new Mark(
+          session,
+          Math.max(writtenSequence, other.writtenSequence),
+          Math.max(verdictSequence, other.verdictSequence));
+    }
   }
 
   public static SessionToken fromCsn(long csn) {
@@ -70,17 +79,15 @@ public record SessionToken(
   /** Returns a token that also covers {@code added}, as its most recently used mark. */
   public SessionToken withMark(Mark added) {
     List<Mark> merged = new ArrayList<>(marks.size() + 1);
-    long writtenSequence = added.writtenSequence();
-    long verdictSequence = added.verdictSequence();
+    Mark newest = added;
     for (Mark mark : marks) {
       if (mark.session().equals(added.session())) {
-        writtenSequence = Math.max(writtenSequence, mark.writtenSequence());
-        verdictSequence = Math.max(verdictSequence, mark.verdictSequence());
+        newest = newest.merge(mark);
       } else {
         merged.add(mark);
       }
     }
-    merged.add(new Mark(added.session(), writtenSequence, verdictSequence));
+    merged.add(newest);
     // A committed mark adds nothing to the CSN but the right to continue at another site.
     for (int index = 0; index < merged.size() - 1 && merged.size() > MAX_MARKS; index++) {
       if (merged.get(index).isCommitted()) {
@@ -110,17 +117,25 @@ public record SessionToken(
 
   /** Returns a token that covers both, for a client that made concurrent requests. */
   public SessionToken merge(SessionToken other) {
-    // The marks that are added last evict the others, so they must be those of the newer token.
-    if (other.csn < csn) {
-      return other.merge(this);
+    // A mark's age is its least distance from the end of either list, so neither token's newest is
+    // evicted.
+    Map<SessionKey, Mark> marksBySession = new LinkedHashMap<>();
+    for (int age = Math.max(marks.size(), other.marks.size()); age > 0; age--) {
+      for (List<Mark> source : List.of(marks, other.marks)) {
+        if (age <= source.size()) {
+          Mark mark = source.get(source.size() - age);
+          Mark older = marksBySession.remove(mark.session());
+          marksBySession.put(mark.session(), older == null ? mark : mark.merge(older));
+        }
+      }
     }
     SessionToken merged =
         new SessionToken(
             Math.max(csn, other.csn),
             readVector.merge(other.readVector),
             commitVector.merge(other.commitVector),
-            marks);
-    for (Mark mark : other.marks) {
+            List.of());
+    for (Mark mark : marksBySession.values()) {
       merged = merged.withMark(mark);
     }
     return merged;

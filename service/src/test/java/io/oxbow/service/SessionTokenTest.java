@@ -66,7 +66,7 @@ class SessionTokenTest {
     for (int index = 0; index < SessionToken.MAX_MARKS; index++) {
       older = older.withMark(new Mark(SessionKey.of("ana", "old-" + index), 1, 1));
     }
-    SessionToken newer = older.advanceCsn(11).withMark(new Mark(SCANNER, 3, 3));
+    SessionToken newer = older.withMark(new Mark(SCANNER, 3, 3));
 
     assertThat(older.merge(newer).getVerdictSequence(SCANNER)).isEqualTo(3);
     assertThat(newer.merge(older).getVerdictSequence(SCANNER)).isEqualTo(3);

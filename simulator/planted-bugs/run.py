@@ -79,6 +79,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the bugs to plant; default: all")
     parser.add_argument("--max-seed", type=int, default=500, help="default: %(default)s")
+    parser.add_argument("--compile-only", action="store_true", help="check that each bug applies")
     arguments = parser.parse_args()
     if unknown_names := sorted(set(arguments.names) - set(bugs)):
         parser.error(f"unknown bugs {unknown_names}; expected some of {list(bugs)}")
@@ -88,6 +89,8 @@ def main() -> int:
     for name in arguments.names or bugs:
         with tempfile.TemporaryDirectory(prefix="oxbow-planted-") as directory:
             compile_bug(bugs[name], directory)
+            if arguments.compile_only:
+                continue
             violation = find_violation(directory, arguments.max_seed)
         if violation:
             print(f"{name}: caught by seed {violation[0]}: {violation[1][:200]}", flush=True)

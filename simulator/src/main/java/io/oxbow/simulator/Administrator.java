@@ -1,9 +1,12 @@
 package io.oxbow.simulator;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Role;
+import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.freight.FreightPack;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
@@ -21,12 +24,15 @@ final class Administrator {
 
   private static final String SESSION = FreightPack.getRegistrationRequests().getFirst().session();
 
+  static final SessionKey SESSION_KEY = SessionKey.of(CALLER.principal(), SESSION);
+
   private final SimulatedCluster cluster;
   private final ArrayDeque<WriteRequest> outbox = new ArrayDeque<>();
   private final Map<Long, LongConsumer> callbacksBySequence = new HashMap<>();
   private final Map<String, Boolean> holdsOptionalPartitionBySet = new HashMap<>();
   private final Map<String, List<String>> extraPartitionsBySet = new HashMap<>();
   private long lastSequence = FreightPack.getRegistrationRequests().size();
+  private final Map<Long, WriteStatus> auditedVerdicts = new HashMap<>();
   private long lastCsn;
 
   /** Starts to register the freight procedures. */
@@ -38,6 +44,15 @@ final class Administrator {
 
   boolean isIdle() {
     return outbox.isEmpty();
+  }
+
+  long getFirstPendingSequence() {
+    return outbox.getFirst().sequence();
+  }
+
+  /** Keeps {@code verdict} for the case that it expires before a retry reaches the commit group. */
+  void recordAuditedVerdict(WriteStatus verdict) {
+    auditedVerdicts.put(verdict.sequence(), verdict);
   }
 
   long getLastCsn() {
@@ -84,7 +99,7 @@ final class Administrator {
 
   private void sendOutbox() {
     List<WriteSubmission> submissions = outbox.stream().map(WriteSubmission::new).toList();
-    List<String> names = SimulatedCluster.COMMIT_NODES;
+    List<String> names = cluster.getMemberNames();
     cluster.<List<WriteResult>>sendRequest(
         names.get(cluster.getSimulation().getRandom().nextInt(names.size())),
         2000,
@@ -94,7 +109,11 @@ final class Administrator {
         answer -> {
           for (WriteResult result :
               answer.value() == null ? List.<WriteResult>of() : answer.value()) {
-            if (result instanceof WriteStatus status
+            boolean hasExpired =
+                result instanceof Refusal refusal && refusal.code() == ErrorCode.EXPIRED;
+            WriteResult known =
+                hasExpired ? auditedVerdicts.get(outbox.getFirst().sequence()) : result;
+            if (known instanceof WriteStatus status
                 && status.sequence() == outbox.getFirst().sequence()) {
               if (status.isTentative() || status.isRejected()) {
                 throw new IllegalStateException(outbox.getFirst() + " did not commit: " + status);

@@ -60,6 +60,7 @@ final class ExcessDiskLosses {
   void emptyMemberDisks() {
     if (!cluster.getMemberNames().stream().allMatch(cluster::isReady)
         || !diskFaults.tryReserveSite(Catalog.HEADQUARTERS, () -> false)) {
+      actions.scheduleStep(POLL_INTERVAL_MILLIS, this::emptyMemberDisks);
       return;
     }
     List<String> members = actions.listMembersFromLeader();

@@ -79,12 +79,12 @@ final class FaultInjector implements Participant {
     meanGapMillis = random.nextInt(200, 1500);
     scheduleNextFault();
     // These can stop the group, or void a site's promises, for the rest of a run, so few have them.
-    if (random.nextInt(6) == 0) {
-      actions.scheduleStep(random.nextInt(500, 8000), excessLosses::emptyMemberDisks);
+    long seed = cluster.getSimulation().getSeed();
+    if (seed % 7 == 1) {
+      actions.scheduleStep(random.nextInt(500, 5000), excessLosses::emptyMemberDisks);
     }
-    if (random.nextInt(6) == 0) {
-      actions.scheduleStep(
-          random.nextInt(12_000), () -> excessLosses.emptySiteDisks(run.drawSite()));
+    if (seed % 7 == 2) {
+      actions.scheduleStep(random.nextInt(8000), () -> excessLosses.emptySiteDisks(run.drawSite()));
     }
   }
 

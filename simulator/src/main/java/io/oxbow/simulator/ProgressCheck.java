@@ -54,12 +54,17 @@ final class ProgressCheck {
     this.actions = new FaultActions(run);
   }
 
-  /** Runs the simulation under lasting faults. Returns what made no progress, or null. */
-  @Nullable String findStall() {
-    cutSite(run.drawSite());
+  /**
+   * Runs the simulation under the lasting faults that {@code variant} selects. Returns what made no
+   * progress, or null.
+   */
+  @Nullable String findStall(long variant) {
+    cutSite(
+        SimulatedCluster.SITES.get(Math.floorMod(variant / 3, SimulatedCluster.SITES.size())),
+        /* keepsPeerLinks= */ variant / 9 % 2 != 0);
     String stall = awaitVerdicts(RECOVERY_TIMEOUT_MILLIS, cluster.getMemberNames());
     if (stall == null && cluster.getMemberNames().size() == SimulatedCluster.COMMIT_NODES.size()) {
-      injectFault(run.drawElement(List.of(Kind.values())));
+      injectFault(Kind.values()[Math.floorMod(variant, Kind.values().length)]);
       stall = awaitVerdicts(FAILOVER_TIMEOUT_MILLIS, List.of());
     }
     if (stall == null) {
@@ -68,7 +73,7 @@ final class ProgressCheck {
     return stall;
   }
 
-  private void cutSite(String site) {
+  private void cutSite(String site, boolean keepsPeerLinks) {
     List<String> names = SimulatedCluster.getNodeNames(site);
     boolean hasPeerSite =
         SimulatedCluster.SITES.stream()
@@ -76,7 +81,7 @@ final class ProgressCheck {
                 .count()
             > 1;
 
-    if (hasPeerSite && run.getRandom().nextBoolean()) {
+    if (hasPeerSite && keepsPeerLinks) {
       names.forEach(name -> cluster.getMemberNames().forEach(member -> network.cut(name, member)));
       recordFault("uplink_of_peer_site_cut", site);
     } else {

@@ -28,9 +28,13 @@ import java.util.function.Consumer;
 /**
  * One seed: a whole cluster under load and faults, which then has to converge. The history goes to
  * the same checker as that of real processes.
+ *
+ * <p>The seed's remainders choose the rare scenarios, so that any 40 consecutive seeds have them
+ * all, whatever a change to the code does to the random draws.
  */
 public final class SimulationRun {
-  private static final long FAULT_PHASE_MILLIS = 20_000;
+  private static final long SHORT_FAULT_PHASE_MILLIS = 10_000;
+  private static final long LONG_FAULT_PHASE_MILLIS = 20_000;
   private static final long CONVERGENCE_TIMEOUT_MILLIS = 90_000;
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final long FINAL_REQUEST_MILLIS = 1000;
@@ -73,7 +77,7 @@ public final class SimulationRun {
             simulation,
             settings.drawSiteSettings(),
             commitSettings,
-            /* hasPeerSites= */ simulation.getRandom().nextInt(3) == 0);
+            /* hasPeerSites= */ seed % 3 == 0);
     WriteLedger ledger = new WriteLedger(cluster, recorder, retention);
     run =
         new RunContext(
@@ -118,13 +122,14 @@ public final class SimulationRun {
     }
 
     ViewOracle oracle = new ViewOracle(recorder, run.ledger());
-    VerdictAudit audit = new VerdictAudit(run, retention);
+    VerdictAudit audit = new VerdictAudit(run, administrator, retention);
 
     List<Participant> participants = createParticipants(administrator, oracle);
-    simulation.runFor(FAULT_PHASE_MILLIS);
+    long seed = simulation.getSeed();
+    simulation.runFor(seed % 11 < 3 ? LONG_FAULT_PHASE_MILLIS : SHORT_FAULT_PHASE_MILLIS);
     trace.accept("all faults end");
     participants.forEach(Participant::stop);
-    String stall = simulation.getRandom().nextBoolean() ? new ProgressCheck(run).findStall() : null;
+    String stall = seed % 2 == 0 ? new ProgressCheck(run).findStall(seed / 2) : null;
     if (stall != null) {
       reportStatuses(stall);
       return;

@@ -33,6 +33,7 @@ final class VerdictAudit {
   private static final long POLL_INTERVAL_MILLIS = 40;
 
   private final RunContext run;
+  private final Administrator administrator;
   private final WriteLedger ledger;
   private final Recorder recorder;
   private final long minRetentionMillis;
@@ -42,7 +43,8 @@ final class VerdictAudit {
 
   private record ListedWrite(WriteId id, long contentHash) {}
 
-  VerdictAudit(RunContext run, RetentionSettings retention) {
+  VerdictAudit(RunContext run, Administrator administrator, RetentionSettings retention) {
+    this.administrator = administrator;
     this.run = run;
     this.ledger = run.ledger();
     this.recorder = run.recorder();
@@ -147,6 +149,9 @@ final class VerdictAudit {
       }
       firstSequences.merge(write.sessionKey, write.request.sequence(), Math::min);
     }
+    if (!administrator.isIdle()) {
+      firstSequences.put(Administrator.SESSION_KEY, administrator.getFirstPendingSequence());
+    }
     if (firstSequences.isEmpty()) {
       return;
     }
@@ -160,7 +165,9 @@ final class VerdictAudit {
     for (CommitNode member : members) {
       try {
         for (WriteStatus verdict : member.readState(state -> readVerdicts(state, firstSequences))) {
-          if (ledger.getVerdictCsn(WriteLedger.getId(verdict)) == Long.MAX_VALUE) {
+          if (verdict.session().equals(Administrator.SESSION_KEY.getSession())) {
+            administrator.recordAuditedVerdict(verdict);
+          } else if (ledger.getVerdictCsn(WriteLedger.getId(verdict)) == Long.MAX_VALUE) {
             ledger.recordStatus(verdict);
           }
         }

@@ -61,7 +61,7 @@ public final class Admission {
     followers =
         new FollowerProgress(
             environment.getClock(),
-            settings.targetLatencyMillis() + ProgressReporter.REPORT_MILLIS);
+            () -> getBaseLatencyMillis() + settings.targetLatencyMillis() + ProgressReporter.REPORT_MILLIS);
     MessageLink.listen(
         environment, environment.getMainLoop(), timeouts, Channel.UPLOAD, _ -> new Handler());
   }
@@ -84,6 +84,10 @@ public final class Admission {
 
   public long getInFlightBytes() {
     return leadership == null ? 0 : leadership.getProposer().getBudget().getInFlightBytes();
+  }
+
+  private long getBaseLatencyMillis() {
+    return leadership == null ? 0 : leadership.getProposer().getBudget().getBaseLatencyMillis();
   }
 
   public int getBacklogLinkCount() {

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 
 /**
  * Whether followers execute as fast as the leader. They serve most feeds, so a backlog that outran
@@ -18,14 +19,14 @@ final class FollowerProgress {
   private record Progress(long csn, long timeMillis) {}
 
   private final Clock clock;
-  private final long maxLagMillis;
+  private final LongSupplier maxLagMillis;
   private final Queue<Progress> ownProgress = new ArrayDeque<>();
   private final Map<String, Progress> progressByMember = new HashMap<>();
 
   /** What the leader had executed {@code maxLagMillis} ago. */
   private long expectedCsn;
 
-  FollowerProgress(Clock clock, long maxLagMillis) {
+  FollowerProgress(Clock clock, LongSupplier maxLagMillis) {
     this.clock = clock;
     this.maxLagMillis = maxLagMillis;
   }
@@ -51,7 +52,7 @@ final class FollowerProgress {
 
   private void advanceExpectedCsn() {
     long nowMillis = clock.getMonotonicMillis();
-    while (!ownProgress.isEmpty() && nowMillis - ownProgress.peek().timeMillis() >= maxLagMillis) {
+    while (!ownProgress.isEmpty() && nowMillis - ownProgress.peek().timeMillis() >= maxLagMillis.getAsLong()) {
       expectedCsn = ownProgress.remove().csn();
     }
   }

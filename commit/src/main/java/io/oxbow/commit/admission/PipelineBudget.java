@@ -1,54 +1,136 @@
 package io.oxbow.commit.admission;
 
 import io.oxbow.commit.settings.AdmissionSettings;
+import java.util.Arrays;
 
 /**
- * Bounds the bytes that are proposed and not yet executed. A live write waits behind all of them,
- * so the bound follows the measured latency, and with it whichever stage is the slowest: it shrinks
- * multiplicatively above the target latency and grows below it. Owned by the main loop.
+ * Bounds each lane's bytes that are proposed and not yet executed. A live write waits behind the
+ * backlog in flight, so the backlog's budget follows the delay that it adds: the latency of a
+ * round's first command, less the base latency of rounds that had no backlog ahead of them. The
+ * network, the disks and the live load are part of the base, and so do not reduce the budget. Owned
+ * by the main loop.
  */
 final class PipelineBudget {
-  /** The share by which the budget changes while one budget's worth of bytes completes. */
-  private static final double STEP_RATIO = 0.25;
+  /** The largest relative change of the budget in one round. */
+  private static final double GAIN = 0.05;
+
+  /** Exceeds the rounds in flight, so that a single pause of the process has no effect. */
+  private static final int LATENCY_SAMPLE_COUNT = 8;
+
+  private static final int BASE_SAMPLE_COUNT = 3;
+
+  /** After this long without a base sample, the backlog in flight drains to allow one. */
+  private static final long PROBE_INTERVAL_NANOS = 2_000_000_000;
+
+  /**
+   * The state of the pipeline when a round began.
+   *
+   * @param isProbe backlog was held back for this round, so its latency does not reflect the budget
+   */
+  record Round(long startNanos, boolean hasBacklogAhead, boolean isProbe) {}
 
   private final AdmissionSettings settings;
-  private long budgetBytes;
-  private long inFlightBytes;
+  private final MinimumFilter latencyNanos = new MinimumFilter(LATENCY_SAMPLE_COUNT);
+  private final MinimumFilter baseNanos = new MinimumFilter(BASE_SAMPLE_COUNT);
+  private double budgetBytes;
+  private long backlogBytes;
+  private long liveBytes;
+  private long lastBaseRoundNanos;
+  private boolean isProbing;
+
+  /** Whether backlog has reached its budget since the last latency sample. */
+  private boolean wasBudgetReached;
 
   PipelineBudget(AdmissionSettings settings) {
     this.settings = settings;
     this.budgetBytes = settings.minPipelineBytes();
   }
 
+  /** Returns the backlog's budget, which is at least a fifth of all bytes in flight. */
   long getBudgetBytes() {
-    return budgetBytes;
+    return Math.max((long) budgetBytes, liveBytes / 4);
   }
 
   long getInFlightBytes() {
-    return inFlightBytes;
+    return backlogBytes + liveBytes;
+  }
+
+  long getBaseLatencyMillis() {
+    return baseNanos.getMinimum() / 1_000_000;
   }
 
   boolean hasBacklogCapacity() {
-    return inFlightBytes < budgetBytes;
+    return !isProbing && backlogBytes < getBudgetBytes();
   }
 
-  /** The live lane has a reserve beyond the budget, so that it never waits for backlog's share. */
   boolean hasLiveCapacity() {
-    return inFlightBytes < budgetBytes + settings.maxPipelineBytes();
+    return liveBytes < settings.maxPipelineBytes();
   }
 
-  void recordProposal(long bytes) {
-    inFlightBytes += bytes;
-  }
-
-  void recordExecution(long bytes, long latencyMillis) {
-    long stepBytes = (long) Math.ceil(bytes * STEP_RATIO);
-    if (latencyMillis > settings.targetLatencyMillis()) {
-      budgetBytes = Math.max(settings.minPipelineBytes(), budgetBytes - stepBytes);
-    } else if (2 * inFlightBytes >= budgetBytes) {
-      // Low latency says nothing about a budget that is mostly unused.
-      budgetBytes = Math.min(settings.maxPipelineBytes(), budgetBytes + stepBytes);
+  /** Call it before a round's proposals. */
+  Round startRound(long nowNanos) {
+    Round round = new Round(nowNanos, backlogBytes > 0, isProbing);
+    if (backlogBytes == 0) {
+      lastBaseRoundNanos = nowNanos;
     }
-    inFlightBytes -= bytes;
+    isProbing = nowNanos - lastBaseRoundNanos >= PROBE_INTERVAL_NANOS;
+    return round;
+  }
+
+  void recordProposal(boolean isLive, long bytes) {
+    addBytes(isLive, bytes);
+    wasBudgetReached |= backlogBytes >= budgetBytes;
+  }
+
+  void recordExecution(boolean isLive, long bytes) {
+    addBytes(isLive, -bytes);
+  }
+
+  /** Adjusts the budget when the first command of {@code round} has been executed. */
+  void recordLatency(Round round, long nowNanos) {
+    if (!round.hasBacklogAhead()) {
+      baseNanos.addSample(nowNanos - round.startNanos());
+    }
+    if (round.isProbe()) {
+      return;
+    }
+    latencyNanos.addSample(nowNanos - round.startNanos());
+    double targetNanos = baseNanos.getMinimum() + settings.targetLatencyMillis() * 1e6;
+    double error = Math.max(-1, 1 - latencyNanos.getMinimum() / targetNanos);
+    // Low latency says nothing about a budget that is not used.
+    if (error < 0 || wasBudgetReached) {
+      budgetBytes =
+          Math.clamp(
+              budgetBytes * (1 + GAIN * error),
+              (double) settings.minPipelineBytes(),
+              (double) settings.maxPipelineBytes());
+    }
+    wasBudgetReached = backlogBytes >= budgetBytes;
+  }
+
+  private void addBytes(boolean isLive, long bytes) {
+    if (isLive) {
+      liveBytes += bytes;
+    } else {
+      backlogBytes += bytes;
+    }
+  }
+
+  /** The minimum of the most recent samples; 0 before the first. */
+  private static final class MinimumFilter {
+    private final long[] samples;
+    private long sampleCount;
+
+    MinimumFilter(int capacity) {
+      samples = new long[capacity];
+    }
+
+    void addSample(long sample) {
+      samples[(int) (sampleCount++ % samples.length)] = sample;
+    }
+
+    long getMinimum() {
+      return Arrays.stream(samples).limit(sampleCount).min().orElse(0);
+    }
   }
 }

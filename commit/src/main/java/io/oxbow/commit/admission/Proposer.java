@@ -1,5 +1,6 @@
 package io.oxbow.commit.admission;
 
+import io.oxbow.commit.admission.PipelineBudget.Round;
 import io.oxbow.commit.admission.SubmissionQueue.Submission;
 import io.oxbow.commit.execution.Command;
 import io.oxbow.commit.execution.CommandResult.SectionResult;
@@ -50,8 +51,14 @@ final class Proposer {
   /** The queue of a proposed section, and its epoch at that time. */
   private record SectionSource(SubmissionQueue queue, int epoch) {}
 
+  private enum Lane {
+    LIVE,
+    BACKLOG,
+    COSTLY
+  }
+
   private record Proposal(
-      long costBytes, long timeMillis, List<SectionSource> sources, boolean isCostly) {}
+      Lane lane, long costBytes, List<SectionSource> sources, Round round, boolean startsRound) {}
 
   private final Clock clock;
   private final EventLoop loop;
@@ -73,6 +80,7 @@ final class Proposer {
   private List<SectionSource> sources = new ArrayList<>();
   private long sectionBytes;
   private final List<byte[]> roundCommands = new ArrayList<>();
+  private Round round;
 
   /** The virtual time at which the last backlog submission started. */
   private long virtualTime;
@@ -101,6 +109,7 @@ final class Proposer {
     this.isLaterStageLagging = isLaterStageLagging;
     this.propose = propose;
     this.budget = new PipelineBudget(settings);
+    this.round = budget.startRound(clock.getMonotonicNanos());
   }
 
   PipelineBudget getBudget() {
@@ -154,12 +163,16 @@ final class Proposer {
         completeSection(source.queue(), results.get(index), onSkipped);
       }
     }
-    isCostlyCommandInFlight &= !proposal.isCostly();
-    long latencyMillis = clock.getMonotonicMillis() - proposal.timeMillis();
-    budget.recordExecution(proposal.costBytes(), latencyMillis);
-    roundIntervalMillis =
+    isCostlyCommandInFlight &= proposal.lane() != Lane.COSTLY;
+    if (proposal.startsRound()) {
+      long nowNanos = clock.getMonotonicNanos();
+      budget.recordLatency(proposal.round(), nowNanos);
+      long latencyMillis = (nowNanos - proposal.round().startNanos()) / 1_000_000;
+      roundIntervalMillis =
         Math.clamp(
             latencyMillis / ROUNDS_IN_FLIGHT, MIN_ROUND_INTERVAL_MILLIS, MAX_ROUND_INTERVAL_MILLIS);
+    }
+    budget.recordExecution(proposal.lane() == Lane.LIVE, proposal.costBytes());
     if (!liveLane.isEmpty() || !backlogLane.isEmpty() || !costlyLane.isEmpty()) {
       scheduleDispatch();
     }
@@ -198,8 +211,7 @@ final class Proposer {
           proposals.isEmpty() ? 0 : Math.clamp(dueMillis, 0, roundIntervalMillis),
           () -> {
             dispatchScheduled = false;
-            dispatchLive();
-            dispatchBacklog();
+            dispatchRound();
           });
     }
   }
@@ -211,35 +223,47 @@ final class Proposer {
           LAG_POLL_MILLIS,
           () -> {
             lagPollScheduled = false;
-            dispatchBacklog();
+            scheduleDispatch();
           });
     }
   }
 
-  private void dispatchLive() {
+  private void dispatchRound() {
     lastRoundMillis = clock.getMonotonicMillis();
+    round = budget.startRound(clock.getMonotonicNanos());
+    dispatchLive();
+    dispatchCostly();
+    dispatchBacklog();
+    if (!roundCommands.isEmpty()) {
+      propose.accept(List.copyOf(roundCommands));
+      roundCommands.clear();
+    }
+    if (!liveLane.isEmpty() && hasLiveCapacity()) {
+      scheduleDispatch();
+    }
+  }
+
+  private void dispatchLive() {
     long roundBytes = liveLane.stream().mapToLong(SubmissionQueue::getQueuedBytes).sum();
     long commandBytes = Math.max(MIN_LIVE_COMMAND_BYTES, roundBytes / COMMANDS_PER_LIVE_ROUND);
     while (!liveLane.isEmpty() && hasLiveCapacity()) {
       SubmissionQueue queue = liveLane.remove();
       do {
-        takeSubmission(queue);
+        takeSubmission(queue, Lane.LIVE);
       } while (!queue.isEmpty() && isLive(queue) && hasLiveCapacity());
       reenterLane(queue);
       if (sectionBytes >= commandBytes) {
-        closeCommand();
+        closeCommand(Lane.LIVE);
       }
     }
-    closeCommand();
+    closeCommand(Lane.LIVE);
   }
 
   private boolean hasLiveCapacity() {
     return proposals.size() < maxCommandCount && (budget.hasLiveCapacity() || !settings.enabled());
   }
 
-  /** Adds the costly lane and backlog to the round, and proposes the round. */
   private void dispatchBacklog() {
-    dispatchCostly();
     while (!backlogLane.isEmpty()
         && proposals.size() < maxCommandCount
         && budget.hasBacklogCapacity()) {
@@ -251,17 +275,10 @@ final class Proposer {
       virtualTime = queue.virtualTime;
       queue.virtualTime +=
           (long) Math.ceil(queue.getFirst().getCostBytes() / queue.getFirst().weight());
-      takeSubmission(queue);
+      takeSubmission(queue, Lane.BACKLOG);
       reenterLane(queue);
     }
-    closeCommand();
-    if (!roundCommands.isEmpty()) {
-      propose.accept(List.copyOf(roundCommands));
-      roundCommands.clear();
-    }
-    if (!liveLane.isEmpty() && hasLiveCapacity()) {
-      scheduleDispatch();
-    }
+    closeCommand(Lane.BACKLOG);
   }
 
   private void dispatchCostly() {
@@ -275,27 +292,27 @@ final class Proposer {
     SubmissionQueue queue = costlyLane.remove();
     virtualSteps = queue.virtualSteps;
     do {
-      addSection(queue);
+      addSection(queue, Lane.COSTLY);
     } while (!queue.isEmpty() && sectionBytes < settings.commandBytes());
     queue.virtualSteps += sectionBytes;
     reenterLane(queue);
     isCostlyCommandInFlight = true;
-    closeCommand(/* isCostly= */ true);
+    closeCommand(Lane.COSTLY);
   }
 
-  private void takeSubmission(SubmissionQueue queue) {
-    addSection(queue);
+  private void takeSubmission(SubmissionQueue queue, Lane lane) {
+    addSection(queue, lane);
     if (sectionBytes >= settings.commandBytes()) {
-      closeCommand();
+      closeCommand(lane);
     }
   }
 
-  private void addSection(SubmissionQueue queue) {
+  private void addSection(SubmissionQueue queue, Lane lane) {
     sources.add(new SectionSource(queue, queue.getEpoch()));
     Submission submission = queue.proposeFirst();
     sections.add(submission.section());
     sectionBytes += submission.getCostBytes();
-    budget.recordProposal(submission.getCostBytes());
+    budget.recordProposal(lane == Lane.LIVE, submission.getCostBytes());
   }
 
   private void reenterLane(SubmissionQueue queue) {
@@ -327,13 +344,9 @@ final class Proposer {
     return queue.getFirst().live() || !settings.enabled();
   }
 
-  private void closeCommand() {
-    closeCommand(/* isCostly= */ false);
-  }
-
-  private void closeCommand(boolean isCostly) {
+  private void closeCommand(Lane lane) {
     if (!sections.isEmpty()) {
-      proposals.add(new Proposal(sectionBytes, clock.getMonotonicMillis(), sources, isCostly));
+      proposals.add(new Proposal(lane, sectionBytes, sources, round, roundCommands.isEmpty()));
       sources = new ArrayList<>();
       roundCommands.add(
           new Command(clock.getWallClockMillis(), settings.commandMemoryBytes(), sections)

@@ -16,9 +16,9 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  * @param commandBytes small blocks are combined into commands of up to this size
  * @param commandMemoryBytes the records that one command may read and write; its remaining writes
  *     are sent again
- * @param minPipelineBytes the lower bound of the budget for proposed and not yet executed blocks
- * @param maxPipelineBytes the upper bound of that budget
- * @param targetLatencyMillis the budget shrinks while proposals take longer than this to execute
+ * @param minPipelineBytes the lower bound of the budget for proposed and not yet executed backlog
+ * @param maxPipelineBytes the upper bound of that budget, and the limit of the live lane
+ * @param targetLatencyMillis the delay that backlog may add to the execution of a live write
  */
 public record AdmissionSettings(
     boolean enabled,

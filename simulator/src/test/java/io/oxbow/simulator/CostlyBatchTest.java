@@ -104,7 +104,8 @@ class CostlyBatchTest {
             .findFirst()
             .orElseThrow();
     long startCsn = fleet.getStatus(leader).csn();
-    fleet.waitUntil(() -> fleet.getStatus(leader).csn() > startCsn);
+    fleet.simulation.runUntil(
+        () -> fleet.getStatus(leader).csn() > startCsn, RecoveryCluster.TIMEOUT_MILLIS);
     assertThat(fleet.commitWrite(leader, createReceipt("cheap", 1, 100)).csn())
         .isLessThanOrEqualTo(startCsn + 3);
   }
@@ -128,7 +129,9 @@ class CostlyBatchTest {
   private void countExecutionsUntil(BooleanSupplier condition) {
     while (!condition.getAsBoolean()) {
       long startCount = countSiteExecutions();
-      fleet.waitUntil(() -> condition.getAsBoolean() || countSiteExecutions() > startCount);
+      fleet.simulation.runUntil(
+          () -> condition.getAsBoolean() || countSiteExecutions() > startCount,
+          RecoveryCluster.TIMEOUT_MILLIS);
       maxExecutionsPerTask = Math.max(maxExecutionsPerTask, countSiteExecutions() - startCount);
     }
   }

@@ -61,7 +61,10 @@ public final class Admission {
     followers =
         new FollowerProgress(
             environment.getClock(),
-            () -> getBaseLatencyMillis() + settings.targetLatencyMillis() + ProgressReporter.REPORT_MILLIS);
+            () ->
+                getBaseLatencyMillis()
+                    + settings.targetLatencyMillis()
+                    + ProgressReporter.REPORT_MILLIS);
     MessageLink.listen(
         environment, environment.getMainLoop(), timeouts, Channel.UPLOAD, _ -> new Handler());
   }

@@ -52,7 +52,8 @@ final class FollowerProgress {
 
   private void advanceExpectedCsn() {
     long nowMillis = clock.getMonotonicMillis();
-    while (!ownProgress.isEmpty() && nowMillis - ownProgress.peek().timeMillis() >= maxLagMillis.getAsLong()) {
+    while (!ownProgress.isEmpty()
+        && nowMillis - ownProgress.peek().timeMillis() >= maxLagMillis.getAsLong()) {
       expectedCsn = ownProgress.remove().csn();
     }
   }

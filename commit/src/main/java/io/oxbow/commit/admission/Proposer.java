@@ -169,8 +169,10 @@ final class Proposer {
       budget.recordLatency(proposal.round(), nowNanos);
       long latencyMillis = (nowNanos - proposal.round().startNanos()) / 1_000_000;
       roundIntervalMillis =
-        Math.clamp(
-            latencyMillis / ROUNDS_IN_FLIGHT, MIN_ROUND_INTERVAL_MILLIS, MAX_ROUND_INTERVAL_MILLIS);
+          Math.clamp(
+              latencyMillis / ROUNDS_IN_FLIGHT,
+              MIN_ROUND_INTERVAL_MILLIS,
+              MAX_ROUND_INTERVAL_MILLIS);
     }
     budget.recordExecution(proposal.lane() == Lane.LIVE, proposal.costBytes());
     if (!liveLane.isEmpty() || !backlogLane.isEmpty() || !costlyLane.isEmpty()) {

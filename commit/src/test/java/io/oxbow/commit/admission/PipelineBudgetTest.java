@@ -100,7 +100,8 @@ final class PipelineBudgetTest {
   private void addProposal(Round round, boolean isLive, long bytes) {
     budget.recordProposal(isLive, bytes);
     busyUntilMillis =
-        Math.max(busyUntilMillis, (double) (nowMillis + delayMillis)) + bytes / capacityBytesPerMilli;
+        Math.max(busyUntilMillis, (double) (nowMillis + delayMillis))
+            + bytes / capacityBytesPerMilli;
     proposals.add(new Proposal(round, isLive, bytes, busyUntilMillis));
   }
 

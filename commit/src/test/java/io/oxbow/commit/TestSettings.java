@@ -19,7 +19,8 @@ final class TestSettings {
       new AdmissionSettings(
           true, 4 << 10, 50, 16 << 10, 64 << 10, 2 << 10, 64 << 20, 4 << 10, 32 << 10, 40);
   int maxFrameBytes = FeedSettings.DEFAULTS.maxFrameBytes();
-  int maxSharedCommandBytes = Integer.MAX_VALUE;
+  int maxPreparedBlockBytes = Integer.MAX_VALUE;
+  int hintAuditInterval = 4;
   RetentionSettings retention = RetentionSettings.DEFAULTS;
   ConsensusSettings consensus = ConsensusSettings.DEFAULTS;
 
@@ -43,7 +44,8 @@ final class TestSettings {
             random.nextInt(3),
             20,
             1 << random.nextInt(10),
-            Math.min(maxSharedCommandBytes, 1 << random.nextInt(11)));
+            Math.min(maxPreparedBlockBytes, 1 << random.nextInt(11)),
+            hintAuditInterval);
     FeedSettings feed =
         new FeedSettings(2 << 10, maxFrameBytes, 8 << 10, 50, 1000, random.nextInt(500), 2);
     return new CommitSettings(

@@ -14,8 +14,8 @@ public enum Channel {
   FEED(5),
   /** To any commit node: one comparison of a key range. */
   DIGEST(6),
-  /** Between commit nodes: the effects that the leader computed. */
-  EFFECTS(7);
+  /** Between commit nodes: the hints of prepared blocks. */
+  HINTS(7);
 
   private final int wireId;
 

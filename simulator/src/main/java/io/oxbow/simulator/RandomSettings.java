@@ -125,7 +125,8 @@ final class RandomSettings {
         defaults.minEpochMillis(),
         defaults.maxEpochMillis(),
         drawLimit(1, defaults.smallSectionBytes()),
-        drawLimit(1, defaults.sharedCommandBytes()));
+        drawLimit(1, defaults.preparedBlockBytes()),
+        drawLimit(2, defaults.hintAuditInterval()));
   }
 
   private FeedSettings drawFeedSettings() {

@@ -19,6 +19,7 @@ final class SimulatedLink implements Link {
   private final Simulation simulation;
   private final String nodeName;
   private final String peerName;
+  private final Channel channel;
   private final Route route;
   private final Queue<Packet> packets = new ArrayDeque<>();
   private @Nullable SimulatedLink peer;
@@ -36,8 +37,9 @@ final class SimulatedLink implements Link {
   /** The listener gets no further message. */
   private boolean closed;
 
-  SimulatedLink(Simulation simulation, String nodeName, String peerName) {
+  SimulatedLink(Simulation simulation, String nodeName, String peerName, Channel channel) {
     this.simulation = simulation;
+    this.channel = channel;
     this.nodeName = nodeName;
     this.peerName = peerName;
     route = simulation.getNetwork().getRoute(nodeName, peerName);
@@ -59,6 +61,13 @@ final class SimulatedLink implements Link {
       throw new IllegalArgumentException(
           "message of " + message.length + " bytes exceeds the limit of " + MAX_MESSAGE_BYTES);
     }
+    simulation
+        .getNetwork()
+        .getInterceptor(channel)
+        .interceptMessage(message, this::transmitMessage);
+  }
+
+  private void transmitMessage(byte[] message) {
     if (!disconnected) {
       unconsumedBytes += message.length;
       simulation.addToTrace(Arrays.hashCode(message));
@@ -96,10 +105,11 @@ final class SimulatedLink implements Link {
     binding.sockets().addLink(this);
   }
 
-  void startHandshake(Channel channel) {
-    peer = new SimulatedLink(simulation, /* nodeName= */ peerName, /* peerName= */ nodeName);
+  void startHandshake() {
+    peer =
+        new SimulatedLink(simulation, /* nodeName= */ peerName, /* peerName= */ nodeName, channel);
     peer.peer = this;
-    sendPacket(0, other -> other.acceptConnection(channel));
+    sendPacket(0, SimulatedLink::acceptConnection);
   }
 
   /** Ends the connection here, losing what is in flight, and without telling the other end. */
@@ -125,7 +135,7 @@ final class SimulatedLink implements Link {
     scheduleDelivery();
   }
 
-  private void acceptConnection(Channel channel) {
+  private void acceptConnection() {
     SimulatedProcess process = simulation.getNode(nodeName).getProcess();
     Binding listener = process == null ? null : process.getSockets().getListener(channel);
     if (listener == null) {

@@ -2,7 +2,9 @@ package io.oxbow.testkit;
 
 import static io.oxbow.testkit.Simulation.NANOS_PER_MILLI;
 
+import io.oxbow.runtime.Channel;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +23,7 @@ public final class SimulatedNetwork {
   private final Simulation simulation;
   private final SplittableRandom random;
   private final Map<List<String>, Route> routes = new LinkedHashMap<>();
+  private final Map<Channel, MessageInterceptor> interceptors = new EnumMap<>(Channel.class);
 
   SimulatedNetwork(Simulation simulation, SplittableRandom random) {
     this.simulation = simulation;
@@ -81,6 +84,17 @@ public final class SimulatedNetwork {
   /** Returns the bytes of all messages that {@code source} has sent to {@code target}. */
   public long getSentBytes(String source, String target) {
     return getRoute(source, target).sentBytes;
+  }
+
+  /**
+   * Passes all later messages of {@code channel} to {@code interceptor}, in place of sending them.
+   */
+  public void interceptMessages(Channel channel, MessageInterceptor interceptor) {
+    interceptors.put(channel, interceptor);
+  }
+
+  MessageInterceptor getInterceptor(Channel channel) {
+    return interceptors.getOrDefault(channel, (message, send) -> send.accept(message));
   }
 
   Route getRoute(String source, String target) {

@@ -31,12 +31,12 @@ final class SimulatedSockets implements Network {
 
   @Override
   public Link connect(String nodeName, Channel channel, EventLoop loop, LinkListener listener) {
-    SimulatedLink link = new SimulatedLink(simulation, node.getName(), nodeName);
+    SimulatedLink link = new SimulatedLink(simulation, node.getName(), nodeName, channel);
     link.bindTo(new Binding(this, loop, listener));
     if (aborted || !simulation.hasNode(nodeName)) {
       link.abort();
     } else {
-      link.startHandshake(channel);
+      link.startHandshake();
     }
     return link;
   }

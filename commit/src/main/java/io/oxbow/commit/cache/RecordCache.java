@@ -3,6 +3,8 @@ package io.oxbow.commit.cache;
 import io.oxbow.engine.RecordKey;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +51,24 @@ public final class RecordCache {
   private int tailOffset;
   private long sizeBytes;
   private long flushedAddress;
+  private long maxVersion;
 
-  /** Creates a cache that exceeds {@code memoryBytes} only by changes that are not flushed. */
-  public RecordCache(long memoryBytes) {
+  /** The value of {@code maxVersion} at the end of each segment but the last. */
+  private final Queue<Long> segmentMaxVersions = new ArrayDeque<>();
+
+  /**
+   * No evicted entry has a higher version. It is raised before the window that lacks the entry is
+   * published.
+   */
+  private volatile long evictedCsn;
+
+  /**
+   * Creates a cache that exceeds {@code memoryBytes} only by changes that are not flushed. The
+   * store holds the state at {@code startCsn}.
+   */
+  public RecordCache(long memoryBytes, long startCsn) {
+    maxVersion = startCsn;
+    evictedCsn = startCsn;
     long bucketCount = Long.highestOneBit(Math.clamp(memoryBytes / BYTES_PER_BUCKET, 16, 1 << 28));
     buckets = new long[(int) bucketCount];
     capacityBytes = memoryBytes - bucketCount * Long.BYTES;
@@ -78,6 +95,13 @@ public final class RecordCache {
   /** Allows the eviction of entries below {@code address}, since the store has their changes. */
   public void markFlushed(long address) {
     flushedAddress = address;
+  }
+
+  /**
+   * Returns whether a key that an earlier {@link #find} missed had not changed after {@code csn}.
+   */
+  public boolean holdsAllChangesAfter(long csn) {
+    return evictedCsn <= csn;
   }
 
   /**
@@ -120,13 +144,22 @@ public final class RecordCache {
 
   /** Prepares puts of the keys with these {@link RecordKey#getLocalityHash}es. */
   public void prefetchPuts(int[] localityHashes) {
+    prefetchChains(localityHashes, tailSegmentAddress - UNLINK_DISTANCE);
+  }
+
+  /**
+   * Loads the keys' buckets, and their first entries from {@code minAddress}, into the processor's
+   * cache.
+   */
+  public void prefetchChains(int[] localityHashes, long minAddress) {
     Prefetching.loadElements(buckets, localityHashes);
     CacheWindow current = window;
-    long minAddress = Math.max(current.getStartAddress(), tailSegmentAddress - UNLINK_DISTANCE);
+    long floorAddress = Math.max(current.getStartAddress(), minAddress);
     long sum = 0;
     for (int localityHash : localityHashes) {
-      long head = buckets[localityHash & (buckets.length - 1)] >>> FILTER_BITS;
-      if (head >= minAddress) {
+      long head =
+          (long) BUCKET.getOpaque(buckets, localityHash & (buckets.length - 1)) >>> FILTER_BITS;
+      if (head >= floorAddress && head < current.getEndAddress()) {
         sum += current.getLink(head);
       }
     }
@@ -154,6 +187,7 @@ public final class RecordCache {
     long address = tailSegmentAddress + tailOffset;
     CacheWindow.writeEntry(tailSegment, tailOffset, head, version, encodedKey, value);
     tailOffset += entryBytes;
+    maxVersion = Math.max(maxVersion, version);
     BUCKET.setRelease(buckets, bucketIndex, address << FILTER_BITS | filter | getFilterBit(hash));
     if (mayBeCached && (filter & getFilterBit(hash)) != 0 && address - head < UNLINK_DISTANCE) {
       unlinkOlderEntry(current, address, encodedKey);
@@ -191,6 +225,9 @@ public final class RecordCache {
 
   /** An entry that exceeds the segment size gets a segment of its own. */
   private void startSegment(int entryBytes) {
+    if (tailSegment.length > 0) {
+      segmentMaxVersions.add(maxVersion);
+    }
     tailSegment = new byte[Math.max(segmentBytes, entryBytes)];
     sizeBytes += tailSegment.length;
     CacheWindow current = window;
@@ -200,6 +237,7 @@ public final class RecordCache {
         address += CacheWindow.MAX_SEGMENT_BYTES) {
       sizeBytes -= current.getSegment(address).length;
       evictedCount++;
+      evictedCsn = segmentMaxVersions.remove();
     }
     tailSegmentAddress = current.getEndAddress();
     tailOffset = 0;

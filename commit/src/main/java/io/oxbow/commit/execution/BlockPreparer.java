@@ -1,19 +1,257 @@
 package io.oxbow.commit.execution;
 
-/** The stage that a link's blocks pass before they are ordered. Owned by the main loop. */
+import com.google.protobuf.ByteString;
+import io.oxbow.commit.execution.HintProducer.Preparation;
+import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Metrics;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stage that a link's blocks pass before they are ordered. It has a large block speculated on
+ * top of the link's earlier ones, and releases the block once its hint is published. That work has
+ * threads of its own and is outside the ordered pipeline, so no live write waits for it.
+ *
+ * <p>The further ahead a block is prepared, the more of its reads change before its turn. So the
+ * link with the fewest unapplied blocks goes first, and their number is bounded. Owned by the main
+ * loop.
+ */
 public final class BlockPreparer {
-  BlockPreparer() {}
+  /** Beyond this many unapplied blocks, only a link that has none gets a block prepared. */
+  private static final int MAX_UNAPPLIED_BLOCK_COUNT = 48;
+
+  /** Bounds the speculated records that are kept for later blocks. */
+  private static final long MAX_RETAINED_BYTES = 64 << 20;
+
+  /** A block that is not applied by then counts as lost, or as covered by a checkpoint. */
+  private static final long APPLY_TIMEOUT_MILLIS = 5_000;
+
+  /** While no preparation ends for this long, as on a stalled disk, blocks pass without hints. */
+  private static final long STALL_TIMEOUT_MILLIS = 2_000;
+
+  private static final long TIMEOUT_CHECK_MILLIS = 500;
+
+  private static final Comparator<UploadStream> BY_LOOKAHEAD =
+      Comparator.comparingInt(stream -> stream.unapplied.size());
+
+  private record WaitingBlock(Command.Section section, Runnable onPrepared) {}
+
+  /** {@code records} is null if it did not fit {@link #MAX_RETAINED_BYTES}. */
+  private record UnappliedBlock(
+      ByteString digest, long deadlineMillis, @Nullable WorkingSet records, long retainedBytes) {}
+
+  private final Clock clock;
+  private final EventLoop loop;
+  private final HintProducer producer;
+  private final Executor workers;
+  private final int minBlockBytes;
+  private final int maxRunningCount;
+  private final Metrics.Counter preparedBlocks;
+  private final Set<UploadStream> streams = new LinkedHashSet<>();
+
+  /** The streams whose first block awaits a worker, in the order in which they began to wait. */
+  private final Set<UploadStream> startable = new LinkedHashSet<>();
+
+  /** The stream of each unapplied block. The executor loop reads it. */
+  private final Map<ByteString, UploadStream> streamsByDigest = new ConcurrentHashMap<>();
+
+  private int runningCount;
+  private int unappliedCount;
+  private long retainedBytes;
+  private long lastProgressMillis;
+  private boolean isStalled;
+
+  BlockPreparer(Environment environment, PipelineSettings settings, HintProducer producer) {
+    this.clock = environment.getClock();
+    this.loop = environment.getMainLoop();
+    this.producer = producer;
+    // A block that waits for the disk occupies no worker.
+    maxRunningCount = settings.workerThreadCount();
+    workers = environment.createWorkerPool("commit-prepare", Math.ceilDiv(maxRunningCount, 2));
+    minBlockBytes = settings.preparedBlockBytes();
+    Metrics metrics = environment.getMetrics();
+    preparedBlocks =
+        metrics.getCounter(
+            "commit_prepared_blocks", "Blocks speculated here before they were ordered");
+    metrics.registerGauge(
+        "commit_unapplied_blocks",
+        "Blocks prepared here and not yet executed",
+        () -> unappliedCount);
+    loop.schedule(TIMEOUT_CHECK_MILLIS, this::checkTimeouts);
+  }
 
   /** The blocks of one upload link, in order. */
-  public interface UploadStream {
-    /** Calls {@code onPrepared} once the block and all earlier ones may be ordered. */
-    void addBlock(byte[] payload, Runnable onPrepared);
+  public final class UploadStream {
+    private final String replicaSet;
+    private final Queue<WaitingBlock> waiting = new ArrayDeque<>();
+    private final Deque<UnappliedBlock> unapplied = new ArrayDeque<>();
+
+    /** The first waiting block, while it is being prepared. */
+    private @Nullable WaitingBlock running;
+
+    private UploadStream(String replicaSet) {
+      this.replicaSet = replicaSet;
+    }
+
+    /**
+     * Calls {@code onPrepared}, perhaps at once, when the block and all earlier ones may be
+     * ordered.
+     */
+    public void addBlock(byte[] payload, Runnable onPrepared) {
+      Command.Section section =
+          new Command.Section(Command.Kind.UPLOAD, replicaSet, /* submitterId= */ 0, payload);
+      waiting.add(new WaitingBlock(section, onPrepared));
+      releaseUnpreparedBlocks();
+      if (waiting.size() == 1) {
+        startPreparations();
+      }
+    }
 
     /** Drops the waiting blocks, whose callbacks then never run. */
-    default void close() {}
+    public void close() {
+      waiting.clear();
+      running = null;
+      while (!unapplied.isEmpty()) {
+        removeOldestBlock();
+      }
+      startable.remove(this);
+      streams.remove(this);
+    }
+
+    /** Releases the first blocks as long as they get no hint, and queues for a worker otherwise. */
+    private void releaseUnpreparedBlocks() {
+      while (running == null && !waiting.isEmpty()) {
+        if (!isStalled && waiting.element().section().payload().length >= minBlockBytes) {
+          startable.add(this);
+          return;
+        }
+        waiting.remove().onPrepared().run();
+      }
+    }
+
+    private void startPreparation() {
+      WaitingBlock block = waiting.element();
+      running = block;
+      List<WorkingSet> predecessors =
+          unapplied.reversed().stream()
+              .map(UnappliedBlock::records)
+              .filter(Objects::nonNull)
+              .toList();
+      workers.execute(
+          () ->
+              producer.prepareBlock(
+                  block.section(),
+                  predecessors,
+                  preparation -> loop.execute(() -> finishPreparation(this, block, preparation))));
+    }
+
+    private void releasePreparedBlock(Preparation preparation) {
+      boolean isRetained = retainedBytes + preparation.recordBytes() <= MAX_RETAINED_BYTES;
+      UnappliedBlock block =
+          new UnappliedBlock(
+              preparation.blockDigest(),
+              clock.getMonotonicMillis() + APPLY_TIMEOUT_MILLIS,
+              isRetained ? preparation.records() : null,
+              isRetained ? preparation.recordBytes() : 0);
+      unapplied.add(block);
+      streamsByDigest.put(block.digest(), this);
+      unappliedCount++;
+      retainedBytes += block.retainedBytes();
+      running = null;
+      waiting.remove().onPrepared().run();
+      releaseUnpreparedBlocks();
+    }
+
+    private void removeBlocksThrough(ByteString digest) {
+      while (unapplied.stream().anyMatch(block -> block.digest().equals(digest))) {
+        removeOldestBlock();
+      }
+    }
+
+    private void removeOldestBlock() {
+      UnappliedBlock block = unapplied.remove();
+      streamsByDigest.remove(block.digest(), this);
+      retainedBytes -= block.retainedBytes();
+      unappliedCount--;
+    }
   }
 
   public UploadStream openStream(String replicaSet) {
-    return (_, onPrepared) -> onPrepared.run();
+    UploadStream stream = new UploadStream(replicaSet);
+    streams.add(stream);
+    return stream;
+  }
+
+  /** Reports that the blocks with these digests have had their turn. Any thread may call this. */
+  void reportApplied(List<ByteString> blockDigests) {
+    for (ByteString digest : blockDigests) {
+      UploadStream stream = streamsByDigest.get(digest);
+      if (stream != null) {
+        loop.execute(
+            () -> {
+              stream.removeBlocksThrough(digest);
+              startPreparations();
+            });
+      }
+    }
+  }
+
+  private void startPreparations() {
+    while (runningCount < maxRunningCount && !startable.isEmpty()) {
+      UploadStream stream = Collections.min(startable, BY_LOOKAHEAD);
+      int maxLookahead =
+          unappliedCount < MAX_UNAPPLIED_BLOCK_COUNT ? WorkingSet.MAX_PREDECESSOR_COUNT : 0;
+      if (stream.unapplied.size() > maxLookahead) {
+        return;
+      }
+      startable.remove(stream);
+      if (runningCount++ == 0) {
+        lastProgressMillis = clock.getMonotonicMillis();
+      }
+      stream.startPreparation();
+    }
+  }
+
+  private void finishPreparation(UploadStream stream, WaitingBlock block, Preparation preparation) {
+    runningCount--;
+    lastProgressMillis = clock.getMonotonicMillis();
+    isStalled = false;
+    preparedBlocks.increment();
+    if (block.equals(stream.running)) {
+      stream.releasePreparedBlock(preparation);
+    }
+    startPreparations();
+  }
+
+  private void checkTimeouts() {
+    long nowMillis = clock.getMonotonicMillis();
+    isStalled = runningCount > 0 && nowMillis - lastProgressMillis >= STALL_TIMEOUT_MILLIS;
+    for (UploadStream stream : List.copyOf(streams)) {
+      while (!stream.unapplied.isEmpty()
+          && stream.unapplied.element().deadlineMillis() <= nowMillis) {
+        stream.removeOldestBlock();
+      }
+      if (isStalled) {
+        startable.remove(stream);
+        stream.running = null;
+        stream.releaseUnpreparedBlocks();
+      }
+    }
+    startPreparations();
+    loop.schedule(TIMEOUT_CHECK_MILLIS, this::checkTimeouts);
   }
 }

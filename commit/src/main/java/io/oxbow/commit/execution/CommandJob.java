@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The execution of one command. A worker constructs it, which decodes the command, and calls {@link
- * #speculate}; the executor loop then calls {@link #commit} in log order.
+ * The execution of one command. A worker constructs it, which decodes the command, loads its hints,
+ * and calls {@link #speculate}; the executor loop then calls {@link #commit} in log order.
  */
 final class CommandJob {
   /** A key may depend on an earlier read, so each batch of reads can uncover another. */
@@ -29,6 +29,7 @@ final class CommandJob {
   private final WriteRunner runner;
   private final List<DecodedSection> sections = new ArrayList<>();
   private final CommandSessions sessions;
+  private final List<HintAudit> audits = new ArrayList<>(0);
   private int speculativePassCount;
   private int speculativeExecutionCount;
 
@@ -80,6 +81,23 @@ final class CommandJob {
     return records;
   }
 
+  WriteRunner getRunner() {
+    return runner;
+  }
+
+  /** Returns the writes of a section in order, or none unless it is a well-formed block. */
+  List<PendingWrite> listWrites(int sectionIndex) {
+    List<PendingWrite> writes = new ArrayList<>();
+    if (sections.get(sectionIndex) instanceof DecodedSection.Upload upload) {
+      upload.entries().forEach(entry -> writes.addAll(entry.writes()));
+    }
+    return writes;
+  }
+
+  void addAudit(HintAudit audit) {
+    audits.add(audit);
+  }
+
   /** Runs the final pass after the applied state, and adds its changes to {@code generation}. */
   CommandOutcome commit(Generation generation, ExecutionMetrics metrics) {
     AppliedState applied = state.getApplied();
@@ -95,7 +113,9 @@ final class CommandJob {
             applied.catalog(),
             applied.csn());
     pass.run(sections);
+    audits.forEach(audit -> audit.checkCommittedValues(records));
     records.install(generation);
+    metrics.hintedReads().add(records.getHintedReadCount());
 
     metrics.executions().add(runner.getExecutionCount());
     metrics.serialExecutions().add(runner.getExecutionCount() - speculativeExecutionCount);

@@ -10,6 +10,7 @@ record ExecutionMetrics(
     Counter executions,
     Counter serialExecutions,
     Counter storeReads,
+    Counter hintedReads,
     Counter skippedBlocks,
     Counter interruptedSections,
     Counter stalls) {
@@ -21,6 +22,8 @@ record ExecutionMetrics(
         metrics.getCounter("commit_executions", "Runs of a write, speculative ones included"),
         metrics.getCounter("commit_serial_executions", "Runs of a write on the executor loop"),
         metrics.getCounter("commit_store_reads", "Reads that missed the write-back cache"),
+        metrics.getCounter(
+            "commit_hinted_reads", "Records taken from a hint in place of the store"),
         metrics.getCounter("commit_skipped_blocks", "Blocks that were out of order or malformed"),
         metrics.getCounter(
             "commit_interrupted_sections", "Blocks and batches that a budget interrupted"),

@@ -6,6 +6,7 @@ import io.oxbow.commit.execution.SpeculationQueue.QueuedCommand;
 import io.oxbow.commit.feed.Epoch;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.feed.FeedServer;
+import io.oxbow.commit.hints.HintExchange;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.AppliedState;
@@ -64,6 +65,7 @@ public final class ExecutionPipeline {
   private final StoreFetcher fetcher;
   private final GenerationFlusher flusher;
   private final BlockPreparer preparer;
+  private final HintLoader hints;
   private final ExecutionMetrics metrics;
   private SpeculationQueue queue;
 
@@ -94,16 +96,28 @@ public final class ExecutionPipeline {
     this.loop = components.loop();
     this.state = components.state();
     workers = environment.createWorkerPool("commit-worker", settings.workerThreadCount());
-    fetcher =
-        new StoreFetcher(
-            state,
-            environment.createWorkerPool("commit-fetch", settings.fetchThreadCount()),
-            settings.fetchThreadCount());
+    fetcher = createFetcher(environment, "commit-fetch", state, settings);
     flusher =
         new GenerationFlusher(
             environment, settings, retention, state, components.feedLog(), components.log());
-    preparer = new BlockPreparer();
     metrics = new ExecutionMetrics(environment.getMetrics());
+    HintExchange exchange =
+        new HintExchange(
+            environment,
+            components.linkTimeouts(),
+            components.nodeName(),
+            components.log(),
+            settings);
+    hints =
+        new HintLoader(
+            state, exchange.getStore(), settings.preparedBlockBytes(), environment.getMetrics());
+    // With threads of its own, so that no ordered command's reads queue behind those of backlog.
+    StoreFetcher prefetcher = createFetcher(environment, "commit-prefetch", state, settings);
+    preparer =
+        new BlockPreparer(
+            environment,
+            settings,
+            new HintProducer(state, prefetcher, metrics, exchange::publishHint));
     queue = createQueue();
     startFromApplied();
     loop.schedule(settings.generationMillis(), this::closeAgedGeneration);
@@ -185,9 +199,16 @@ public final class ExecutionPipeline {
     return installed;
   }
 
+  private static StoreFetcher createFetcher(
+      Environment environment, String poolName, CommitState state, PipelineSettings settings) {
+    int threadCount = settings.fetchThreadCount();
+    return new StoreFetcher(
+        state, environment.createWorkerPool(poolName, threadCount), threadCount);
+  }
+
   private SpeculationQueue createQueue() {
     return new SpeculationQueue(
-        loop, workers, fetcher, settings, state, this::applyPreparedCommands);
+        loop, workers, fetcher, settings, state, hints, this::applyPreparedCommands);
   }
 
   private void startFromApplied() {
@@ -230,6 +251,7 @@ public final class ExecutionPipeline {
     CommandOutcome outcome = job.commit(generation, metrics);
     publishState(queued.index, outcome.csn(), outcome.catalog());
     queue.removeApplied();
+    preparer.reportApplied(queued.blockDigests);
     while (!batchEndIndexes.isEmpty() && batchEndIndexes.peek() <= queued.index) {
       components.log().acknowledgeDelivery(batchEndIndexes.remove());
     }

@@ -14,12 +14,18 @@ final class Slot {
     /** The speculation of an earlier command, which may turn out otherwise. */
     PREDECESSOR,
     CACHE,
-    STORE
+    STORE,
+    /** It missed the cache, and a hint had the value that the store holds. */
+    HINT
   }
+
+  static final int NOT_IN_HINT = -1;
 
   final RecordKey key;
   Source source = Source.UNREAD;
   byte @Nullable [] baseValue;
+
+  /** 0 if the store has no record, or a hint omitted the version. */
   long baseVersion;
 
   /** The cache entry that {@code baseValue} was copied from. */
@@ -42,7 +48,15 @@ final class Slot {
 
   byte @Nullable [] speculatedValue;
 
+  /** The key's index in the hint that is being encoded or decoded. */
+  int hintIndex = NOT_IN_HINT;
+
   Slot(RecordKey key) {
     this.key = key;
+  }
+
+  /** Returns whether {@code baseValue} was read from this member's committed state. */
+  boolean hasLocalBase() {
+    return source == Source.CACHE || source == Source.STORE;
   }
 }

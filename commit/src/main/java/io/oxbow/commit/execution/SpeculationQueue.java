@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import com.google.protobuf.ByteString;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.CommittedEntry;
@@ -42,9 +43,6 @@ final class SpeculationQueue {
   /** Speculating commands of this total weight hold as many records as one final pass may. */
   private static final int WEIGHT_PER_MEMORY_BUDGET = 4 * MAX_COMMAND_WEIGHT;
 
-  /** Each key that a command reads is looked up in all of them. */
-  private static final int MAX_PREDECESSOR_COUNT = 4;
-
   private static final Comparator<QueuedCommand> LOG_ORDER =
       Comparator.comparingLong(queued -> queued.index);
 
@@ -52,6 +50,7 @@ final class SpeculationQueue {
   private final Executor workers;
   private final StoreFetcher fetcher;
   private final CommitState state;
+  private final HintLoader hints;
   private final int maxStartedWeight;
   private final int smallSectionBytes;
   private final Runnable onPrepared;
@@ -83,6 +82,9 @@ final class SpeculationQueue {
     private List<WorkingSet> predecessorRecords = List.of();
     @Nullable CommandJob job;
 
+    /** Those of its large blocks, once it has a job. */
+    List<ByteString> blockDigests = List.of();
+
     QueuedCommand(CommittedEntry entry, int smallSectionBytes) {
       index = entry.index();
       term = entry.term();
@@ -103,11 +105,13 @@ final class SpeculationQueue {
       StoreFetcher fetcher,
       PipelineSettings settings,
       CommitState state,
+      HintLoader hints,
       Runnable onPrepared) {
     this.loop = loop;
     this.workers = workers;
     this.fetcher = fetcher;
     this.state = state;
+    this.hints = hints;
     this.maxStartedWeight = COMMANDS_PER_WORKER * MAX_COMMAND_WEIGHT * settings.workerThreadCount();
     this.smallSectionBytes = settings.smallSectionBytes();
     this.onPrepared = onPrepared;
@@ -174,7 +178,7 @@ final class SpeculationQueue {
     List<WorkingSet> records = new ArrayList<>();
     NavigableSet<QueuedCommand> candidates = new TreeSet<>(LOG_ORDER);
     candidates.addAll(queued.predecessors);
-    while (!candidates.isEmpty() && records.size() < MAX_PREDECESSOR_COUNT) {
+    while (!candidates.isEmpty() && records.size() < WorkingSet.MAX_PREDECESSOR_COUNT) {
       QueuedCommand newest = candidates.removeLast();
       if (newest.job != null) {
         records.add(newest.job.getRecords());
@@ -188,6 +192,7 @@ final class SpeculationQueue {
   private void prepareEarliestCommand() {
     QueuedCommand queued = awaitingWorker.remove();
     CommandJob job = decodeCommand(queued);
+    queued.blockDigests = hints.loadHints(job, queued.command, queued.index);
     job.speculate(fetcher, () -> loop.execute(() -> finishPreparation(queued, job)));
   }
 

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * {@link StoreFetcher}, and last the executor loop.
  */
 final class WorkingSet {
+  /** Each key that a command reads is looked up in all of its predecessors. */
+  static final int MAX_PREDECESSOR_COUNT = 8;
+
   /** A command is cold once it has read the store this often, and for one of this many keys. */
   private static final int MIN_READS_TO_DEFER = 16;
 
@@ -66,6 +69,7 @@ final class WorkingSet {
   private boolean speculating = true;
 
   private int storeReadCount;
+  private int hintedReadCount;
 
   WorkingSet(
       CommitState state, List<WorkingSet> predecessors, MemoryBudget budget, int expectedKeyCount) {
@@ -82,6 +86,11 @@ final class WorkingSet {
 
   int getStoreReadCount() {
     return storeReadCount;
+  }
+
+  /** Returns how many reads of the store hints have saved. */
+  int getHintedReadCount() {
+    return hintedReadCount;
   }
 
   MemoryBudget getBudget() {
@@ -152,6 +161,46 @@ final class WorkingSet {
     return read(slot);
   }
 
+  /**
+   * Loads those bases of {@code batch} that need no read of the store, overlapping the memory
+   * misses.
+   */
+  void loadCachedBases(Slot[] batch) {
+    int[] hashes = new int[batch.length];
+    for (int index = 0; index < batch.length; index++) {
+      hashes[index] = batch[index].key.getLocalityHash();
+    }
+    cache.prefetchChains(hashes, 0);
+    for (Slot slot : batch) {
+      if (slot.source == Source.UNREAD) {
+        var _ = loadCachedBase(slot);
+      }
+    }
+  }
+
+  /**
+   * Takes a value that was committed at {@code csn} or later as the base of a key that {@link
+   * #loadCachedBases} did not find. If the cache still holds every change after {@code csn}, the
+   * key has had none, so the store would return the same.
+   */
+  void offerBase(Slot slot, byte @Nullable [] value, long version, long csn) {
+    if (slot.source == Source.UNREAD && cache.holdsAllChangesAfter(csn)) {
+      slot.source = Source.HINT;
+      slot.baseValue = value;
+      slot.baseVersion = version;
+      hintedReadCount += value == null ? 0 : 1;
+    }
+  }
+
+  /**
+   * Returns whether this member's own state proves that the base of {@code slot} dates from {@code
+   * csn} or before.
+   */
+  boolean isUnchangedSince(Slot slot, long csn) {
+    return slot.hasLocalBase()
+        && (slot.baseVersion == 0 ? cache.holdsAllChangesAfter(csn) : slot.baseVersion <= csn);
+  }
+
   void write(Slot slot, long version, byte @Nullable [] value) {
     slot.writtenPass = pass;
     slot.writtenValue = value;
@@ -200,8 +249,10 @@ final class WorkingSet {
   void prepareCommit() {
     localityHashes = new int[slots.size()];
     for (int index = 0; index < localityHashes.length; index++) {
-      Slot slot = slots.get(index);
-      localityHashes[index] = slot.key.getLocalityHash();
+      localityHashes[index] = slots.get(index).key.getLocalityHash();
+    }
+    keyFilter.prefetchWords(localityHashes);
+    for (Slot slot : slots) {
       if (slot.writtenPass == pass) {
         addToFilter(slot);
         slot.speculativelyWritten = true;
@@ -244,24 +295,24 @@ final class WorkingSet {
   void install(Generation generation) {
     long agingAddress = cache.getAgingAddress();
     for (Slot slot : slots) {
-      boolean mayBeCached = slot.source != Source.STORE;
+      boolean mayBeCached = slot.source != Source.STORE && slot.source != Source.HINT;
       if (slot.writtenPass == pass) {
         addToFilter(slot);
         long address = cache.put(slot.key, slot.writtenVersion, slot.writtenValue, mayBeCached);
         generation.addChange(
             slot.key, address, RecordCache.getEntryBytes(slot.key, slot.writtenValue));
       } else if (slot.baseValue != null
-          && (slot.source == Source.STORE
-              || (slot.source == Source.CACHE && slot.baseAddress < agingAddress))) {
+          && slot.baseVersion != 0
+          && (!mayBeCached || (slot.source == Source.CACHE && slot.baseAddress < agingAddress))) {
         cache.put(slot.key, slot.baseVersion, slot.baseValue, mayBeCached);
         generation.addCleanBytes(RecordCache.getEntryBytes(slot.key, slot.baseValue));
       }
     }
   }
 
-  private void loadBase(Slot slot, boolean mayAssumeAbsent) {
+  private boolean loadCachedBase(Slot slot) {
     if (inheritBase(slot)) {
-      return;
+      return true;
     }
     CacheWindow window;
     long address;
@@ -269,9 +320,18 @@ final class WorkingSet {
       window = cache.getWindow();
       address = cache.find(window, slot.key, 0);
     } while (address == RecordCache.STALE_WINDOW);
-    if (address != RecordCache.NOT_FOUND) {
-      setCachedBase(slot, window, address);
-    } else if (mayAssumeAbsent) {
+    if (address == RecordCache.NOT_FOUND) {
+      return false;
+    }
+    setCachedBase(slot, window, address);
+    return true;
+  }
+
+  private void loadBase(Slot slot, boolean mayAssumeAbsent) {
+    if (loadCachedBase(slot)) {
+      return;
+    }
+    if (mayAssumeAbsent) {
       slot.source = Source.ASSUMED_ABSENT;
       assumedSlots.add(slot);
     } else if (!confirmAbsence(slot)) {

@@ -56,6 +56,18 @@ final class WriteRunner implements RecordReader {
     return executionCount;
   }
 
+  long getTotalCostSteps() {
+    return executor.getTotalCostSteps();
+  }
+
+  Slot getAccessedSlot(int accessIndex) {
+    return accessedSlots[accessIndex];
+  }
+
+  byte @Nullable [] getAccessedValue(int accessIndex) {
+    return accessedValues[accessIndex];
+  }
+
   /** Applies the write's effects at {@code csn}, and returns its execution. */
   Execution run(PendingWrite pending, Catalog catalog, String replicaSet, long csn) {
     Execution execution = pending.execution;
@@ -93,22 +105,39 @@ final class WriteRunner implements RecordReader {
 
   private Execution execute(PendingWrite pending, Catalog catalog, String replicaSet) {
     executionCount++;
-    Write write = pending.write;
-    pending.accessIndex = accessCount;
-    long startSteps = executor.getTotalCostSteps();
-    Execution execution =
-        isAcceptedBy(catalog, write, replicaSet)
-            ? executor.execute(catalog, write, this)
-            : Execution.createConflict(
-                Execution.FORBIDDEN,
-                "site " + write.getSite() + " is not in replica set " + replicaSet,
-                Map.of("site", write.getSite()));
-    pending.readCount = accessCount - pending.accessIndex;
+    startExecution(pending);
+    long startSteps = getTotalCostSteps();
+    Execution execution = evaluateWrite(pending.write, catalog, replicaSet, this);
     for (int index = 0; index < execution.getEffectCount(); index++) {
       recordAccess(records.getSlot(execution.getEffectKey(index)), execution.getEffectValue(index));
     }
+    finishExecution(pending, catalog, execution, getTotalCostSteps() - startSteps);
+    return execution;
+  }
+
+  /** Runs {@code write} on {@code reader}, and records nothing itself. */
+  Execution evaluateWrite(Write write, Catalog catalog, String replicaSet, RecordReader reader) {
+    return isAcceptedBy(catalog, write, replicaSet)
+        ? executor.execute(catalog, write, reader)
+        : Execution.createConflict(
+            Execution.FORBIDDEN,
+            "site " + write.getSite() + " is not in replica set " + replicaSet,
+            Map.of("site", write.getSite()));
+  }
+
+  /** Starts to record an execution: its reads and then its effects follow as accesses. */
+  void startExecution(PendingWrite pending) {
+    pending.accessIndex = accessCount;
+  }
+
+  /**
+   * Makes the recorded execution, which may stem from a hint, the latest one of {@code pending}.
+   */
+  void finishExecution(PendingWrite pending, Catalog catalog, Execution execution, long costSteps) {
+    Write write = pending.write;
+    pending.readCount = accessCount - pending.accessIndex - execution.getEffectCount();
     pending.execution = execution;
-    pending.costSteps = executor.getTotalCostSteps() - startSteps;
+    pending.costSteps = costSteps;
     pending.catalog = catalog;
     // A binding conflict repeats what its site read, and reads nothing here.
     pending.partitions =
@@ -116,7 +145,6 @@ final class WriteRunner implements RecordReader {
             ? ArgumentPartitions.listPartitions(catalog, write)
             : listAccessedPartitions(pending.accessIndex);
     pending.mispredicted = isMispredicted(write, execution);
-    return execution;
   }
 
   private List<String> listAccessedPartitions(int firstIndex) {
@@ -152,7 +180,7 @@ final class WriteRunner implements RecordReader {
         : replicaSet.equals(Catalog.HEADQUARTERS) && write.getSite().equals(replicaSet);
   }
 
-  private void recordAccess(Slot slot, byte @Nullable [] value) {
+  void recordAccess(Slot slot, byte @Nullable [] value) {
     if (accessCount == accessedSlots.length) {
       accessedSlots = Arrays.copyOf(accessedSlots, 2 * accessCount);
       accessedValues = Arrays.copyOf(accessedValues, 2 * accessCount);

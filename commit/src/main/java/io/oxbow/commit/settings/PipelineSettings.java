@@ -26,8 +26,10 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  * @param maxEpochMillis that interval while commands are queued, when coalescing pays
  * @param smallSectionBytes a block up to this compressed size is speculated without waiting for the
  *     earlier blocks of its replica set
- * @param sharedCommandBytes the leader sends the followers its effects of an upload command of this
- *     compressed size, which they then need not execute
+ * @param preparedBlockBytes a block of this compressed size is executed by the member that receives
+ *     it, which sends the others a hint
+ * @param hintAuditInterval a member executes one in this many of the others' hints again, and stops
+ *     on a difference
  */
 public record PipelineSettings(
     int workerThreadCount,
@@ -45,12 +47,15 @@ public record PipelineSettings(
     int minEpochMillis,
     int maxEpochMillis,
     int smallSectionBytes,
-    int sharedCommandBytes) {
+    int preparedBlockBytes,
+    int hintAuditInterval) {
+
+  private static final long MIN_HINT_STORE_BYTES = 256 << 10;
 
   public static final PipelineSettings DEFAULTS =
       new PipelineSettings(
           8, 32, 4, 1 << 30, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30,
-          30_000, 2, 10, 2 << 10, 4 << 10);
+          30_000, 2, 10, 2 << 10, 4 << 10, 256);
 
   public PipelineSettings {
     checkRange("workerThreadCount", workerThreadCount, 1, 1024);
@@ -68,12 +73,18 @@ public record PipelineSettings(
     checkRange("minEpochMillis", minEpochMillis, 0, 10_000);
     checkRange("maxEpochMillis", maxEpochMillis, minEpochMillis, 10_000);
     checkRange("smallSectionBytes", smallSectionBytes, 0, Integer.MAX_VALUE);
-    checkRange("sharedCommandBytes", sharedCommandBytes, 1, Integer.MAX_VALUE);
+    checkRange("preparedBlockBytes", preparedBlockBytes, 1, Integer.MAX_VALUE);
+    checkRange("hintAuditInterval", hintAuditInterval, 1, Integer.MAX_VALUE);
   }
 
   /** Returns the size of the filter of existing keys. */
   public long getKeyFilterBytes() {
     return cacheBytes / 8;
+  }
+
+  /** Returns the limit on the hints that await their blocks. */
+  public long getHintStoreBytes() {
+    return Math.max(MIN_HINT_STORE_BYTES, cacheBytes / 16);
   }
 
   /** Returns the size at which a generation ends, so that three fit in the unflushed share. */

@@ -24,6 +24,9 @@ public final class CommitState implements AutoCloseable {
   /** The store's directory. */
   public static final String STORE_NAME = "state";
 
+  /** A catalog, and the first log entry after which this member saw it in force. */
+  private record CatalogStart(Catalog catalog, long index) {}
+
   private final Disk disk;
   private final PipelineSettings settings;
 
@@ -34,15 +37,17 @@ public final class CommitState implements AutoCloseable {
   private volatile RecordCache cache;
   private volatile KeyFilter keyFilter;
   private volatile AppliedState applied;
+  private volatile CatalogStart catalogStart;
   private volatile SessionMarks sessionMarks = new SessionMarks(Catalog.EMPTY);
 
   public CommitState(Disk disk, PipelineSettings settings) {
     this.disk = disk;
     this.settings = settings;
     store = openStore(disk, settings);
-    cache = new RecordCache(settings.cacheBytes());
+    cache = new RecordCache(settings.cacheBytes(), store.getPosition().getCsn());
     keyFilter = createKeyFilter(store, settings);
     applied = loadAppliedState(store, cache);
+    catalogStart = new CatalogStart(applied.catalog(), applied.index());
   }
 
   public static CommittedStore openStore(Disk disk, PipelineSettings settings) {
@@ -57,7 +62,18 @@ public final class CommitState implements AutoCloseable {
   }
 
   public void publishApplied(AppliedState state) {
+    if (!state.catalog().equals(catalogStart.catalog())) {
+      catalogStart = new CatalogStart(state.catalog(), state.index());
+    }
     applied = state;
+  }
+
+  /**
+   * Returns an index from which every entry through that of {@code state} ended with its catalog.
+   */
+  public long getFirstCatalogIndex(AppliedState state) {
+    CatalogStart start = catalogStart;
+    return start.catalog().equals(state.catalog()) ? start.index() : state.index();
   }
 
   /** Returns the rule for marks under {@code catalog}, which is computed once for each catalog. */
@@ -116,9 +132,10 @@ public final class CommitState implements AutoCloseable {
       store.close();
       disk.installCheckpoint(directory, STORE_NAME);
       store = openStore(disk, settings);
-      cache = new RecordCache(settings.cacheBytes());
+      cache = new RecordCache(settings.cacheBytes(), store.getPosition().getCsn());
       keyFilter = createKeyFilter(store, settings);
       applied = loadAppliedState(store, cache);
+      catalogStart = new CatalogStart(applied.catalog(), applied.index());
     } finally {
       replacementLock.writeLock().unlock();
     }

@@ -17,7 +17,7 @@ final class RecordCacheTest {
   @ValueSource(longs = {1, 2, 3, 4})
   void findReturnsTheNewestVersionUnlessItWasFlushedAndEvicted(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    RecordCache cache = new RecordCache(8 << 10);
+    RecordCache cache = new RecordCache(8 << 10, 0);
     Map<RecordKey, Long> addresses = new HashMap<>();
     Map<RecordKey, Effect> newest = new HashMap<>();
     long flushedAddress = 0;
@@ -49,7 +49,7 @@ final class RecordCacheTest {
   @ValueSource(ints = {0, 1, 2, 50, 20_000})
   void sorterOrdersBinaryKeysAndKeepsTheNewestOfEach(int count) {
     SplittableRandom random = new SplittableRandom(count);
-    RecordCache cache = new RecordCache(1 << 20);
+    RecordCache cache = new RecordCache(1 << 20, 0);
     Map<RecordKey, Long> expected = new TreeMap<>();
     long[] addresses = new long[count];
     byte[] alphabet = {0, 0, 0, 1, (byte) 0xff};

@@ -1,6 +1,7 @@
 package io.oxbow.replication.digest;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.Sha256;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
@@ -8,7 +9,6 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.ByteWriter;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +31,7 @@ public record RangeScan(KeyRange range, Map<RecordKey, Long> hashes, List<Record
   public static RangeScan scanRange(StateView view, KeyRange range, long csn, long maxBytes) {
     Map<RecordKey, Long> hashes = new LinkedHashMap<>();
     List<RecordKey> changedKeys = new ArrayList<>();
-    MessageDigest sha256 = createSha256();
+    MessageDigest sha256 = Sha256.createDigest();
     long bytes = 0;
     try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
       for (Effect effect; (effect = cursor.readNext()) != null; ) {
@@ -65,13 +65,5 @@ public record RangeScan(KeyRange range, Map<RecordKey, Long> hashes, List<Record
     encoded.writeBytes(record.getLiveValue());
     sha256.update(encoded.getBuffer(), 0, encoded.getLength());
     return ByteBuffer.wrap(sha256.digest()).getLong();
-  }
-
-  private static MessageDigest createSha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("the JDK lacks SHA-256", e);
-    }
   }
 }

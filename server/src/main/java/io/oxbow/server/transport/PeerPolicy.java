@@ -56,7 +56,7 @@ record PeerPolicy(
     boolean isCommitGroupChannel =
         hello.channel() == Channel.CONSENSUS
             || hello.channel() == Channel.CATCH_UP
-            || hello.channel() == Channel.EFFECTS;
+            || hello.channel() == Channel.HINTS;
     if (isCommitGroupChannel && !site.equals(Topology.COMMIT_SITE)) {
       throw new LinkRefusedException(
           "site node " + hello.sourceName() + " may not use channel " + hello.channel());

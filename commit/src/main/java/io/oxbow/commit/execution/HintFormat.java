@@ -1,0 +1,94 @@
+package io.oxbow.commit.execution;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import io.oxbow.replication.Sha256;
+import io.oxbow.replication.ZstdCodec;
+import io.oxbow.replication.wire.Hint;
+import io.oxbow.runtime.ByteWriter;
+import java.security.MessageDigest;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@link HintEncoder} and {@link HintDecoder} share. A hint's body is:
+ *
+ * <pre>
+ * body      = version assumptions keyCount key* write*
+ * write     = NO_EXECUTION | outcome costSteps readCount read* effectCount effect* detail causes
+ * read      = keyIndex (REPEATED | SPECULATED value | COMMITTED value version)
+ * effect    = (readIndex | readCount keyIndex) value
+ * keyIndex  = 0 for the next unused key, otherwise its index + 1
+ * value     = 0 if absent, otherwise its length + 1 and its bytes
+ * </pre>
+ *
+ * Each execution lists the values that it read, so it is true whatever became of earlier writes.
+ */
+final class HintFormat {
+  static final int VERSION = 1;
+
+  /** In place of an outcome's code, for a write that the preparer did not execute. */
+  static final int NO_EXECUTION = 0xff;
+
+  /** Added to an outcome's code if the detail, which is then omitted, is the predicted result. */
+  static final int AS_PREDICTED = 0x10;
+
+  /** The read returned the key's previous value in the hint. */
+  static final int REPEATED = 0;
+
+  /** The read returned a value that the preparer only expected the key to have. */
+  static final int SPECULATED = 1;
+
+  /** The read returned the key's committed value. Its version is 0 if the block replaces it. */
+  static final int COMMITTED = 2;
+
+  /** Bounds a message. A block with a larger hint is left to each member. */
+  static final int MAX_BODY_BYTES = 8 << 20;
+
+  private static final ZstdCodec CODEC = new ZstdCodec(/* level= */ 1);
+
+  private HintFormat() {}
+
+  /** Returns a block's identity. It resists collisions, since sites choose the bytes. */
+  static ByteString computeDigest(Command.Section section) {
+    ByteWriter prefix = new ByteWriter(32);
+    prefix.writeString(section.replicaSet());
+    MessageDigest digest = Sha256.createDigest();
+    digest.update(prefix.getBuffer(), 0, prefix.getLength());
+    return ByteString.copyFrom(digest.digest(section.payload()));
+  }
+
+  static Hint.Builder compressBody(ByteString blockDigest, ByteWriter body) {
+    byte[] output = new byte[(int) Zstd.compressBound(body.getLength())];
+    int length = CODEC.compressBytes(body.getBuffer(), body.getLength(), output, 0, output.length);
+    return Hint.newBuilder()
+        .setBlockDigest(blockDigest)
+        .setBodyBytes(body.getLength())
+        .setBodyChecksum(computeChecksum(body.getBuffer(), body.getLength()))
+        .setPayload(ByteString.copyFrom(output, 0, length));
+  }
+
+  /** Returns the body of {@code hint}, or null if it is damaged or exceeds {@code maxBytes}. */
+  static byte @Nullable [] decompressBody(Hint hint, long maxBytes) {
+    if (Integer.toUnsignedLong(hint.getBodyBytes()) > Math.min(maxBytes, MAX_BODY_BYTES)) {
+      return null;
+    }
+    byte[] payload = hint.getPayload().toByteArray();
+    byte[] body = new byte[hint.getBodyBytes()];
+    try {
+      int length = CODEC.decompressBytes(payload, 0, payload.length, body);
+      return length == body.length && computeChecksum(body, length) == hint.getBodyChecksum()
+          ? body
+          : null;
+    } catch (ZstdException e) {
+      return null;
+    }
+  }
+
+  private static int computeChecksum(byte[] body, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(body, 0, length);
+    return (int) checksum.getValue();
+  }
+}

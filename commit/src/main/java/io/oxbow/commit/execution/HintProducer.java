@@ -1,0 +1,80 @@
+package io.oxbow.commit.execution;
+
+import com.google.protobuf.ByteString;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.WriteExecutor;
+import io.oxbow.replication.wire.Hint;
+import io.oxbow.runtime.ByteWriter;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Consumer;
+
+/** Speculates a block that has no place in the log yet, and publishes its hint. Thread-safe. */
+final class HintProducer {
+  /** The {@link MemoryBudget} of one block. Its remaining writes get no execution in the hint. */
+  private static final long MAX_RECORD_BYTES = 16 << 20;
+
+  /** A block's identity, and its speculated records with an estimate of their heap size. */
+  record Preparation(ByteString blockDigest, WorkingSet records, long recordBytes) {}
+
+  private final CommitState state;
+  private final StoreFetcher fetcher;
+  private final ExecutionMetrics metrics;
+  private final Consumer<Hint.Builder> publishHint;
+  private final Deque<WriteExecutor> idleExecutors = new ConcurrentLinkedDeque<>();
+
+  HintProducer(
+      CommitState state,
+      StoreFetcher fetcher,
+      ExecutionMetrics metrics,
+      Consumer<Hint.Builder> publishHint) {
+    this.state = state;
+    this.fetcher = fetcher;
+    this.metrics = metrics;
+    this.publishHint = publishHint;
+  }
+
+  /**
+   * Runs {@code block} on the applied state and on {@code predecessors}, newest first. It blocks on
+   * the disk, and {@code onPublished} may run on another thread.
+   */
+  void prepareBlock(
+      Command.Section block, List<WorkingSet> predecessors, Consumer<Preparation> onPublished) {
+    // Read before the job takes the cache, which a checkpoint replaces before it publishes its CSN.
+    long baseCsn = state.getApplied().csn();
+    WriteExecutor executor =
+        Objects.requireNonNullElseGet(idleExecutors.poll(), WriteExecutor::createForCommitGroup);
+    MemoryBudget budget = new MemoryBudget(MAX_RECORD_BYTES, MAX_RECORD_BYTES);
+    Command command = new Command(/* timeMillis= */ 0, MAX_RECORD_BYTES, List.of(block));
+    CommandJob job = new CommandJob(state, command, predecessors, budget, executor);
+    job.speculate(
+        fetcher,
+        () -> {
+          idleExecutors.push(executor);
+          ByteString digest = HintFormat.computeDigest(block);
+          ByteWriter body = encodeHint(job, baseCsn);
+          if (body.getLength() <= HintFormat.MAX_BODY_BYTES) {
+            publishHint.accept(HintFormat.compressBody(digest, body));
+          }
+          metrics.executions().add(job.getRunner().getExecutionCount());
+          metrics.storeReads().add(job.getRecords().getStoreReadCount());
+          onPublished.accept(
+              new Preparation(
+                  digest, job.getRecords(), MAX_RECORD_BYTES - budget.getRemainingBytes()));
+        });
+  }
+
+  private ByteWriter encodeHint(CommandJob job, long baseCsn) {
+    AppliedState applied = state.getApplied();
+    HintEncoder encoder = new HintEncoder(job.getRunner(), job.listWrites(0), applied.catalog());
+    // The cache shows a command's changes before its state is published.
+    long lastReadIndex =
+        applied.index() + (encoder.getMaxCommittedVersion() > applied.csn() ? 1 : 0);
+    return encoder.buildBody(
+        new HintAssumptions(
+            baseCsn, lastReadIndex, state.getFirstCatalogIndex(applied), applied.index()));
+  }
+}

@@ -31,7 +31,9 @@ public final class Execution {
   private final List<ExceptionCause> causes;
   private final byte @Nullable [] observed;
 
-  Execution(Outcome outcome, byte @Nullable [] resultOrReason, RecordKey[] keys, byte[][] values) {
+  /** Takes ownership of the arrays. A null in {@code values} is a deletion. */
+  public Execution(
+      Outcome outcome, byte @Nullable [] resultOrReason, RecordKey[] keys, byte[][] values) {
     this(outcome, resultOrReason, keys, values, List.of(), null);
   }
 
@@ -97,6 +99,12 @@ public final class Execution {
     allKeys[keys.length] = key;
     allValues[keys.length] = value;
     return new Execution(outcome, resultOrReason, allKeys, allValues, causes, observed);
+  }
+
+  Execution withEffects(SequencedMap<RecordKey, byte @Nullable []> effects) {
+    RecordKey[] newKeys = effects.keySet().toArray(NO_KEYS);
+    byte[][] newValues = effects.values().toArray(NO_VALUES);
+    return new Execution(outcome, resultOrReason, newKeys, newValues, causes, observed);
   }
 
   Execution withObserved(byte[] observedValues) {

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface RecordReader {
   /**
-   * Returns the record's canonical value, or null if it is absent. One execution calls this at most
-   * once per key, never for a key that it has already written, and does not modify the array.
+   * Returns the row of {@link SplitRecords} under {@code key}, or null. One execution calls this at
+   * most once per key, and does not modify the array.
    */
   byte @Nullable [] read(RecordKey key);
 

@@ -5,9 +5,11 @@ import io.oxbow.engine.expression.EvaluationException;
 import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.expression.RecordAccess;
+import io.oxbow.engine.procedure.Completion;
 import io.oxbow.engine.procedure.PartitionNames;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.RecordHead;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +77,9 @@ final class Transaction implements RecordAccess {
 
   /** Runs the body of {@code procedure}, whose arguments are bound. */
   Execution runProcedure(Procedure procedure) {
-    return switch (procedure.run(frame)) {
+    Completion completion = procedure.run(frame);
+    frame.checkColdCost();
+    return switch (completion) {
       case APPLIED -> createExecution(Outcome.APPLIED, procedure.getOutput(frame));
       case MERGED -> createExecution(Outcome.MERGED, procedure.getOutput(frame));
       case REJECTED -> createConflict(procedure.getOutput(frame));
@@ -109,7 +113,7 @@ final class Transaction implements RecordAccess {
     if (entry == null) {
       entry = addEntry(partition, key);
       byte[] value = reader.read(entry.recordKey);
-      entry.value = value == null ? Frame.NULL : frame.appendEncoded(value, 0, value.length);
+      entry.value = value == null ? Frame.NULL : frame.appendRecord(value);
     }
     return entry.value;
   }
@@ -137,9 +141,14 @@ final class Transaction implements RecordAccess {
       if (entry.isWritten) {
         keys[effectCount] = entry.recordKey;
         if (entry.value != Frame.NULL) {
+          int coldBytes =
+              frame.isHead(entry.value)
+                  ? new RecordHead(frame.getBytes(), entry.value).getColdByteCount()
+                  : 0;
           values[effectCount] =
-              copyValue(frame, entry.value, "record", ExecutionLimits.MAX_RECORD_BYTES);
-          writtenBytes += values[effectCount].length;
+              copyValueOrHead(
+                  frame, entry.value, "record", ExecutionLimits.MAX_RECORD_BYTES - coldBytes);
+          writtenBytes += values[effectCount].length + coldBytes;
           if (writtenBytes > ExecutionLimits.MAX_WRITTEN_BYTES) {
             throw AbortException.createLimitExceeded(
                 "written byte count", ExecutionLimits.MAX_WRITTEN_BYTES);
@@ -162,6 +171,11 @@ final class Transaction implements RecordAccess {
   }
 
   static byte[] copyValue(Frame frame, int value, String description, int maxBytes) {
+    frame.checkComplete(value);
+    return copyValueOrHead(frame, value, description, maxBytes);
+  }
+
+  private static byte[] copyValueOrHead(Frame frame, int value, String description, int maxBytes) {
     int end = frame.getEnd(value);
     if (end - value > maxBytes) {
       throw AbortException.createLimitExceeded(description + " size in bytes", maxBytes);
@@ -181,13 +195,15 @@ final class Transaction implements RecordAccess {
   private static boolean exceedsDepth(byte[] buffer, int start, int end, int maxDepth) {
     // Each level takes two bytes or more, so a short value needs no scan.
     if (end - start <= 2 * maxDepth
-        || (buffer[start] != Encoding.LIST && buffer[start] != Encoding.MAP)) {
+        || (buffer[start] != Encoding.LIST
+            && buffer[start] != Encoding.MAP
+            && buffer[start] != RecordHead.TAG)) {
       return false;
     }
     if (maxDepth == 0) {
       return true;
     }
-    for (int element = Encoding.getContentStart(buffer, start), next;
+    for (int element = RecordHead.getFieldsStart(buffer, start), next;
         element < end;
         element = next) {
       next = Encoding.getEnd(buffer, element);

@@ -1,6 +1,7 @@
 package io.oxbow.engine;
 
 import io.oxbow.engine.expression.AbortException;
+import io.oxbow.engine.expression.BodyRequiredException;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.InvalidFieldException;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It does not rely on the accepting node's {@link WriteValidator}: rights, revocation, encoding,
  * types and preconditions are all checked again. Duplicates and {@code requires} are left to the
  * caller.
+ *
+ * <p>Its reads and effects are rows of {@link SplitRecords}. A write first runs on the heads alone,
+ * and again on whole records only if its result may depend on a body.
  */
 public final class WriteExecutor {
   static final String MALFORMED_WRITE = "malformed_write";
@@ -28,6 +32,7 @@ public final class WriteExecutor {
 
   private final WriteContext context = new WriteContext(/* isValidation= */ false);
   private final Transaction transaction = new Transaction(context);
+  private final RowMapper rows = new RowMapper();
   private final boolean isCommitGroup;
 
   private WriteExecutor(boolean isCommitGroup) {
@@ -49,7 +54,10 @@ public final class WriteExecutor {
     return transaction.getFrame().getTotalCostSteps();
   }
 
-  /** Runs {@code write}. A bad write is a conflict; only exceptions of {@code reader} escape. */
+  /**
+   * Runs {@code write}. A bad write is a conflict; only exceptions of {@code reader} escape. If a
+   * speculative {@code reader} has a head without its body, the write is deferred.
+   */
   public Execution execute(Catalog catalog, Write write, RecordReader reader) {
     byte[] bindingReason = write.getBindingReason();
     if (bindingReason != null) {
@@ -97,24 +105,42 @@ public final class WriteExecutor {
 
   private Execution executeWithRights(
       Catalog catalog, Write write, @Nullable SiteRecord site, RecordReader reader) {
+    rows.reset(reader);
+    try {
+      try {
+        return runAttempt(catalog, write, site);
+      } catch (BodyRequiredException e) {
+        rows.enableJoins();
+        return runAttempt(catalog, write, site);
+      }
+    } catch (SplitRecords.MissingBodyException e) {
+      return Execution.DEFERRED;
+    }
+  }
+
+  private Execution runAttempt(Catalog catalog, Write write, @Nullable SiteRecord site) {
     context.reset(catalog, write);
-    transaction.reset(site, reader);
-    return context.completeExecution(tryDispatch(catalog, write, reader));
+    transaction.reset(site, rows);
+    return context.completeExecution(
+        rows.mapEffects(catalog, write, tryDispatch(catalog, write, rows)));
   }
 
   private Execution tryDispatch(Catalog catalog, Write write, RecordReader reader) {
     try {
       return dispatch(catalog, write, reader);
     } catch (InvalidFieldException e) {
+      rows.checkNoHeadReturned();
       readRightsAtSite(write, reader);
       return Execution.createConflict(
           e.isForbidden() ? Execution.FORBIDDEN : WriteValidator.INVALID_ARGUMENT,
           Objects.requireNonNull(e.getMessage()),
           Map.of("field", e.getPath()));
     } catch (AbortException e) {
+      rows.checkNoHeadReturned();
       readRightsAtSite(write, reader);
       return createConflict(e.getCode(), Objects.requireNonNull(e.getMessage()));
     } catch (Transaction.DeferredException e) {
+      transaction.getFrame().checkColdCost();
       return Execution.DEFERRED;
     }
   }
@@ -135,6 +161,7 @@ public final class WriteExecutor {
       return transaction.runProcedure(procedure);
     }
     if (write.getProcedureVersion() == 0) {
+      rows.enableJoins();
       return RecordRules.applyRules(
           catalog, write, executeBuiltIn(catalog, write, reader), transaction, reader);
     }
@@ -147,11 +174,15 @@ public final class WriteExecutor {
     }
     record.checkCallable();
     checkRole(write, record.getRequiredRole());
+    boolean isSuperseded = catalog.getProcedure(record.name(), record.version() + 1) != null;
+    if (isSuperseded) {
+      rows.enableJoins();
+    }
     bindArguments(record.procedure(), write);
     Execution execution = transaction.runProcedure(record.procedure());
-    return catalog.getProcedure(record.name(), record.version() + 1) == null
-        ? execution
-        : RecordRules.applyRules(catalog, write, execution, transaction, reader);
+    return isSuperseded
+        ? RecordRules.applyRules(catalog, write, execution, transaction, reader)
+        : execution;
   }
 
   private Execution executeBuiltIn(Catalog catalog, Write write, RecordReader reader) {

@@ -39,6 +39,7 @@ class ProcedureTest {
   void readsSeeOwnWritesAndReachTheReaderOnce() throws Exception {
     store.createPartition("p");
     store.commitCall("put_records", "{`partition`:`p`,`records`:{`link`:{`to`:`target`}}}");
+    store.readKeys.clear();
     Execution execution =
         store.commitInline(
             """
@@ -48,7 +49,7 @@ class ProcedureTest {
                         {`delete`: {`partition`: `'p'`, `key`: `'link'`}},
                         {`result`: [`read('p', 'link')`, 2.5]}]}
             """);
-    assertThat(store.readKeys).containsExactly("p/link", "p/target");
+    assertThat(store.readKeys).containsExactly("p/link", "p/target", "p/new");
     assertThat(execution.getEffectCount()).isEqualTo(2);
     assertThat(formatJson(execution.getResult())).isEqualTo("[null,2.5]");
     assertThat(store.getRecord("p", "new")).isEqualTo("{`n`:2}");

@@ -3,7 +3,8 @@ package io.oxbow.service;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionMarks;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.SplitRecords;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
@@ -45,25 +46,40 @@ public final class CommittedReads {
   }
 
   public static RecordResult getRecord(StateView state, RecordKey key) {
+    return completeRecord(state::readValue, getRow(state, key));
+  }
+
+  /** Returns the row under {@code key}, which may be only a head. */
+  public static RecordResult getRow(StateView state, RecordKey key) {
     Effect record = state.get(key);
     long csn = state.getPosition().getCsn();
     return record == null ? new RecordResult(key, null, 0, false, csn) : toResult(record, csn);
   }
 
+  /** Returns {@code row} as a whole record, with its body, if it has one, from {@code rows}. */
+  public static RecordResult completeRecord(RecordReader rows, RecordResult row) {
+    byte[] value = SplitRecords.completeRecord(rows, row.key(), row.value());
+    return new RecordResult(row.key(), value, row.version(), row.tentative(), row.csn());
+  }
+
   public static RecordPage scanRecords(StateView state, ScanRequest request) {
-    return scanRecords(state, request, _ -> Collections.emptyIterator());
+    return scanRecords(state, request, _ -> Collections.emptyIterator(), state::readValue);
   }
 
   /**
    * Scans {@code state} under an overlay of tentative values.
    *
    * @param openOverlay returns the overlay's values and deletions from a key on, in key order
+   * @param rows reads single rows of {@code state} under the overlay
    */
   public static RecordPage scanRecords(
-      StateView state, ScanRequest request, Function<RecordKey, Iterator<Effect>> openOverlay) {
+      StateView state,
+      ScanRequest request,
+      Function<RecordKey, Iterator<Effect>> openOverlay,
+      RecordReader rows) {
     RecordKey prefix = RecordKey.of(request.partition(), request.prefix());
     KeyRange range =
-        KeyRange.ofPrefix(prefix).endAt(SessionMarks.createPrefix(request.partition()));
+        KeyRange.ofPrefix(prefix).endAt(SplitRecords.createHiddenStartKey(request.partition()));
     if (request.after() != null) {
       range = range.startAfter(RecordKey.of(request.partition(), request.after()));
     }
@@ -72,7 +88,7 @@ public final class CommittedReads {
     List<RecordResult> records = new ArrayList<>();
     try (StateCursor cursor = state.openCursor(range, StateCursor.Direction.ASCENDING)) {
       Effect committed = cursor.readNext();
-      Effect tentative = readOverlay(overlay, prefix);
+      Effect tentative = readOverlay(overlay, range);
       RecordKey lastKey = prefix;
       long bytes = 0;
       int skippedCount = 0;
@@ -90,7 +106,7 @@ public final class CommittedReads {
             committed = cursor.readNext();
           }
           next = new RecordResult(change.key(), change.value(), version, true, csn);
-          tentative = readOverlay(overlay, prefix);
+          tentative = readOverlay(overlay, range);
         }
         byte[] value = next.value();
         boolean full =
@@ -101,8 +117,8 @@ public final class CommittedReads {
           return new RecordPage(records, lastKey.getKey(), csn);
         }
         if (value != null) {
-          records.add(next);
-          bytes += value.length + next.key().getEncoded().length;
+          records.add(completeRecord(rows, next));
+          bytes += getSizeBytes(records.getLast());
         }
         lastKey = next.key();
       }
@@ -121,17 +137,20 @@ public final class CommittedReads {
     }
     long csn = state.getPosition().getCsn();
     List<RecordResult> changes = new ArrayList<>();
-    KeyRange range = KeyRange.ofPartition(partition).endAt(SessionMarks.createPrefix(partition));
+    KeyRange range =
+        KeyRange.ofPartition(partition).endAt(SplitRecords.createHiddenStartKey(partition));
     try (StateCursor cursor = state.openCursor(range, StateCursor.Direction.ASCENDING)) {
       long bytes = 0;
       int examinedCount = 0;
       for (Effect effect = cursor.readNext(); effect != null; effect = cursor.readNext()) {
-        bytes += effect.getSizeBytes();
+        RecordResult row = toResult(effect, csn);
+        if (effect.version() > afterCsn) {
+          row = completeRecord(state::readValue, row);
+          changes.add(row);
+        }
+        bytes += getSizeBytes(row);
         if (++examinedCount > MAX_EXAMINED_RECORDS || bytes > 4L * MAX_PAGE_BYTES) {
           return null;
-        }
-        if (effect.version() > afterCsn) {
-          changes.add(toResult(effect, csn));
         }
       }
     }
@@ -147,13 +166,17 @@ public final class CommittedReads {
         0);
   }
 
-  /** Returns a committed record or deletion as the view at {@code csn} shows it. */
-  public static RecordResult toResult(Effect effect, long csn) {
+  private static int getSizeBytes(RecordResult record) {
+    byte[] value = record.value();
+    return record.key().getEncoded().length + (value == null ? 0 : value.length);
+  }
+
+  private static RecordResult toResult(Effect effect, long csn) {
     return new RecordResult(effect.key(), effect.value(), effect.version(), false, csn);
   }
 
-  private static @Nullable Effect readOverlay(Iterator<Effect> overlay, RecordKey prefix) {
+  private static @Nullable Effect readOverlay(Iterator<Effect> overlay, KeyRange range) {
     Effect next = overlay.hasNext() ? overlay.next() : null;
-    return next != null && next.key().startsWith(prefix) ? next : null;
+    return next != null && range.contains(next.key()) ? next : null;
   }
 }

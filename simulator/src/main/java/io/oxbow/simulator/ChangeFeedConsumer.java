@@ -11,22 +11,40 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * Keeps a copy of the shared partition from the change feeds of random nodes. The history checker
- * compares the copy with its model after every page. Long pauses put the cursor behind truncated
- * logs and swept tombstones.
+ * Keeps a copy of a partition from the change feeds of random nodes, and has it checked after every
+ * page. Long pauses put the cursor behind truncated logs and swept tombstones.
  */
 final class ChangeFeedConsumer implements Participant {
-  private static final String PARTITION = SimulatedCluster.SHARED_PARTITION;
+
   private static final RequestContext CONTEXT =
       new RequestContext(Administrator.CALLER, SessionToken.EMPTY);
 
+  /** Checks the copy that a page has brought to {@code csn}. */
+  interface CopyCheck {
+    void checkCopy(String source, long csn, Map<String, Map<String, Object>> records);
+  }
+
   private final RunContext run;
+  private final String partition;
+  private final CopyCheck check;
   private final int meanPauseMillis;
   private final Map<String, Map<String, Object>> records = new HashMap<>();
   private long csn;
   private boolean stopped;
 
+  /** Follows the shared partition, which the history checker compares with its model. */
   ChangeFeedConsumer(RunContext run, int meanPauseMillis) {
+    this(
+        run,
+        SimulatedCluster.SHARED_PARTITION,
+        meanPauseMillis,
+        (source, csn, records) ->
+            run.recorder().recordDigest(source, SimulatedCluster.SHARED_PARTITION, csn, records));
+  }
+
+  ChangeFeedConsumer(RunContext run, String partition, int meanPauseMillis, CopyCheck check) {
+    this.partition = partition;
+    this.check = check;
     this.run = run;
     this.meanPauseMillis = meanPauseMillis;
     readNextPage();
@@ -56,7 +74,7 @@ final class ChangeFeedConsumer implements Participant {
             node,
             500,
             (service, responder) ->
-                service.listChanges(CONTEXT, PARTITION, afterCsn, limit, waitMillis, responder),
+                service.listChanges(CONTEXT, partition, afterCsn, limit, waitMillis, responder),
             answer -> {
               if (answer.value() != null) {
                 applyPage(node, answer.value());
@@ -86,6 +104,6 @@ final class ChangeFeedConsumer implements Participant {
     }
     csn = page.toCsn();
     run.recorder().incrementCount("change_pages");
-    run.recorder().recordDigest(node + "'s change feed", PARTITION, csn, records);
+    check.checkCopy(node + "'s change feed", csn, records);
   }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PermissionChanges implements Participant {
   /** Each probe also writes a record here, whose version is the probe's CSN. */
-  private static final String PROBE_PARTITION = "probes";
+  static final String PROBE_PARTITION = "probes";
 
   private static final long MEAN_CHANGE_INTERVAL_MILLIS = 3000;
   private static final long MEAN_PROBE_INTERVAL_MILLIS = 100;

@@ -2,18 +2,16 @@ package io.oxbow.site;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.SessionMarks;
-import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.wire.Frame;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.ChangePageBuilder;
 import io.oxbow.service.CommittedReads;
-import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Serves one request for a partition's committed changes, from the frames in the commit log. */
 final class ChangeFeed {
@@ -29,7 +27,7 @@ final class ChangeFeed {
   private final long afterCsn;
   private final int limit;
   private final Responder<ChangePage> responder;
-  private final List<RecordResult> changes = new ArrayList<>();
+
   private long examinedCsn;
 
   ChangeFeed(
@@ -55,7 +53,7 @@ final class ChangeFeed {
         .awaitCommits(
             waitMillis,
             this::tryRespond,
-            () -> respond(new ChangePage(afterCsn, examinedCsn, changes)));
+            () -> respond(new ChangePage(afterCsn, examinedCsn, List.of())));
   }
 
   private boolean tryRespond() {
@@ -72,43 +70,56 @@ final class ChangeFeed {
               0));
     } else if (examinedCsn >= prefix.getCsn()) {
       return false;
-    } else if (examinedCsn < replica.getCommitLog().getStartCsn()) {
-      ChangePage page = CommittedReads.listChangesFromState(prefix.getState(), partition, afterCsn);
+    } else {
+      ChangePage page = readFromLog(prefix);
+      if (page == null) {
+        page = CommittedReads.listChangesFromState(prefix.getState(), partition, afterCsn);
+      } else if (page.changes().isEmpty() && examinedCsn >= prefix.getCsn()) {
+        return false;
+      }
       if (page == null) {
         responder.refuse(CommittedReads.createChangesExpired(afterCsn));
       } else {
         respond(page);
       }
-    } else {
-      examineFrames(prefix.getCsn());
-      if (changes.isEmpty() && examinedCsn >= prefix.getCsn()) {
-        return false;
-      }
-      respond(new ChangePage(afterCsn, examinedCsn, changes));
     }
     return true;
   }
 
-  private void examineFrames(long publishedCsn) {
-    long bytes = 0;
-    while (examinedCsn < publishedCsn && changes.size() < limit && bytes < MAX_EXAMINED_BYTES) {
+  /** Returns null if the log lacks the frames, or they form too large a page. */
+  private @Nullable ChangePage readFromLog(CommittedPrefix prefix) {
+    if (examinedCsn < replica.getCommitLog().getStartCsn()) {
+      return null;
+    }
+    ChangePageBuilder builder = new ChangePageBuilder(afterCsn);
+    ChangePage page = null;
+    for (long bytes = 0; page == null && examinedCsn < prefix.getCsn(); ) {
       Frame frame = replica.getCommitLog().readFrameAfter(examinedCsn);
       if (frame == null) {
-        return;
+        return builder.buildPage(prefix.getState(), examinedCsn);
       }
-      for (ByteString chunk : frame.getChunksList()) {
-        List<Effect> effects = EffectChunks.decode(chunk);
-        if (!effects.isEmpty() && effects.getFirst().key().getPartition().equals(partition)) {
-          for (Effect effect : effects) {
-            if (effect.version() > examinedCsn && !SessionMarks.isMark(effect.key())) {
-              changes.add(CommittedReads.toResult(effect, frame.getToCsn()));
-            }
-          }
-        }
+      addRows(frame, builder);
+      if (builder.isTooLarge()) {
+        return null;
       }
-      examinedCsn = frame.getToCsn();
       bytes += frame.getSerializedSize() + FRAME_OVERHEAD_BYTES;
+      if (examinedCsn >= prefix.getCsn()
+          || bytes >= MAX_EXAMINED_BYTES
+          || builder.getChangeCount() >= limit
+          || builder.getSizeBytes() >= CommittedReads.MAX_PAGE_BYTES) {
+        page = builder.buildPage(prefix.getState(), examinedCsn);
+      }
     }
+    return page;
+  }
+
+  private void addRows(Frame frame, ChangePageBuilder builder) {
+    for (ByteString chunk : frame.getChunksList()) {
+      if (EffectChunks.readPartition(chunk).equals(partition)) {
+        builder.addRows(EffectChunks.decode(chunk), examinedCsn);
+      }
+    }
+    examinedCsn = frame.getToCsn();
   }
 
   private void respond(ChangePage page) {

@@ -16,6 +16,7 @@ import io.oxbow.service.View;
 import java.util.Iterator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves reads of records under the session guarantees. Owned by the main loop. */
 final class RecordReads {
@@ -49,7 +50,10 @@ final class RecordReads {
         () ->
             request.view() == View.TENTATIVE
                 ? CommittedReads.scanRecords(
-                    replica.getPrefix().getState(), request, this::openOverlay)
+                    replica.getPrefix().getState(),
+                    request,
+                    this::openOverlay,
+                    this::readTentativeRow)
                 : CommittedReads.scanRecords(replica.getPrefix().getState(), request),
         () -> support.commitGroup().scanRecords(context, request, responder),
         responder);
@@ -79,11 +83,19 @@ final class RecordReads {
   }
 
   private RecordResult readRecord(RecordKey key, View view) {
-    RecordResult committed = CommittedReads.getRecord(replica.getPrefix().getState(), key);
     TentativeValue tentative = view == View.TENTATIVE ? replica.getView().get(key) : null;
-    return tentative == null
-        ? committed
-        : new RecordResult(key, tentative.value(), committed.version(), true, committed.csn());
+    if (tentative == null) {
+      return CommittedReads.getRecord(replica.getPrefix().getState(), key);
+    }
+    RecordResult committed = CommittedReads.getRow(replica.getPrefix().getState(), key);
+    return CommittedReads.completeRecord(
+        this::readTentativeRow,
+        new RecordResult(key, tentative.value(), committed.version(), true, committed.csn()));
+  }
+
+  private byte @Nullable [] readTentativeRow(RecordKey key) {
+    TentativeValue tentative = replica.getView().get(key);
+    return tentative == null ? replica.getPrefix().getState().readValue(key) : tentative.value();
   }
 
   private Iterator<Effect> openOverlay(RecordKey from) {

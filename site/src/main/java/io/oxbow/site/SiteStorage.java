@@ -148,7 +148,8 @@ final class SiteStorage implements AutoCloseable {
     // The frames are the store's write-ahead log, so they stay until the store has flushed them.
     long durableCsn = store.getDurablePosition().getCsn();
     boolean flushNeeded = expiredCsn > durableCsn && !receivingSnapshot;
-    long maxSweptVersion = receivingSnapshot ? 0 : Math.min(sweepCsn, commitLog.getStartCsn());
+    long logStartCsn = commitLog.getStartCsn();
+    long maxSweptVersion = receivingSnapshot ? 0 : Math.min(sweepCsn, logStartCsn);
     LogTruncator truncator =
         new LogTruncator(
             disk,
@@ -166,6 +167,7 @@ final class SiteStorage implements AutoCloseable {
           if (maxSweptVersion > 0) {
             var _ = store.sweepTombstones(maxSweptVersion, SWEEP_KEYS_PER_CALL);
           }
+          store.sweepReplacedBodies(logStartCsn, SWEEP_KEYS_PER_CALL);
           freeBytes = disk.getFreeBytes();
           maintaining.set(false);
         });

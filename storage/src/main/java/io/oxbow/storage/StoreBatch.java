@@ -50,6 +50,12 @@ public final class StoreBatch {
     output.writeBytes(endKey);
   }
 
+  /** Appends the operations of {@code other}. */
+  public void addAll(StoreBatch other) {
+    output.writeRaw(other.getBuffer(), HEADER_BYTES, other.getSizeBytes() - HEADER_BYTES);
+    operationCount += other.operationCount;
+  }
+
   public boolean isEmpty() {
     return operationCount == 0;
   }

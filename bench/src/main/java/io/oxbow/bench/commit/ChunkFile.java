@@ -2,7 +2,7 @@ package io.oxbow.bench.commit;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionMarks;
+import io.oxbow.engine.SplitRecords;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import java.io.BufferedInputStream;
@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -63,8 +64,11 @@ final class ChunkFile implements AutoCloseable {
   void visitFinalRecords(BiConsumer<RecordKey, byte[]> visitor) {
     Map<RecordKey, byte[]> records = new HashMap<>();
     visitEffects(effect -> records.compute(effect.key(), (_, _) -> effect.value()));
-    records.keySet().removeIf(SessionMarks::isMark);
-    records.forEach(visitor);
+    for (RecordKey key : records.keySet()) {
+      if (!SplitRecords.isHiddenKey(key)) {
+        visitor.accept(key, Objects.requireNonNull(SplitRecords.readRecord(records::get, key)));
+      }
+    }
   }
 
   @Override

@@ -282,6 +282,7 @@ final class GenerationFlusher {
         store.sweepTombstones(
             metadata.findCsnOlderThan(nowMillis, retention.tombstoneMillis()),
             retention.sweepRecordCount());
+    hasMore |= store.sweepReplacedBodies(feedLog.getStartCsn(), retention.sweepRecordCount());
     KeyFilter keyFilter = state.getKeyFilter();
     if (keyFilter.isLoading()) {
       try (StateView stored = store.openView()) {

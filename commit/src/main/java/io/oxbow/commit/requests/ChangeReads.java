@@ -3,23 +3,18 @@ package io.oxbow.commit.requests;
 import io.oxbow.commit.feed.ChangeRange;
 import io.oxbow.commit.feed.FeedServer;
 import io.oxbow.commit.requests.ViewReads.Answer;
-import io.oxbow.engine.SessionMarks;
-import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.ChangePageBuilder;
 import io.oxbow.service.CommittedReads;
-import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.RoundRobinQueue;
 import io.oxbow.service.SessionToken;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +44,12 @@ public final class ChangeReads {
       int maxBytes,
       long deadlineMillis,
       SessionToken token,
-      Responder<ChangePage> responder) {}
+      Responder<ChangePage> responder) {
+    /** Returns the request for the fewest changes that the feed can return. */
+    Request withSmallestPage() {
+      return new Request(principal, partition, afterCsn, 1, deadlineMillis, token, responder);
+    }
+  }
 
   public ChangeReads(Environment environment, Executor readers, ViewReads reads, FeedServer feed) {
     this.clock = environment.getClock();
@@ -84,13 +84,14 @@ public final class ChangeReads {
                         deadlineMillis,
                         token,
                         responder),
-                    afterCsn));
+                    afterCsn,
+                    new ChangePageBuilder(afterCsn)));
   }
 
-  /** Reads on from {@code csn}, before which the request has found no change. */
-  private void readAfter(Request request, long csn) {
+  /** Reads on from {@code csn}, up to which {@code builder} has the request's changes. */
+  private void readAfter(Request request, long csn, ChangePageBuilder builder) {
     if (runningReadCount == MAX_RUNNING_READS) {
-      waitingReads.add(request.principal(), () -> readAfter(request, csn));
+      waitingReads.add(request.principal(), () -> readAfter(request, csn, builder));
       return;
     }
     runningReadCount++;
@@ -101,37 +102,43 @@ public final class ChangeReads {
         range ->
             readers.execute(
                 () -> {
-                  ChangePage page = range == null ? null : decodePage(request, csn, range);
-                  boolean full = range != null && range.getSizeBytes() >= request.maxBytes();
-                  loop.execute(() -> handlePage(request, page, full));
+                  ChangePage page = range == null ? null : decodePage(csn, range, builder);
+                  loop.execute(() -> handlePage(request, builder, range, page));
                 }));
   }
 
-  private static ChangePage decodePage(Request request, long csn, ChangeRange range) {
-    List<RecordResult> changes = new ArrayList<>();
+  private @Nullable ChangePage decodePage(long csn, ChangeRange range, ChangePageBuilder builder) {
     for (byte[] chunk : range.getChunks()) {
-      for (Effect effect : EffectChunks.decode(chunk)) {
-        if (effect.version() > csn && !SessionMarks.isMark(effect.key())) {
-          changes.add(CommittedReads.toResult(effect, range.getToCsn()));
-        }
-      }
+      builder.addRows(EffectChunks.decode(chunk), csn);
     }
-    changes.sort(Comparator.comparingLong(RecordResult::version));
-    return new ChangePage(request.afterCsn(), range.getToCsn(), changes);
+    return builder.isTooLarge()
+        ? null
+        : reads.<@Nullable ChangePage>readLatestView(
+            view -> builder.buildPage(view, range.getToCsn()));
   }
 
-  private void handlePage(Request request, @Nullable ChangePage page, boolean full) {
+  private void handlePage(
+      Request request,
+      ChangePageBuilder builder,
+      @Nullable ChangeRange range,
+      @Nullable ChangePage page) {
     runningReadCount--;
     if (!waitingReads.isEmpty()) {
       waitingReads.remove().run();
     }
-    if (page == null) {
+    if (builder.isTooLarge() && request.maxBytes() > 1) {
+      long afterCsn = request.afterCsn();
+      readAfter(request.withSmallestPage(), afterCsn, new ChangePageBuilder(afterCsn));
+    } else if (range == null || builder.isTooLarge()) {
       readFromState(request);
+    } else if (page == null) {
+      loop.schedule(1, () -> readAfter(request, range.getToCsn(), builder));
     } else if (page.changes().isEmpty()
         && (page.toCsn() < request.token().csn()
             || clock.getMonotonicMillis() < request.deadlineMillis())) {
-      boolean behind = full || page.toCsn() < request.token().csn();
-      loop.schedule(behind ? 1 : POLL_MILLIS, () -> readAfter(request, page.toCsn()));
+      boolean behind =
+          range.getSizeBytes() >= request.maxBytes() || page.toCsn() < request.token().csn();
+      loop.schedule(behind ? 1 : POLL_MILLIS, () -> readAfter(request, page.toCsn(), builder));
     } else {
       request.responder().respond(page, request.token().advanceCsn(page.toCsn()));
     }

@@ -21,6 +21,7 @@ import io.oxbow.service.SessionToken;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,11 @@ public final class ViewReads {
 
   Catalog getCatalog() {
     return state.getApplied().catalog();
+  }
+
+  /** Calls {@code reader} with the latest state, on the calling thread, which may be any. */
+  <T extends @Nullable Object> T readLatestView(Function<StateView, T> reader) {
+    return state.readView(reader);
   }
 
   static Refusal createNotReady() {

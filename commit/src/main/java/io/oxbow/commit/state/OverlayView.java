@@ -60,6 +60,12 @@ final class OverlayView implements StateView {
   }
 
   @Override
+  public byte @Nullable [] findBody(RecordKey bodyKey, long bodyHash) {
+    byte[] body = stored.findBody(bodyKey, bodyHash);
+    return body != null ? body : StateView.super.findBody(bodyKey, bodyHash);
+  }
+
+  @Override
   public StateCursor openCursor(KeyRange range, Direction direction) {
     String partition = RecordKey.wrap(range.startKey()).getPartition();
     CacheWindow window = state.window();

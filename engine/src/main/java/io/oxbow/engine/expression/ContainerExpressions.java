@@ -1,6 +1,7 @@
 package io.oxbow.engine.expression;
 
 import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.RecordHead;
 
 /** Construction of and access to lists and maps. */
 final class ContainerExpressions {
@@ -10,9 +11,21 @@ final class ContainerExpressions {
 
   /** Returns the value under the string {@code key}, or {@link #NOT_FOUND}. */
   static int findField(Frame frame, int map, int key) {
-    frame.checkMap(map);
-    int end = frame.getEnd(map);
-    for (int entry = frame.getContentStart(map); entry < end; ) {
+    if (!frame.isHead(map)) {
+      frame.checkMap(map);
+      return searchFields(frame, frame.getContentStart(map), frame.getEnd(map), key);
+    }
+    RecordHead head = new RecordHead(frame.getBytes(), map);
+    frame.chargeColdFields(head, 1, 0);
+    int value = searchFields(frame, head.getFieldsStart(), frame.getEnd(map), key);
+    if (value == NOT_FOUND && Encoding.isString(frame.getTag(key)) && head.mayHaveColdField(key)) {
+      throw new BodyRequiredException();
+    }
+    return value;
+  }
+
+  private static int searchFields(Frame frame, int start, int end, int key) {
+    for (int entry = start; entry < end; ) {
       int value = frame.getEnd(entry);
       if (frame.areEqual(entry, key)) {
         return value;
@@ -162,12 +175,21 @@ final class ContainerExpressions {
       int key = name.evaluate(frame);
       int value = newValue.evaluate(frame);
       frame.checkString(key);
+      frame.checkComplete(value);
       int start = 0;
       int end = 0;
       if (frame.getTag(target) != Encoding.NULL) {
-        frame.checkMap(target);
+        frame.checkMapOrHead(target);
         start = frame.getContentStart(target);
         end = frame.getEnd(target);
+      }
+      byte tag = Encoding.MAP;
+      int fieldsStart = start;
+      if (frame.isHead(target)) {
+        RecordHead head = new RecordHead(frame.getBytes(), target);
+        frame.chargeColdFields(head, 1, 1);
+        tag = RecordHead.TAG;
+        fieldsStart = head.getFieldsStart();
       }
       // The new entry replaces [replacedStart, replacedEnd), which is empty if the key is new.
       int replacedStart;
@@ -178,7 +200,7 @@ final class ContainerExpressions {
         replacedStart = existing - keyLength;
         replacedEnd = frame.getEnd(existing);
       } else {
-        replacedStart = start;
+        replacedStart = fieldsStart;
         while (replacedStart < end && compareKeys(frame, replacedStart, key) < 0) {
           replacedStart = frame.getEnd(frame.getEnd(replacedStart));
         }
@@ -186,7 +208,7 @@ final class ContainerExpressions {
       }
       int valueEnd = frame.getEnd(value);
       int keptLength = (replacedStart - start) + (end - replacedEnd);
-      int result = frame.appendHeader(Encoding.MAP, keptLength + keyLength + (valueEnd - value));
+      int result = frame.appendHeader(tag, keptLength + keyLength + (valueEnd - value));
       frame.appendRange(start, replacedStart);
       frame.appendRange(key, key + keyLength);
       frame.appendRange(value, valueEnd);

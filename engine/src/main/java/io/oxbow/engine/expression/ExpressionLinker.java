@@ -11,7 +11,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ public final class ExpressionLinker {
   private final ByteWriter constantValues = new ByteWriter(256);
   private final List<Integer> constantReferences = new ArrayList<>();
   private final Map<String, Expression> constantsByEncoding = new TreeMap<>();
+  private final Set<String> fieldNames = new TreeSet<>();
   private int nodeCount;
 
   public ExpressionLinker(int variableCount) {
@@ -44,6 +47,11 @@ public final class ExpressionLinker {
   /** Counts a node that the caller links itself. */
   public void countNode() {
     nodeCount++;
+  }
+
+  /** Returns the constant names of the fields that the linked expressions use. */
+  public List<String> getFieldNames() {
+    return List.copyOf(fieldNames);
   }
 
   public ConstantPool buildConstantPool() {
@@ -98,6 +106,33 @@ public final class ExpressionLinker {
       return new Expression.Slot(linkSlot(node));
     }
     String operator = getOperator(node);
+    Expression expression = linkOperation(operator, node);
+    switch (operator) {
+      case "index", "get_field", "set_field", "has", "remove_fields" ->
+          collectFieldNames(getOperands(node).get(1));
+      case "in" -> collectFieldNames(getOperands(node).getFirst());
+      default -> {}
+    }
+    return expression;
+  }
+
+  /** Adds the strings of {@code operand}, which has been linked, if it is a constant or a list. */
+  private void collectFieldNames(ValueNode operand) {
+    if (!(operand.value() instanceof List<?> elements)) {
+      return;
+    }
+    if (getOperator(operand).equals("list")) {
+      getOperands(operand).forEach(this::collectFieldNames);
+    } else if (getOperator(operand).equals("const")) {
+      for (Object value : elements.get(1) instanceof List<?> list ? list : elements.subList(1, 2)) {
+        if (value instanceof String name) {
+          fieldNames.add(name);
+        }
+      }
+    }
+  }
+
+  private Expression linkOperation(String operator, ValueNode node) {
     return switch (operator) {
       case "const" -> linkConstant(getOperands(node, 1).getFirst().value());
       case "record" -> linkRecord(getOperands(node, 1).getFirst());

@@ -1,6 +1,7 @@
 package io.oxbow.engine.expression;
 
 import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.RecordHead;
 import io.oxbow.engine.value.ValueType;
 import java.util.Arrays;
 
@@ -10,6 +11,10 @@ import java.util.Arrays;
  * <p>Values are appended to one buffer in canonical form and never change. A <em>reference</em> is
  * a value's offset there, so evaluation allocates no objects, equality is a comparison of bytes,
  * and the buffer's length is the number of bytes allocated.
+ *
+ * <p>A record may be present only as its {@link RecordHead}. Access to single fields works on that,
+ * and any other use throws {@link BodyRequiredException}. The frame then also keeps an upper bound
+ * of what the cold fields would have cost, so that no limit depends on how a record is stored.
  */
 public final class Frame {
   public static final int NULL = 0;
@@ -32,6 +37,9 @@ public final class Frame {
   private int stackSize;
   private int remainingSteps = ExecutionLimits.MAX_STEPS;
   private long earlierCostSteps;
+  private boolean hasHead;
+  private long coldSteps;
+  private long coldBytes;
 
   public Frame(RecordAccess records, WriteAccess write) {
     this.write = write;
@@ -53,6 +61,9 @@ public final class Frame {
     length = 0;
     stackSize = 0;
     remainingSteps = ExecutionLimits.MAX_STEPS;
+    hasHead = false;
+    coldSteps = 0;
+    coldBytes = 0;
     appendEncoded(constants.values(), 0, constants.values().length);
   }
 
@@ -91,6 +102,39 @@ public final class Frame {
 
   public void chargeBytes(int count) {
     chargeSteps(count / BYTES_PER_STEP);
+  }
+
+  /** Returns the steps that one comparison in a search costs, for a value of this size. */
+  public static int getComparisonSteps(int byteCount) {
+    return 1 + byteCount / BYTES_PER_STEP;
+  }
+
+  /** Accounts for searches through the cold fields of {@code head}, and for copies of them. */
+  void chargeColdFields(RecordHead head, long scanCount, int copyCount) {
+    coldSteps += scanCount * head.getColdScanSteps();
+    coldBytes += (long) copyCount * head.getColdByteCount();
+    checkColdCost();
+  }
+
+  /** Throws {@link BodyRequiredException} if whole records might have exceeded a limit by now. */
+  public void checkColdCost() {
+    if (hasHead
+        && (coldSteps > remainingSteps
+            || length + coldBytes + Encoding.MAX_HEADER_BYTES
+                > ExecutionLimits.MAX_ALLOCATED_BYTES)) {
+      throw new BodyRequiredException();
+    }
+  }
+
+  public boolean isHead(int value) {
+    return bytes[value] == RecordHead.TAG;
+  }
+
+  /** Throws {@link BodyRequiredException} if {@code value} is a head. */
+  public void checkComplete(int value) {
+    if (isHead(value)) {
+      throw new BodyRequiredException();
+    }
   }
 
   public byte getTag(int value) {
@@ -138,6 +182,16 @@ public final class Frame {
     }
   }
 
+  public void checkMapOrHead(int value) {
+    if (!isMapOrHead(value)) {
+      throw createTypeError("a map", value);
+    }
+  }
+
+  private boolean isMapOrHead(int value) {
+    return bytes[value] == Encoding.MAP || isHead(value);
+  }
+
   /** Returns the start of a string, for an error message. */
   public String abbreviateString(int value) {
     String text = Encoding.readString(bytes, value);
@@ -151,6 +205,10 @@ public final class Frame {
   }
 
   public boolean areEqual(int left, int right) {
+    if (hasHead && isMapOrHead(left) && isMapOrHead(right)) {
+      checkComplete(left);
+      checkComplete(right);
+    }
     if (bytes[left] != bytes[right]) {
       return false;
     }
@@ -163,6 +221,7 @@ public final class Frame {
   }
 
   public EvaluationException createTypeError(String expected, int value) {
+    checkComplete(value);
     ValueType actual = Encoding.getType(bytes, value);
     return new EvaluationException("expected " + expected + ", found " + actual);
   }
@@ -174,6 +233,15 @@ public final class Frame {
     System.arraycopy(source, start, bytes, value, end - start);
     length += end - start;
     return value;
+  }
+
+  /** Appends a whole record or a head. */
+  public int appendRecord(byte[] row) {
+    if (row[0] == RecordHead.TAG) {
+      hasHead = true;
+      chargeColdFields(new RecordHead(row, 0), 0, 1);
+    }
+    return appendEncoded(row, 0, row.length);
   }
 
   public int appendInt(long number) {
@@ -234,6 +302,7 @@ public final class Frame {
   public int popContainer(byte tag, int base) {
     long contentLength = 0;
     for (int index = base; index < stackSize; index++) {
+      checkComplete(stack[index]);
       contentLength += getEnd(stack[index]) - stack[index];
     }
     int container = appendHeader(tag, contentLength);
@@ -242,6 +311,20 @@ public final class Frame {
     }
     stackSize = base;
     return container;
+  }
+
+  /** Appends a head with the descriptor of {@code head} and the fields of {@code map}. */
+  int appendHead(int head, int map) {
+    int descriptorStart = getContentStart(head);
+    int descriptorEnd = RecordHead.getFieldsStart(bytes, head);
+    int fieldsStart = getContentStart(map);
+    int fieldsEnd = getEnd(map);
+    int result =
+        appendHeader(
+            RecordHead.TAG, (long) descriptorEnd - descriptorStart + fieldsEnd - fieldsStart);
+    appendRange(descriptorStart, descriptorEnd);
+    appendRange(fieldsStart, fieldsEnd);
+    return result;
   }
 
   private void reserveCapacity(long count) {

@@ -1,6 +1,7 @@
 package io.oxbow.engine.expression;
 
 import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.RecordHead;
 import io.oxbow.engine.value.Timestamps;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -134,9 +135,29 @@ final class FunctionCall extends Expression {
   }
 
   private static int removeFields(Frame frame, int map, int names) {
-    frame.checkMap(map);
+    frame.checkMapOrHead(map);
+    frame.checkComplete(names);
+    if (!frame.isHead(map)) {
+      return copyOtherFields(frame, frame.getContentStart(map), frame.getEnd(map), names);
+    }
+    if (frame.getTag(names) != Encoding.LIST) {
+      throw new BodyRequiredException();
+    }
+    RecordHead head = new RecordHead(frame.getBytes(), map);
+    frame.chargeColdFields(head, 1, 1);
+    int namesEnd = frame.getEnd(names);
+    for (int name = frame.getContentStart(names); name < namesEnd; name = frame.getEnd(name)) {
+      // Throws if the field may be a cold one.
+      var _ = ContainerExpressions.findField(frame, map, name);
+      frame.chargeColdFields(head, Frame.getComparisonSteps(frame.getEnd(name) - name), 0);
+    }
+    return frame.appendHead(
+        map, copyOtherFields(frame, head.getFieldsStart(), frame.getEnd(map), names));
+  }
+
+  private static int copyOtherFields(Frame frame, int start, int end, int names) {
     int base = frame.getStackSize();
-    for (int key = frame.getContentStart(map), end = frame.getEnd(map); key < end; ) {
+    for (int key = start; key < end; ) {
       int value = frame.getEnd(key);
       frame.chargeSteps(1);
       if (!containsElement(frame, names, key)) {

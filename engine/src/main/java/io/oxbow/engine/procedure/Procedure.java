@@ -41,6 +41,7 @@ public final class Procedure {
   private final Precondition[] preconditions;
   private final Statement[] body;
   private final ConstantPool constants;
+  private final List<String> fieldNames;
 
   private Procedure(ValueNode program) {
     program.getField("format").getLong(1, FORMAT_VERSION);
@@ -62,6 +63,7 @@ public final class Procedure {
             .toArray(Precondition[]::new);
     body = Statement.linkBlock(program.getField("body"), linker, outputSlot);
     constants = linker.buildConstantPool();
+    fieldNames = linker.getFieldNames();
   }
 
   /** Links an untrusted program, or throws {@link MalformedDataException}. */
@@ -103,6 +105,11 @@ public final class Procedure {
   /** Returns the name of the required role's constant. */
   public String getRole() {
     return role;
+  }
+
+  /** Returns the constant names of the fields that the procedure reads, sets or removes. */
+  public List<String> getFieldNames() {
+    return fieldNames;
   }
 
   /** Returns null unless this is a record rule, which no client can call. */

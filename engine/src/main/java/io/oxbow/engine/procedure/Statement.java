@@ -107,7 +107,7 @@ sealed interface Statement {
       int record = Frame.NULL;
       if (value != null) {
         record = value.evaluate(frame);
-        frame.checkMap(record);
+        frame.checkMapOrHead(record);
       }
       frame.getRecords().write(partitionName, keyName, record);
       return Completion.CONTINUE;

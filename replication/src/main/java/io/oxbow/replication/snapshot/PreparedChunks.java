@@ -47,7 +47,7 @@ final class PreparedChunks implements AutoCloseable {
     KeyRange keys = WireRanges.parseKeys(chunk.getRange());
     if (layers.isEmpty() || Arrays.compareUnsigned(keys.startKey(), endKey) < 0) {
       layers.forEach(layer -> layer.runs().finishRun());
-      layers.add(new Layer(new EffectRuns(store), new ArrayList<>()));
+      layers.add(new Layer(EffectRuns.createForInstallation(store), new ArrayList<>()));
     }
     endKey = keys.endKey();
     partitions.add(chunk.getRange().getPartition());

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommittedStore implements AutoCloseable {
   private final KeyValueStore store;
+  private final ReplacedBodies replacedBodies;
   private final Object changeLock = new Object();
   private final Object flushLock = new Object();
   private final Object viewLock = new Object();
@@ -33,11 +34,12 @@ public final class CommittedStore implements AutoCloseable {
   private @Nullable StoredView currentView;
 
   /** No index row lies below this key, so a sweep need not skip the rows that it has deleted. */
-  private byte[] sweepStartKey = TombstoneIndex.getFirstKey();
+  private byte[] sweepStartKey = TombstoneIndex.Kind.RECORDS.getFirstKey();
 
   /** Takes ownership of {@code store}, which has just been opened. */
   public CommittedStore(KeyValueStore store) {
     this.store = store;
+    replacedBodies = new ReplacedBodies(store);
     header = StoreHeader.read(store);
     durablePosition = header.position();
     publishState(header);
@@ -74,18 +76,12 @@ public final class CommittedStore implements AutoCloseable {
 
   /** Returns the latest live record of {@code key}, or null. No installation may be running. */
   public @Nullable Effect get(RecordKey key) {
-    return StoredRecords.decodeLiveRecord(key, store.get(key.getEncoded()));
+    return StoredRecords.decodeLiveRecord(key, store.get(StoredRecords.getStoredKey(key)));
   }
 
   /** Returns {@link #get} of each key. A concurrent change may show in only some of them. */
   public List<@Nullable Effect> multiGet(List<RecordKey> keys) {
-    List<byte @Nullable []> stored =
-        store.multiGet(keys.stream().map(RecordKey::getEncoded).toList());
-    List<@Nullable Effect> records = new ArrayList<>(keys.size());
-    for (int index = 0; index < keys.size(); index++) {
-      records.add(StoredRecords.decodeLiveRecord(keys.get(index), stored.get(index)));
-    }
-    return records;
+    return StoredRecords.readLiveRecords(store, keys);
   }
 
   /** Applies {@code effects} in order and moves to {@code position}, atomically. */
@@ -113,6 +109,7 @@ public final class CommittedStore implements AutoCloseable {
       List<KeyValueStore.PreparedRun> files = new ArrayList<>();
       for (EffectRuns effects : runs) {
         effects.finishRun();
+        replacedBodies.retainBodies(effects.getBodyKeys(), position.getCsn());
         indexRows.putAll(effects.getIndexRows());
         files.addAll(effects.getRuns());
       }
@@ -152,7 +149,8 @@ public final class CommittedStore implements AutoCloseable {
       long horizon = Math.clamp(maxVersion, 0, getPosition().getCsn());
       StoreBatch batch = new StoreBatch();
       TombstoneIndex.Sweep sweep =
-          TombstoneIndex.sweepRows(store, sweepStartKey, horizon, maxKeyCount, batch);
+          TombstoneIndex.sweepRows(
+              TombstoneIndex.Kind.RECORDS, store, sweepStartKey, horizon, maxKeyCount, batch);
       if (!batch.isEmpty()) {
         long nextHorizon = Math.max(header.tombstoneHorizon(), sweep.highestVersion());
         writeBatch(
@@ -160,6 +158,19 @@ public final class CommittedStore implements AutoCloseable {
       }
       sweepStartKey = sweep.nextKey();
       return sweep.hasMore();
+    }
+  }
+
+  /**
+   * Like {@link #sweepTombstones}, for the replaced bodies that a log which starts after {@code
+   * logStartCsn} does not refer to.
+   */
+  @CanIgnoreReturnValue
+  public boolean sweepReplacedBodies(long logStartCsn, int maxKeyCount) {
+    synchronized (changeLock) {
+      return !header.isInstalling()
+          && replacedBodies.sweepBodies(
+              Math.clamp(logStartCsn, 0, getPosition().getCsn()), maxKeyCount);
     }
   }
 
@@ -230,6 +241,8 @@ public final class CommittedStore implements AutoCloseable {
   }
 
   private void writeBatch(EffectBatch effects, StoreHeader next) {
+    replacedBodies.retainBodies(effects.getBodyKeys(), next.position().getCsn());
+    effects.getRecords().addAll(effects.getBodies());
     addIndexRows(effects.finishIndexRows(), effects.getRecords());
     writeBatch(effects.getRecords(), next);
   }
@@ -264,6 +277,11 @@ public final class CommittedStore implements AutoCloseable {
 
     /** Removes the records and the tombstones of {@code range}. */
     public void deleteRange(KeyRange range) {
+      deleteStoredRange(range);
+      deleteStoredRange(StoredRecords.getBodyRange(range));
+    }
+
+    private void deleteStoredRange(KeyRange range) {
       try (StoreIterator iterator = store.openIterator(range.startKey(), range.endKey())) {
         // Range deletions slow reads until they are compacted, and most ranges are empty.
         if (!iterator.seek(range.startKey())) {
@@ -280,6 +298,7 @@ public final class CommittedStore implements AutoCloseable {
       deleteRange(KeyRange.ALL_RECORDS);
       StoreBatch batch = new StoreBatch();
       TombstoneIndex.deleteRows(batch);
+      ReplacedBodies.deleteAll(batch);
       store.write(batch);
     }
 

@@ -23,7 +23,9 @@ public final class EffectChunks {
   /** The most bytes that a chunk's effects may take before compression. */
   public static final int MAX_RAW_BYTES = 256 << 20;
 
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 has the same layout, but no heads or bodies. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int UNCOMPRESSED = 0;
   private static final int MIN_COMPRESSIBLE_BYTES = 256;
   private static final int COMPRESSION_LEVEL = 1;
@@ -49,7 +51,7 @@ public final class EffectChunks {
   public static String readPartition(ByteString chunk) {
     int headerBytes = Math.min(chunk.size(), MAX_PARTITION_BYTES + Integer.BYTES);
     ByteReader input = new ByteReader(chunk.substring(0, headerBytes).toByteArray());
-    input.expectVersion(FORMAT_VERSION, "effect chunk");
+    var _ = input.readVersion(FORMAT_VERSION, "effect chunk");
     return input.readString();
   }
 
@@ -71,7 +73,7 @@ public final class EffectChunks {
           "effect chunk of " + chunk.length + " bytes does not match its checksum");
     }
     ByteReader input = new ByteReader(chunk, 0, checksumOffset);
-    input.expectVersion(FORMAT_VERSION, "effect chunk");
+    var _ = input.readVersion(FORMAT_VERSION, "effect chunk");
     byte[] partition = input.readBytes();
     if (!isValidPartition(partition)) {
       throw new MalformedDataException("effect chunk has an invalid partition name");

@@ -1,6 +1,8 @@
 package io.oxbow.replication.state;
 
+import io.oxbow.engine.RecordKey;
 import io.oxbow.storage.KeyValueStore;
+import io.oxbow.storage.StoreBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +20,25 @@ public final class EffectRuns implements AutoCloseable {
   private final KeyValueStore store;
   private final List<KeyValueStore.PreparedRun> runs = new ArrayList<>();
   private final NavigableMap<byte[], byte[]> indexRows = TombstoneIndex.createRowMap();
-  private KeyValueStore.@Nullable RunWriter writer;
-  private long runBytes;
+  private final RunSequence records = new RunSequence();
+  private final RunSequence bodies = new RunSequence();
+  private final List<RecordKey> bodyKeys = new ArrayList<>();
+  private final boolean collectsBodyKeys;
   private long indexBytes;
 
+  /** Creates runs for {@link CommittedStore#ingest}. */
   public EffectRuns(CommittedStore store) {
+    this(store, true);
+  }
+
+  private EffectRuns(CommittedStore store, boolean collectsBodyKeys) {
     this.store = store.getKeyValueStore();
+    this.collectsBodyKeys = collectsBodyKeys;
+  }
+
+  /** Creates runs that take no memory for each body, since an installation retains none. */
+  public static EffectRuns createForInstallation(CommittedStore store) {
+    return new EffectRuns(store, false);
   }
 
   /** Adds {@code effects}, whose keys ascend strictly and follow all earlier ones. */
@@ -33,30 +48,21 @@ public final class EffectRuns implements AutoCloseable {
 
   /** Like {@link #addEffects}. The batch must be cleared before it is used again. */
   public void addBatch(EffectBatch batch) {
-    if (batch.isEmpty()) {
-      return;
+    records.appendRows(batch.getRecords());
+    bodies.appendRows(batch.getBodies());
+    if (collectsBodyKeys) {
+      bodyKeys.addAll(batch.getBodyKeys());
     }
-    if (writer == null) {
-      writer = store.openRun();
-    }
-    writer.append(batch.getRecords());
     for (Map.Entry<byte[], byte[]> row : batch.finishIndexRows().entrySet()) {
       indexRows.put(row.getKey(), row.getValue());
       indexBytes += row.getValue().length;
     }
-    runBytes += batch.getSizeBytes();
-    if (runBytes >= MAX_RUN_BYTES) {
-      finishRun();
-    }
   }
 
-  /** Ends the open table file, if any, and releases its buffers. */
+  /** Ends the open table files, if any, and releases their buffers. */
   public void finishRun() {
-    if (writer != null) {
-      runs.add(writer.finish());
-      writer = null;
-      runBytes = 0;
-    }
+    records.finishRun();
+    bodies.finishRun();
   }
 
   /** Returns the heap that the index of the deletions takes. */
@@ -68,6 +74,10 @@ public final class EffectRuns implements AutoCloseable {
     return runs;
   }
 
+  List<RecordKey> getBodyKeys() {
+    return bodyKeys;
+  }
+
   NavigableMap<byte[], byte[]> getIndexRows() {
     return indexRows;
   }
@@ -75,11 +85,44 @@ public final class EffectRuns implements AutoCloseable {
   /** Discards whatever has not been ingested. */
   @Override
   public void close() {
-    if (writer != null) {
-      writer.close();
-      writer = null;
-    }
+    records.discardOpenRun();
+    bodies.discardOpenRun();
     runs.forEach(KeyValueStore.PreparedRun::close);
     runs.clear();
+  }
+
+  /** Writes the table files of one range of stored keys. */
+  private final class RunSequence {
+    private KeyValueStore.@Nullable RunWriter writer;
+    private long runBytes;
+
+    void appendRows(StoreBatch rows) {
+      if (rows.isEmpty()) {
+        return;
+      }
+      if (writer == null) {
+        writer = store.openRun();
+      }
+      writer.append(rows);
+      runBytes += rows.getSizeBytes();
+      if (runBytes >= MAX_RUN_BYTES) {
+        finishRun();
+      }
+    }
+
+    void finishRun() {
+      if (writer != null) {
+        runs.add(writer.finish());
+        writer = null;
+        runBytes = 0;
+      }
+    }
+
+    void discardOpenRun() {
+      if (writer != null) {
+        writer.close();
+        writer = null;
+      }
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.oxbow.replication.state;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SplitRecords;
 import io.oxbow.replication.state.StateCursor.Direction;
 import io.oxbow.replication.wire.Position;
 import java.util.ArrayList;
@@ -21,12 +22,27 @@ public interface StateView extends AutoCloseable {
   /** Returns the live record of {@code key}, or null if it is absent or deleted. */
   @Nullable Effect get(RecordKey key);
 
+  /** Returns the value of {@link #get}, or null. */
+  default byte @Nullable [] readValue(RecordKey key) {
+    Effect record = get(key);
+    return record == null ? null : record.value();
+  }
+
   /**
    * Returns {@link #get} of the keys in some prefix of {@code keys}, which may be empty. It is
    * cheaper for each key, and returns only small records.
    */
   default List<@Nullable Effect> getLeadingRecords(List<RecordKey> keys) {
     return List.of();
+  }
+
+  /**
+   * Returns the {@linkplain SplitRecords body} with {@code bodyHash} that {@code bodyKey} has, or
+   * had in this node's store since its log starts; otherwise null.
+   */
+  default byte @Nullable [] findBody(RecordKey bodyKey, long bodyHash) {
+    byte[] body = readValue(bodyKey);
+    return body != null && SplitRecords.computeBodyHash(body) == bodyHash ? body : null;
   }
 
   /** Opens a cursor over {@code range}, which may be empty. Close it before the view. */

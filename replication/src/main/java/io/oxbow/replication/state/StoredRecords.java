@@ -1,17 +1,74 @@
 package io.oxbow.replication.state;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SplitRecords;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.storage.KeyValueReader;
 import io.oxbow.storage.StoreBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of a record: a varint of twice its version, plus 1 for a tombstone; its value.
+ *
+ * <p>A record is stored under its encoded key, and a {@linkplain SplitRecords body} under 0xff and
+ * its encoded key. All bodies thus follow all other rows, so that compacting changed heads into a
+ * level does not rewrite the bodies in that level.
  */
 final class StoredRecords {
+  /** No partition name starts with this byte. */
+  private static final byte BODY_PREFIX = (byte) 0xff;
+
   private StoredRecords() {}
+
+  static byte[] getStoredKey(RecordKey key) {
+    return SplitRecords.isBodyKey(key) ? addBodyPrefix(key.getEncoded()) : key.getEncoded();
+  }
+
+  static RecordKey decodeKey(byte[] storedKey) {
+    return RecordKey.wrap(
+        storedKey[0] == BODY_PREFIX
+            ? Arrays.copyOfRange(storedKey, 1, storedKey.length)
+            : storedKey);
+  }
+
+  /** Returns the stored keys of the bodies in {@code range}. */
+  static KeyRange getBodyRange(KeyRange range) {
+    return new KeyRange(addBodyPrefix(range.startKey()), addBodyPrefix(range.endKey()));
+  }
+
+  private static byte[] addBodyPrefix(byte[] key) {
+    return ByteBuffer.allocate(1 + key.length).put(BODY_PREFIX).put(key).array();
+  }
+
+  /** Returns the live record of each key, or null. */
+  static List<@Nullable Effect> readLiveRecords(KeyValueReader store, List<RecordKey> keys) {
+    List<byte @Nullable []> stored =
+        store.multiGet(keys.stream().map(StoredRecords::getStoredKey).toList());
+    List<@Nullable Effect> records = new ArrayList<>(keys.size());
+    for (int index = 0; index < keys.size(); index++) {
+      records.add(decodeLiveRecord(keys.get(index), stored.get(index)));
+    }
+    return records;
+  }
+
+  /** Encodes a tombstone that keeps the deleted {@code value}. */
+  static byte[] encodeTombstone(long version, byte[] value) {
+    ByteWriter output = new ByteWriter(Long.BYTES + value.length);
+    output.writeVarint(version << 1 | 1);
+    output.writeRaw(value);
+    return output.toByteArray();
+  }
+
+  static byte[] decodeTombstoneValue(byte[] stored) {
+    ByteReader input = new ByteReader(stored);
+    var _ = input.readVarint();
+    return input.readRaw(stored.length - input.getPosition());
+  }
 
   static void putRecord(
       StoreBatch batch,

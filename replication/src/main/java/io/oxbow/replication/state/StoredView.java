@@ -49,7 +49,13 @@ final class StoredView implements StateView {
     checkOpen();
     return key.getPartitionLength() == 0
         ? null
-        : StoredRecords.decodeLiveRecord(key, snapshot.get(key.getEncoded()));
+        : StoredRecords.decodeLiveRecord(key, snapshot.get(StoredRecords.getStoredKey(key)));
+  }
+
+  @Override
+  public byte @Nullable [] findBody(RecordKey bodyKey, long bodyHash) {
+    byte[] current = StateView.super.findBody(bodyKey, bodyHash);
+    return current != null ? current : ReplacedBodies.findBody(snapshot, bodyKey, bodyHash);
   }
 
   @Override
@@ -58,7 +64,7 @@ final class StoredView implements StateView {
     List<byte[]> encodedKeys =
         keys.stream()
             .takeWhile(key -> key.getPartitionLength() > 0)
-            .map(RecordKey::getEncoded)
+            .map(StoredRecords::getStoredKey)
             .toList();
     List<@Nullable Effect> records = new ArrayList<>(keys.size());
     if (!encodedKeys.isEmpty()) {
@@ -72,7 +78,10 @@ final class StoredView implements StateView {
   @Override
   public StateCursor openCursor(KeyRange range, Direction direction) {
     checkOpen();
-    return new Cursor(range.intersect(KeyRange.ALL_RECORDS), direction);
+    KeyRange records = range.intersect(KeyRange.ALL_RECORDS);
+    return mayContainBodies(records)
+        ? new MergeCursor(records, direction)
+        : new Cursor(records, direction);
   }
 
   @Override
@@ -88,6 +97,46 @@ final class StoredView implements StateView {
     }
   }
 
+  /** Spares the many short scans of internal partitions a second iterator. */
+  private static boolean mayContainBodies(KeyRange range) {
+    return !range.isEmpty() && (range.startKey()[0] != '_' || range.endKey()[0] != '_');
+  }
+
+  /** Returns the bodies, which are stored apart, in key order with the other rows. */
+  private final class MergeCursor implements StateCursor {
+    private final Cursor records;
+    private final Cursor bodies;
+    private final int orderSign;
+    private @Nullable Effect nextRecord;
+    private @Nullable Effect nextBody;
+
+    MergeCursor(KeyRange range, Direction direction) {
+      records = new Cursor(range, direction);
+      bodies = new Cursor(StoredRecords.getBodyRange(range), direction);
+      orderSign = direction == Direction.ASCENDING ? 1 : -1;
+    }
+
+    @Override
+    public @Nullable Effect readNext() {
+      Effect record = nextRecord == null ? records.readNext() : nextRecord;
+      Effect body = nextBody == null ? bodies.readNext() : nextBody;
+      boolean isRecordFirst =
+          body == null
+              || (record != null
+                  && orderSign * Integer.signum(record.key().compareTo(body.key())) < 0);
+      nextRecord = isRecordFirst ? null : record;
+      nextBody = isRecordFirst ? body : null;
+      return isRecordFirst ? record : body;
+    }
+
+    @Override
+    public void close() {
+      records.close();
+      bodies.close();
+    }
+  }
+
+  /** Iterates over a range of stored keys. */
   private final class Cursor implements StateCursor {
     private final KeyRange range;
     private final Direction direction;
@@ -114,7 +163,8 @@ final class StoredView implements StateView {
       started = true;
       return ended
           ? null
-          : StoredRecords.decodeRecord(RecordKey.wrap(iterator.getKey()), iterator.getValue());
+          : StoredRecords.decodeRecord(
+              StoredRecords.decodeKey(iterator.getKey()), iterator.getValue());
     }
 
     @Override

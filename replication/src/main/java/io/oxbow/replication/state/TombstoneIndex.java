@@ -19,12 +19,36 @@ import java.util.zip.CRC32C;
  */
 final class TombstoneIndex {
   private static final int MAX_ROW_BYTES = 8 << 10;
-  private static final byte[] PREFIX = {0, 'd'};
-  private static final byte[] END_KEY = {0, 'e'};
+
+  /** The indexes of a store. The key of each row starts with a zero byte and the index's code. */
+  enum Kind {
+    REPLACED_BODIES('c'),
+    RECORDS('d');
+
+    private final byte code;
+
+    Kind(char code) {
+      this.code = (byte) code;
+    }
+
+    byte[] getFirstKey() {
+      return new byte[] {0, code};
+    }
+
+    byte[] getEndKey() {
+      return new byte[] {0, (byte) (code + 1)};
+    }
+  }
+
+  private final Kind kind;
 
   private final NavigableMap<byte[], byte[]> rows = createRowMap();
   private final ByteWriter row = new ByteWriter(0);
   private long rowVersion;
+
+  TombstoneIndex(Kind kind) {
+    this.kind = kind;
+  }
 
   static NavigableMap<byte[], byte[]> createRowMap() {
     return new TreeMap<>(Arrays::compareUnsigned);
@@ -46,12 +70,8 @@ final class TombstoneIndex {
     return rows;
   }
 
-  static byte[] getFirstKey() {
-    return PREFIX;
-  }
-
   static void deleteRows(StoreBatch batch) {
-    batch.deleteRange(PREFIX, END_KEY);
+    batch.deleteRange(Kind.RECORDS.getFirstKey(), Kind.RECORDS.getEndKey());
   }
 
   /**
@@ -59,8 +79,13 @@ final class TombstoneIndex {
    * of their tombstones. It stops at the first row boundary after {@code maxKeyCount} keys.
    */
   static Sweep sweepRows(
-      KeyValueReader store, byte[] startKey, long horizon, int maxKeyCount, StoreBatch batch) {
-    byte[] endKey = createRowKey(horizon + 1, 0);
+      Kind kind,
+      KeyValueReader store,
+      byte[] startKey,
+      long horizon,
+      int maxKeyCount,
+      StoreBatch batch) {
+    byte[] endKey = createRowKey(kind, horizon + 1, 0);
     if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
       return new Sweep(startKey, 0, false);
     }
@@ -93,14 +118,15 @@ final class TombstoneIndex {
   private void finishRow() {
     CRC32C checksum = new CRC32C();
     checksum.update(row.getBuffer(), 0, row.getLength());
-    rows.put(createRowKey(rowVersion, (int) checksum.getValue()), row.toByteArray());
+    rows.put(createRowKey(kind, rowVersion, (int) checksum.getValue()), row.toByteArray());
     row.truncate(0);
     rowVersion = 0;
   }
 
-  private static byte[] createRowKey(long version, int discriminator) {
-    return ByteBuffer.allocate(PREFIX.length + Long.BYTES + Integer.BYTES)
-        .put(PREFIX)
+  private static byte[] createRowKey(Kind kind, long version, int discriminator) {
+    byte[] prefix = kind.getFirstKey();
+    return ByteBuffer.allocate(prefix.length + Long.BYTES + Integer.BYTES)
+        .put(prefix)
         .putLong(version)
         .putInt(discriminator)
         .array();

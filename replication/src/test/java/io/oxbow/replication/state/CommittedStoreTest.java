@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SplitRecords;
 import io.oxbow.replication.digest.RangeScan;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
+import io.oxbow.storage.StoreIterator;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.testkit.SimulatedDisk;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +89,54 @@ final class CommittedStoreTest {
     try (StateView view = store.openView()) {
       assertThat(view.scan(RecordKey.of("p", new byte[] {-1}), null, 10)).containsExactly(record);
     }
+  }
+
+  @Test
+  void storesBodiesAfterAllOtherRowsButScansThemInKeyOrder() {
+    Effect mark = new Effect(RecordKey.of("p", new byte[] {-1, 1}), 1, new byte[1]);
+    Effect next = new Effect(RecordKey.of("q", "a"), 1, new byte[1]);
+    Effect body = createBody(1);
+    store.ingest(List.of(prepareRun(createPut("a", 1), body, mark, next)), createPosition(1), null);
+
+    try (StateView view = store.openView();
+        StoreIterator bodies =
+            store.getKeyValueStore().openIterator(new byte[] {-1}, new byte[] {-1, -1})) {
+      assertThat(view.scan(PARTITION, null, 10)).containsExactly(createPut("a", 1), body, mark);
+      assertThat(view.findFloor(PARTITION, RecordKey.of("p", new byte[] {-1}))).isEqualTo(body);
+      assertThat(bodies.seek(new byte[] {-1})).isTrue();
+    }
+    CommittedStore.Installation installation = store.startInstallation(new byte[1]);
+    installation.deleteRange(KeyRange.ofPartition("p"));
+    installation.finish(createPosition(2), 2);
+    assertThat(store.multiGet(List.of(body.key(), next.key()))).containsExactly(null, next);
+  }
+
+  @Test
+  void keepsReplacedBodiesUntilTheLogStartsAfterThem() {
+    store.apply(List.of(createBody(1)), createPosition(1));
+    store.ingest(List.of(prepareRun(createBody(2))), createPosition(2), null);
+    store.apply(List.of(new Effect(createBody(3).key(), 3, null)), createPosition(3));
+    store.sweepTombstones(3, 10);
+    store.flush();
+    reopenStore();
+    assertThat(listTombstones()).isEmpty();
+    assertThat(List.of(hasBody(1), hasBody(2), hasBody(3))).containsExactly(true, true, false);
+
+    store.sweepReplacedBodies(2, 10);
+    store.apply(List.of(), createPosition(4));
+    assertThat(List.of(hasBody(1), hasBody(2))).containsExactly(false, true);
+  }
+
+  private boolean hasBody(int version) {
+    Effect body = createBody(version);
+    try (StateView view = store.openView()) {
+      return Arrays.equals(
+          view.findBody(body.key(), SplitRecords.computeBodyHash(body.value())), body.value());
+    }
+  }
+
+  private static Effect createBody(int version) {
+    return new Effect(SplitRecords.getBodyKey(createKey("a")), version, new byte[version]);
   }
 
   @Test

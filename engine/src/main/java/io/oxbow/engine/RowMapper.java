@@ -1,0 +1,193 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.expression.BodyRequiredException;
+import io.oxbow.engine.expression.ExecutionLimits;
+import io.oxbow.engine.value.FieldNames;
+import io.oxbow.engine.value.RecordHead;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates between the records of one execution and the stored rows of {@link SplitRecords}.
+ * Reused for the next write, and owned by the thread of its executor.
+ *
+ * <p>As a reader it returns heads, until {@link #enableJoins} makes it return whole records. It
+ * reads each row once, however often the write runs.
+ */
+final class RowMapper implements RecordReader {
+  private static final int MAX_LINEAR_SEARCH_ROWS = 16;
+
+  private final List<RecordKey> keys = new ArrayList<>();
+  private final List<byte @Nullable []> rows = new ArrayList<>();
+
+  /** Indexes a prefix of {@link #keys}, once those are too many for a linear search. */
+  private @Nullable Map<RecordKey, Integer> keyIndexes;
+
+  /** The field names that the latest procedures of {@link #namesCatalog} use. */
+  private FieldNames usedNames = new FieldNames(Stream.empty());
+
+  private Catalog namesCatalog = Catalog.EMPTY;
+  private RecordReader reader = _ -> null;
+  private boolean isJoining;
+  private boolean hasReturnedHead;
+  private long readByteCount;
+
+  void reset(RecordReader rowReader) {
+    reader = rowReader;
+    keys.clear();
+    rows.clear();
+    keyIndexes = null;
+    isJoining = false;
+    hasReturnedHead = false;
+    readByteCount = 0;
+  }
+
+  void enableJoins() {
+    isJoining = true;
+    hasReturnedHead = false;
+  }
+
+  /** Makes a write that failed on heads run again, since heads only bound the cost of records. */
+  void checkNoHeadReturned() {
+    if (hasReturnedHead) {
+      throw new BodyRequiredException();
+    }
+  }
+
+  @Override
+  public byte @Nullable [] read(RecordKey key) {
+    if (isJoining) {
+      return SplitRecords.readRecord(this::readRow, key);
+    }
+    byte[] row = readRow(key);
+    hasReturnedHead |= SplitRecords.isHead(key, row);
+    return row;
+  }
+
+  @Override
+  public boolean holdsPartition(RecordKey key) {
+    return reader.holdsPartition(key);
+  }
+
+  /** Returns {@code execution} with its effects on records replaced by effects on rows. */
+  Execution mapEffects(Catalog catalog, Write write, Execution execution) {
+    SequencedMap<RecordKey, byte @Nullable []> effects = null;
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      RecordKey key = execution.getEffectKey(index);
+      byte[] record = execution.getEffectValue(index);
+      if (record != null && SplitRecords.isHead(key, record)) {
+        checkHead(key, record);
+      } else if (!key.isInternal() && mayAffectBody(write, key, record)) {
+        effects = effects == null ? copyEffects(execution) : effects;
+        putRows(catalog, key, record, effects);
+      }
+    }
+    return effects == null ? execution : execution.withEffects(effects);
+  }
+
+  /** A head can be stored only beside the body that it was read with. */
+  private void checkHead(RecordKey key, byte[] head) {
+    byte[] previous = readRow(key);
+    if (previous == null
+        || !SplitRecords.isHead(key, previous)
+        || !new RecordHead(head, 0).hasSameDescriptor(new RecordHead(previous, 0))
+        || RecordLayout.isOversized(head)) {
+      throw new BodyRequiredException();
+    }
+  }
+
+  private boolean mayAffectBody(Write write, RecordKey key, byte @Nullable [] record) {
+    if (write.getFormatVersion() == 1) {
+      // A command that release 0.1.0 logged must read and store the same rows again.
+      return findKey(key) >= 0 && SplitRecords.isHead(key, readRow(key));
+    }
+    return (record != null && record.length >= RecordLayout.MIN_BODY_BYTES)
+        || isReadLimitReached()
+        || SplitRecords.isHead(key, readRow(key));
+  }
+
+  private void putRows(
+      Catalog catalog,
+      RecordKey key,
+      byte @Nullable [] record,
+      Map<RecordKey, byte @Nullable []> effects) {
+    RecordKey bodyKey = SplitRecords.getBodyKey(key);
+    boolean isPreviousKnown = !isReadLimitReached();
+    boolean hasBody = isPreviousKnown && SplitRecords.isHead(key, readRow(key));
+    if (record != null && record.length >= RecordLayout.MIN_BODY_BYTES) {
+      RecordLayout layout = new RecordLayout(record, getUsedNames(catalog));
+      byte[] previous = isPreviousKnown ? SplitRecords.readRecord(this::readRow, key) : null;
+      byte[] head =
+          hasBody ? layout.createHeadForBody(Objects.requireNonNull(readRow(bodyKey))) : null;
+      if (head != null) {
+        effects.put(key, head);
+        return;
+      }
+      RecordLayout.Rows split = layout.createRows(previous);
+      if (split != null) {
+        effects.put(key, split.head());
+        effects.put(bodyKey, split.body());
+        return;
+      }
+    }
+    if (hasBody || !isPreviousKnown) {
+      effects.put(bodyKey, null);
+    }
+  }
+
+  private FieldNames getUsedNames(Catalog catalog) {
+    if (!catalog.equals(namesCatalog)) {
+      namesCatalog = catalog;
+      usedNames =
+          new FieldNames(
+              catalog.getLatestProcedures().stream()
+                  .flatMap(record -> record.procedure().getFieldNames().stream()));
+    }
+    return usedNames;
+  }
+
+  /**
+   * No limit of a write bounds the records that it overwrites, so they are read only up to this.
+   */
+  private boolean isReadLimitReached() {
+    return readByteCount > ExecutionLimits.MAX_ALLOCATED_BYTES;
+  }
+
+  private byte @Nullable [] readRow(RecordKey key) {
+    int index = findKey(key);
+    if (index >= 0) {
+      return rows.get(index);
+    }
+    byte[] row = reader.read(key);
+    keys.add(key);
+    rows.add(row);
+    readByteCount += row == null ? 0 : row.length;
+    return row;
+  }
+
+  private int findKey(RecordKey key) {
+    if (keys.size() <= MAX_LINEAR_SEARCH_ROWS) {
+      return keys.indexOf(key);
+    }
+    keyIndexes = keyIndexes == null ? new HashMap<>() : keyIndexes;
+    for (int index = keyIndexes.size(); index < keys.size(); index++) {
+      keyIndexes.put(keys.get(index), index);
+    }
+    return keyIndexes.getOrDefault(key, -1);
+  }
+
+  private static SequencedMap<RecordKey, byte @Nullable []> copyEffects(Execution execution) {
+    SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      effects.put(execution.getEffectKey(index), execution.getEffectValue(index));
+    }
+    return effects;
+  }
+}

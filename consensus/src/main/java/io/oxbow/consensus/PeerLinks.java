@@ -3,6 +3,7 @@ package io.oxbow.consensus;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Link;
+import io.oxbow.runtime.LinkActivity;
 import io.oxbow.runtime.LinkListener;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
@@ -37,16 +38,14 @@ final class PeerLinks implements LinkListener {
     final Link link;
     final String peer;
     final boolean dialed;
+    final LinkActivity activity;
     boolean open;
-    boolean sentSinceTick;
-    int silentTicks;
-    long partialBytes;
-    boolean receiving;
 
     Connection(Link link, String peer, boolean dialed) {
       this.link = link;
       this.peer = peer;
       this.dialed = dialed;
+      this.activity = new LinkActivity(link, HEARTBEAT);
     }
   }
 
@@ -104,7 +103,7 @@ final class PeerLinks implements LinkListener {
   /** Returns whether an incomplete message from {@code peer} grew during the last tick. */
   boolean isReceiving(String peer) {
     return connections.values().stream()
-        .anyMatch(connection -> connection.receiving && connection.peer.equals(peer));
+        .anyMatch(connection -> connection.activity.isReceiving() && connection.peer.equals(peer));
   }
 
   /** Returns the bytes that have arrived from {@code peer}, with those of incomplete messages. */
@@ -119,8 +118,7 @@ final class PeerLinks implements LinkListener {
   void send(String peer, byte[] message) {
     Connection connection = findConnection(peer);
     if (connection != null) {
-      connection.sentSinceTick = true;
-      connection.link.send(message);
+      connection.activity.sendMessage(message);
     }
   }
 
@@ -145,8 +143,7 @@ final class PeerLinks implements LinkListener {
     if (connection == null || !connection.open) {
       return;
     }
-    connection.silentTicks = 0;
-    connection.partialBytes = 0;
+    connection.activity.resetSilence();
     receivedBytesByPeer.merge(connection.peer, (long) message.length, Long::sum);
     try {
       if (message.length > 0) {
@@ -191,20 +188,14 @@ final class PeerLinks implements LinkListener {
     loop.schedule(context.getHeartbeatMillis(), this::runTick);
   }
 
-  /** Counts ticks instead of time, so that a pause of this node is not taken for silence. */
   private void checkLiveness(Connection connection) {
-    long partialBytes = connection.link.getPartialMessageBytes();
-    connection.receiving = partialBytes > connection.partialBytes;
-    connection.silentTicks = connection.receiving ? 0 : connection.silentTicks + 1;
-    connection.partialBytes = partialBytes;
-    if (connection.silentTicks > MAX_SILENT_TICKS
+    if (connection.activity.recordTick() > MAX_SILENT_TICKS
         || connection.link.getQueuedBytes() > MAX_QUEUED_BYTES
         || (connection.dialed && !targets.contains(connection.peer))) {
       closeConnection(connection);
-    } else if (connection.open && !connection.sentSinceTick) {
-      connection.link.send(HEARTBEAT);
+    } else if (connection.open) {
+      connection.activity.sendHeartbeatIfIdle();
     }
-    connection.sentSinceTick = false;
   }
 
   private void dialTargets() {

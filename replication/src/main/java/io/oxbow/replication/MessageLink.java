@@ -7,6 +7,7 @@ import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Link;
+import io.oxbow.runtime.LinkActivity;
 import io.oxbow.runtime.LinkListener;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.HashMap;
@@ -43,18 +44,17 @@ public final class MessageLink {
   private final EventLoop loop;
   private final Timeouts timeouts;
   private final Link link;
+  private final LinkActivity activity;
   private final Handler handler;
   private boolean open;
   private boolean closed;
-  private boolean sentSinceTick;
-  private long silentMillis;
   private long millisWithoutData;
-  private long lastPartialBytes;
 
   private MessageLink(EventLoop loop, Timeouts timeouts, Link link, Handler handler) {
     this.loop = loop;
     this.timeouts = timeouts;
     this.link = link;
+    this.activity = new LinkActivity(link, HEARTBEAT);
     this.handler = handler;
     millisWithoutData = timeouts.silenceMillis();
     loop.schedule(timeouts.heartbeatMillis(), this::checkLiveness);
@@ -110,8 +110,7 @@ public final class MessageLink {
   /** Sends an envelope that is already encoded. A link that is not open drops it. */
   public void sendEncoded(byte[] envelope) {
     if (isOpen()) {
-      sentSinceTick = true;
-      link.send(envelope);
+      activity.sendMessage(envelope);
     }
   }
 
@@ -139,33 +138,26 @@ public final class MessageLink {
     }
   }
 
-  /**
-   * Counts ticks instead of elapsed time, so that a pause of this node is not the peer's silence.
-   */
   private void checkLiveness() {
     if (closed) {
       return;
     }
-    long partialBytes = link.getPartialMessageBytes();
-    boolean progressed = partialBytes > lastPartialBytes;
-    lastPartialBytes = partialBytes;
-    silentMillis = progressed ? 0 : silentMillis + timeouts.heartbeatMillis();
-    millisWithoutData = progressed ? 0 : millisWithoutData + timeouts.heartbeatMillis();
+    long silentMillis = activity.recordTick() * timeouts.heartbeatMillis();
+    millisWithoutData = activity.isReceiving() ? 0 : millisWithoutData + timeouts.heartbeatMillis();
     if (silentMillis >= (open ? timeouts.silenceMillis() : timeouts.connectMillis())) {
       close();
       return;
     }
-    if (!sentSinceTick) {
-      sendEncoded(HEARTBEAT);
+    if (open) {
+      activity.sendHeartbeatIfIdle();
     }
-    sentSinceTick = false;
     loop.schedule(timeouts.heartbeatMillis(), this::checkLiveness);
   }
 
   private void handleOpen() {
     if (!closed) {
       open = true;
-      silentMillis = 0;
+      activity.resetSilence();
       handler.onOpen(this);
     }
   }
@@ -174,7 +166,7 @@ public final class MessageLink {
     if (closed) {
       return;
     }
-    silentMillis = 0;
+    activity.resetSilence();
     try {
       Envelope message = Envelope.parseFrom(bytes);
       if (!message.hasHeartbeat()) {

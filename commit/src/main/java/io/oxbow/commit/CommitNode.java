@@ -1,7 +1,6 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.admission.Admission;
-import io.oxbow.commit.admission.ProgressReporter;
 import io.oxbow.commit.admission.VerdictExpiry;
 import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.execution.ExecutionPipeline;
@@ -73,7 +72,6 @@ public final class CommitNode implements NodeService {
   private final ExecutionPipeline pipeline;
   private final Admission admission;
   private final WriteForwarder forwarder;
-  private final ProgressReporter progress;
   private final CommitReads reads;
   private final CommitWrites writes;
   private final ChangeReads changes;
@@ -144,14 +142,15 @@ public final class CommitNode implements NodeService {
             settings.admission(),
             settings.link(),
             new Admission.Components(
+                nodeName,
+                readiness,
+                pipeline.getPreparer(),
                 state,
                 readers,
                 log,
                 settings.consensus().maxPendingEntries() / 2,
                 pipeline::isStorageLagging));
-    forwarder =
-        new WriteForwarder(environment, settings.requests(), settings.link(), nodeName, admission);
-    progress = new ProgressReporter(environment, settings.link(), nodeName, state, readiness);
+    forwarder = new WriteForwarder(environment, settings.requests(), admission.getLeaderLink());
     ViewReads viewReads =
         new ViewReads(environment, readers, settings.requests(), state, log, readiness);
     reads = new CommitReads(viewReads);
@@ -330,7 +329,13 @@ public final class CommitNode implements NodeService {
     metrics.registerGauge(
         "commit_pipeline_bytes", "Blocks proposed and not executed", admission::getInFlightBytes);
     metrics.registerGauge(
-        "commit_pipeline_budget_bytes", "The limit on those blocks", admission::getBudgetBytes);
+        "commit_pipeline_budget_bytes", "The limit on their backlog", admission::getBudgetBytes);
+    metrics.registerGauge(
+        "commit_base_latency_millis",
+        "Proposal to execution, without backlog",
+        admission::getBaseLatencyMillis);
+    metrics.registerGauge(
+        "commit_upload_links", "Uploads at this member", admission::getUploadCount);
     metrics.registerGauge(
         "commit_backlog_links", "Uploads in the backlog lane", admission::getBacklogLinkCount);
   }
@@ -354,14 +359,7 @@ public final class CommitNode implements NodeService {
     @Override
     public void onLeaderChanged(long term, @Nullable String leader) {
       isLeader = nodeName.equals(leader);
-      environment
-          .getMainLoop()
-          .execute(
-              () -> {
-                admission.onLeaderChanged(leader);
-                forwarder.onLeaderChanged();
-                progress.onLeaderChanged(leader);
-              });
+      environment.getMainLoop().execute(() -> admission.onLeaderChanged(leader));
     }
 
     @Override
@@ -402,7 +400,7 @@ public final class CommitNode implements NodeService {
     }
 
     void reportResult(CommandResult result) {
-      progress.onApplied();
+      admission.scheduleProgressReport();
       if (isLeader || !result.directResults().isEmpty()) {
         environment
             .getMainLoop()

@@ -75,7 +75,8 @@ final class FleetStatus {
     SiteReport report = entry.report();
     long ageMillis = clock.getMonotonicMillis() - entry.receiveMillis();
     // On a slow link, the next report waits behind the blocks that are arriving.
-    boolean connected = ageMillis <= CONNECTED_REPORT_AGE_MILLIS || entry.link().isReceivingData();
+    boolean connected =
+        ageMillis <= CONNECTED_REPORT_AGE_MILLIS || entry.isUploadOpen().getAsBoolean();
     site.put("connected", connected);
     site.put("report_age_ms", ageMillis);
     site.put("lane", entry.backlogged() ? "backlog" : "live");

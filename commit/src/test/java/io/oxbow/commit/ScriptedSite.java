@@ -57,6 +57,7 @@ final class ScriptedSite {
   private final Environment environment;
   private MessageLink uploadLink;
   private MessageLink feedLink;
+  private String nextMember = "";
   private int sentEntryCount = -1;
   private long sentBytes;
   private long limitBytes;
@@ -122,6 +123,19 @@ final class ScriptedSite {
     group.waitUntil(() -> sentEntryCount >= 0);
     sentBytes += block.getRawBytes();
     uploadLink.send(Envelope.newBuilder().setUpload(Upload.newBuilder().setBlock(block)));
+  }
+
+  /** Returns the member that has granted this site credit, or null. */
+  String getUploadMember() {
+    return sentEntryCount < 0 ? null : uploadLink.getPeerName();
+  }
+
+  void moveUpload(String member) {
+    group.waitUntil(() -> sentEntryCount >= 0);
+    nextMember = member;
+    sentEntryCount = -1;
+    uploadLink.close();
+    group.waitUntil(() -> member.equals(getUploadMember()));
   }
 
   void resubscribe() {
@@ -206,6 +220,7 @@ final class ScriptedSite {
   }
 
   private void connectUpload(String member) {
+    nextMember = "";
     uploadLink = connect(member, Channel.UPLOAD, new UploadHandler());
   }
 
@@ -230,8 +245,6 @@ final class ScriptedSite {
   }
 
   private final class UploadHandler implements MessageLink.Handler {
-    private String nextMember = "";
-
     @Override
     public void onOpen(MessageLink link) {
       link.send(
@@ -241,8 +254,8 @@ final class ScriptedSite {
 
     @Override
     public void onMessage(MessageLink link, Envelope message) {
-      if (message.hasNotLeader()) {
-        nextMember = message.getNotLeader().getLeaderName();
+      if (message.hasUploadRedirect()) {
+        nextMember = message.getUploadRedirect().getMemberName();
         link.close();
         return;
       }

@@ -6,6 +6,7 @@ import io.oxbow.replication.wire.WatchLeader;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.List;
 
 /**
  * Learns of each new commit leader from a follower, so that a site need not wait for its links to a
@@ -52,9 +53,10 @@ public final class LeaderWatch implements MessageLink.Handler {
     }
     String previousLeaderName = leaderName;
     leaderName = message.getLeaderAnnouncement().getLeaderName();
-    uploadConnection.switchTarget(leaderName);
-    if (!leaderName.equals(previousLeaderName) && feedConnection.hasTarget(previousLeaderName)) {
-      feedConnection.switchTarget(link.getPeerName());
+    for (ReconnectingLink siteLink : List.of(feedConnection, uploadConnection)) {
+      if (!leaderName.equals(previousLeaderName) && siteLink.hasTarget(previousLeaderName)) {
+        siteLink.switchTarget(link.getPeerName());
+      }
     }
     if (leaderName.equals(link.getPeerName())) {
       connection.redirect("");

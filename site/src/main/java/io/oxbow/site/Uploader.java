@@ -13,8 +13,8 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 
 /**
- * Uploads the tail to the commit leader, in tentative order and only against credits. A new link
- * resumes at the leader's committed vector, so a lost block is simply sent again. Owned by the main
+ * Uploads the tail to any commit member, in tentative order and only against credits. A new link
+ * resumes at the member's committed vector, so a lost block is simply sent again. Owned by the main
  * loop.
  */
 public final class Uploader implements MessageLink.Handler {
@@ -122,7 +122,7 @@ public final class Uploader implements MessageLink.Handler {
   @Override
   public void onMessage(MessageLink link, Envelope message) {
     switch (message.getBodyCase()) {
-      case NOT_LEADER -> connection.redirect(message.getNotLeader().getLeaderName());
+      case UPLOAD_REDIRECT -> connection.redirect(message.getUploadRedirect().getMemberName());
       case CREDIT -> handleCredit(message.getCredit());
       default -> throw new MalformedDataException(message.getBodyCase() + " on an upload link");
     }

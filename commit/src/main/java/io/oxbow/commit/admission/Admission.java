@@ -1,33 +1,27 @@
 package io.oxbow.commit.admission;
 
+import io.oxbow.commit.execution.BlockPreparer;
 import io.oxbow.commit.execution.Command;
 import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.Readiness;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.MessageLink;
-import io.oxbow.replication.SetReader;
-import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.wire.Envelope;
-import io.oxbow.replication.wire.NotLeader;
-import io.oxbow.replication.wire.Query;
-import io.oxbow.replication.wire.QueryReply;
-import io.oxbow.replication.wire.UploadOpen;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
-import io.oxbow.runtime.MalformedDataException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entrance to the replicated log. It serves the UPLOAD links: sites send blocks on them, and
- * other members report their progress and forward their clients' writes, each batch as a {@code
- * Query} whose id is the submitter id and which is answered only if it is not queued. Owned by the
- * main loop.
+ * The entrance to the replicated log. At every member, the {@link UploadForwarder} takes sites'
+ * blocks and sends them over the {@link LeaderLink}. At the leader, a {@link MemberSession} for
+ * each such link queues them for the {@link Proposer}. Owned by the main loop.
  */
 public final class Admission {
   /** The largest section that a member may submit. */
@@ -35,6 +29,9 @@ public final class Admission {
 
   /** What admission works with. */
   public record Components(
+      String nodeName,
+      Readiness readiness,
+      BlockPreparer preparer,
       CommitState state,
       Executor readers,
       ReplicatedLog log,
@@ -45,9 +42,13 @@ public final class Admission {
   private final AdmissionSettings settings;
   private final Components components;
   private final SiteReports reports;
-  private final FollowerProgress followers;
+  private final LeaderLink leaderLink;
+  private final UploadForwarder forwarder;
+
+  /** The links of other members. One has no session until this member is ready to lead. */
+  private final Map<MessageLink, @Nullable MemberSession> sessionsByLink = new LinkedHashMap<>();
+
   private @Nullable Leadership leadership;
-  private @Nullable String leaderName;
 
   public Admission(
       Environment environment,
@@ -58,23 +59,25 @@ public final class Admission {
     this.settings = settings;
     this.components = components;
     reports = new SiteReports(environment.getClock());
-    followers =
-        new FollowerProgress(
-            environment.getClock(),
-            () ->
-                getBaseLatencyMillis()
-                    + settings.targetLatencyMillis()
-                    + ProgressReporter.REPORT_MILLIS);
+    leaderLink = new LeaderLink(environment, timeouts, components.nodeName());
+    forwarder = new UploadForwarder(environment, settings, components, leaderLink);
     MessageLink.listen(
-        environment, environment.getMainLoop(), timeouts, Channel.UPLOAD, _ -> new Handler());
+        environment,
+        environment.getMainLoop(),
+        timeouts,
+        Channel.UPLOAD,
+        link ->
+            link.getPeerSite().equals(Catalog.HEADQUARTERS)
+                ? new MemberHandler()
+                : forwarder.createSiteHandler());
   }
 
   public boolean isLeader() {
     return leadership != null;
   }
 
-  public @Nullable String getLeaderName() {
-    return leaderName;
+  public LeaderLink getLeaderLink() {
+    return leaderLink;
   }
 
   public SiteReports getReports() {
@@ -89,7 +92,7 @@ public final class Admission {
     return leadership == null ? 0 : leadership.getProposer().getBudget().getInFlightBytes();
   }
 
-  private long getBaseLatencyMillis() {
+  public long getBaseLatencyMillis() {
     return leadership == null ? 0 : leadership.getProposer().getBudget().getBaseLatencyMillis();
   }
 
@@ -97,111 +100,84 @@ public final class Admission {
     return leadership == null ? 0 : leadership.getBacklogLinkCount();
   }
 
+  /** Returns the number of uploads that this member terminates. */
+  public int getUploadCount() {
+    return forwarder.getUploadCount();
+  }
+
   public void onLeaderChanged(@Nullable String leader) {
-    leaderName = leader;
     if (leadership != null) {
       leadership.end();
       leadership = null;
+      sessionsByLink.keySet().forEach(MessageLink::close);
+      sessionsByLink.clear();
     }
+    leaderLink.onLeaderChanged(leader);
   }
 
   public void onLeaderReady(long term) {
-    Proposer proposer =
-        new Proposer(
-            environment.getClock(),
-            environment.getMainLoop(),
-            settings,
-            components.maxCommandCount(),
-            () -> components.isStorageLagging().getAsBoolean() || followers.areFollowersLagging(),
-            commands -> components.log().propose(term, commands));
-    leadership = new Leadership(term, settings, proposer);
+    Leadership started = new Leadership(environment, term, settings, components, reports);
+    leadership = started;
+    sessionsByLink.replaceAll((link, _) -> started.openSession(link.getPeerName(), link::send));
+    var _ = new Loopback(started);
+  }
+
+  /** Lets the leader know of a command that this member has executed. Any thread may call this. */
+  public void scheduleProgressReport() {
+    forwarder.scheduleProgressReport();
   }
 
   public void onApplied(CommandResult result) {
     if (leadership != null) {
-      followers.recordOwnCsn(components.state().getApplied().csn());
+      leadership.getFollowers().recordOwnCsn(components.state().getApplied().csn());
       leadership.onApplied(result);
     }
   }
 
-  /** Queues a section of a commit node. False means that it will certainly not be proposed. */
+  /** Queues a section of the leader. False means that it will certainly not be proposed. */
   public boolean submitSection(Command.Kind kind, long submitterId, byte[] payload) {
-    return leadership != null
-        && leadership.submitSection(
-            new Command.Section(kind, Catalog.HEADQUARTERS, submitterId, payload));
+    return leadership != null && leadership.submitSection(kind, submitterId, payload);
   }
 
-  private final class Handler implements MessageLink.Handler {
-    private @Nullable Leadership owner;
-    private @Nullable UploadLink upload;
+  /** Connects the leader's own {@link LeaderLink} to a session, without the network. */
+  private final class Loopback {
+    private final MemberSession session;
 
+    Loopback(Leadership started) {
+      session =
+          started.openSession(
+              components.nodeName(),
+              message -> leaderLink.receiveMessage(message.build(), this::sendToSession));
+    }
+
+    private void sendToSession(Envelope.Builder message) {
+      environment.getMainLoop().execute(() -> session.receiveMessage(message.build()));
+    }
+  }
+
+  private final class MemberHandler implements MessageLink.Handler {
     @Override
-    public void onOpen(MessageLink link) {}
+    public void onOpen(MessageLink link) {
+      sessionsByLink.put(
+          link, leadership == null ? null : leadership.openSession(link.getPeerName(), link::send));
+    }
 
     @Override
     public void onMessage(MessageLink link, Envelope message) {
-      boolean fromMember = link.getPeerSite().equals(Catalog.HEADQUARTERS);
-      if (fromMember && message.hasQuery()) {
-        submitForwarded(link, message.getQuery());
-      } else if (fromMember && message.hasSiteReport()) {
-        followers.recordReport(link.getPeerName(), message.getSiteReport().getCsn());
-      } else if (message.hasUploadOpen() && upload == null) {
-        openUpload(link, message.getUploadOpen());
-      } else if (message.hasUpload() && upload != null) {
-        upload.receiveUpload(message.getUpload());
-      } else if (message.hasSiteReport() && upload != null) {
-        reports.record(link, message.getSiteReport(), upload.isBacklogged());
+      MemberSession session = sessionsByLink.get(link);
+      if (session == null) {
+        link.close();
       } else {
-        throw new MalformedDataException("unexpected " + message.getBodyCase() + " on an upload");
+        session.receiveMessage(message);
       }
     }
 
     @Override
     public void onClose(MessageLink link) {
-      if (owner != null && upload != null) {
-        owner.closeUpload(upload);
+      MemberSession session = sessionsByLink.remove(link);
+      if (session != null) {
+        session.close();
       }
-    }
-
-    private void submitForwarded(MessageLink link, Query query) {
-      if (query.getPayload().size() > MAX_SECTION_BYTES) {
-        throw new MalformedDataException("forwarded writes exceed " + MAX_SECTION_BYTES + " bytes");
-      }
-      if (!submitSection(
-          Command.Kind.DIRECT, query.getQueryId(), query.getPayload().toByteArray())) {
-        link.send(
-            Envelope.newBuilder()
-                .setQueryReply(QueryReply.newBuilder().setQueryId(query.getQueryId())));
-      }
-    }
-
-    private void openUpload(MessageLink link, UploadOpen request) {
-      if (leadership == null) {
-        link.send(
-            Envelope.newBuilder()
-                .setNotLeader(
-                    NotLeader.newBuilder().setLeaderName(leaderName == null ? "" : leaderName)));
-        return;
-      }
-      SiteRecord site = components.state().getApplied().catalog().getSite(link.getPeerSite());
-      if (site == null || request.getHistoryId() != components.log().getStatus().historyId()) {
-        link.close();
-        return;
-      }
-      UploadLink opened = leadership.openUpload(link, site.replicaSet());
-      owner = leadership;
-      upload = opened;
-      SetRecords set = new SetRecords(site.replicaSet());
-      components
-          .readers()
-          .execute(
-              () -> {
-                VersionVector committed =
-                    components
-                        .state()
-                        .readView(view -> new SetReader(view, set).readRecentOrigins().vector());
-                environment.getMainLoop().execute(() -> opened.start(committed));
-              });
     }
   }
 }

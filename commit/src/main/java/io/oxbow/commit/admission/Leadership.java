@@ -4,21 +4,24 @@ import io.oxbow.commit.admission.SubmissionQueue.Submission;
 import io.oxbow.commit.execution.Command;
 import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.settings.AdmissionSettings;
-import io.oxbow.replication.MessageLink;
-import java.util.LinkedHashMap;
+import io.oxbow.engine.Catalog;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.UploadPacing;
+import io.oxbow.runtime.Environment;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 
 /** The uploads and proposals of one term that this member leads. Owned by the main loop. */
 final class Leadership {
   /**
-   * The live blocks that all sites together may send. A block costs the leader several system calls
+   * The live blocks that all sites together may send. A block costs its member several system calls
    * and a frame, however few writes it holds.
    */
   private static final int LIVE_BLOCKS_PER_SECOND = 15_000;
 
   /** The same limit while a backlog drains, which needs the processors more. */
-  private static final int DRAINING_LIVE_BLOCKS_PER_SECOND = 5_000;
+  private static final int DRAINING_LIVE_BLOCKS_PER_SECOND = 10_000;
 
   /** A block and its frame also take processors from the sites, which are then busy too. */
   private static final int MIN_DRAINING_BLOCK_INTERVAL_MILLIS = 15;
@@ -27,19 +30,52 @@ final class Leadership {
 
   private static final double MAX_BACKLOG_WEIGHT = 4;
 
+  private static final long BALANCE_INTERVAL_MILLIS = 100;
+
+  private final Environment environment;
   private final long term;
   private final AdmissionSettings settings;
   private final Proposer proposer;
-  private final Map<Long, UploadLink> uploadsById = new LinkedHashMap<>();
+  private final SiteReports reports;
+  private final FollowerProgress followers;
+  private final UploadBalancer balancer;
+  private final List<MemberSession> sessions = new ArrayList<>();
   private final SubmissionQueue memberQueue = new SubmissionQueue(_ -> {});
-  private long lastUploadId;
+  private boolean hasEnded;
   private int backlogLinkCount;
   private long backlogWriteCount;
 
-  Leadership(long term, AdmissionSettings settings, Proposer proposer) {
+  Leadership(
+      Environment environment,
+      long term,
+      AdmissionSettings settings,
+      Admission.Components components,
+      SiteReports reports) {
+    this.environment = environment;
     this.term = term;
     this.settings = settings;
-    this.proposer = proposer;
+    this.reports = reports;
+    followers =
+        new FollowerProgress(
+            environment.getClock(), settings.targetLatencyMillis() + UploadForwarder.REPORT_MILLIS);
+    proposer =
+        new Proposer(
+            environment.getClock(),
+            environment.getMainLoop(),
+            settings,
+            components.maxCommandCount(),
+            () -> components.isStorageLagging().getAsBoolean() || followers.areFollowersLagging(),
+            commands -> components.log().propose(term, commands));
+    balancer = new UploadBalancer(settings, environment.getMetrics());
+    environment.getMainLoop().schedule(BALANCE_INTERVAL_MILLIS, this::balanceUploads);
+  }
+
+  SiteReports getReports() {
+    return reports;
+  }
+
+  FollowerProgress getFollowers() {
+    return followers;
   }
 
   Proposer getProposer() {
@@ -68,7 +104,15 @@ final class Leadership {
         MAX_BACKLOG_WEIGHT);
   }
 
-  long getBacklogWindowBytes() {
+  UploadPacing createPacing() {
+    return UploadPacing.newBuilder()
+        .setBacklogWindowBytes(getBacklogWindowBytes())
+        .setBlockIntervalMillis(getBlockIntervalMillis())
+        .setBatchIntervalMillis((int) proposer.getRoundIntervalMillis())
+        .build();
+  }
+
+  private long getBacklogWindowBytes() {
     return Math.clamp(
         settings.backlogTotalBytes() / Math.max(1, backlogLinkCount),
         settings.liveWindowBytes(),
@@ -76,43 +120,43 @@ final class Leadership {
   }
 
   /** Returns the interval between a site's live blocks that keeps their total rate bounded. */
-  int getBlockIntervalMillis() {
+  private int getBlockIntervalMillis() {
     int blocksPerSecond =
         backlogLinkCount == 0 ? LIVE_BLOCKS_PER_SECOND : DRAINING_LIVE_BLOCKS_PER_SECOND;
-    int liveLinkCount = uploadsById.size() - backlogLinkCount;
+    int liveLinkCount =
+        sessions.stream().mapToInt(MemberSession::getUploadCount).sum() - backlogLinkCount;
     return Math.clamp(
         1_000L * liveLinkCount / blocksPerSecond,
         backlogLinkCount == 0 ? 0 : MIN_DRAINING_BLOCK_INTERVAL_MILLIS,
         MAX_BLOCK_INTERVAL_MILLIS);
   }
 
-  /** Opens an upload. It replaces any earlier one of that node, which bounds a site's share. */
-  UploadLink openUpload(MessageLink link, String replicaSet) {
-    for (UploadLink earlier : List.copyOf(uploadsById.values())) {
-      if (earlier.getLink().getPeerName().equals(link.getPeerName())) {
-        closeUpload(earlier);
-      }
-    }
-    UploadLink upload = new UploadLink(++lastUploadId, link, replicaSet, settings, this);
-    uploadsById.put(upload.getId(), upload);
-    return upload;
+  MemberSession openSession(String memberName, Consumer<Envelope.Builder> sender) {
+    MemberSession session = new MemberSession(environment, memberName, this, sender);
+    sessions.add(session);
+    return session;
   }
 
-  void closeUpload(UploadLink upload) {
-    if (uploadsById.remove(upload.getId()) != null) {
-      updateBacklog(upload.getBacklogWriteCount(), 0);
-      proposer.withdraw(upload.getQueue());
-      upload.getLink().close();
-    }
+  void removeSession(MemberSession session) {
+    sessions.remove(session);
+  }
+
+  /** Closes the uploads of {@code nodeName}. One upload for each node bounds a site's share. */
+  void closeUploads(String nodeName) {
+    sessions.stream()
+        .flatMap(session -> session.listUploads().stream())
+        .filter(upload -> upload.getNodeName().equals(nodeName))
+        .forEach(upload -> upload.closeLink(""));
   }
 
   /** Queues a section of a commit node, unless too many wait already. A large one is backlog. */
-  boolean submitSection(Command.Section section) {
+  boolean submitSection(Command.Kind kind, long submitterId, byte[] payload) {
     if (memberQueue.getQueuedBytes() + proposer.getCostlyDirectBytes()
         >= settings.backlogTotalBytes()) {
       return false;
     }
-    int sizeBytes = section.payload().length;
+    Command.Section section = new Command.Section(kind, Catalog.HEADQUARTERS, submitterId, payload);
+    int sizeBytes = payload.length;
     proposer.submit(
         memberQueue, new Submission(section, sizeBytes, sizeBytes < settings.commandBytes(), 1));
     return true;
@@ -120,20 +164,22 @@ final class Leadership {
 
   void onApplied(CommandResult result) {
     if (result.term() == term) {
-      proposer.completeProposal(
-          result.sections(),
-          linkId -> {
-            UploadLink upload = uploadsById.get(linkId);
-            if (upload != null) {
-              closeUpload(upload);
-            }
-          });
+      proposer.completeProposal(result.sections());
     }
   }
 
   void end() {
-    List.copyOf(uploadsById.values()).forEach(this::closeUpload);
+    hasEnded = true;
+    List.copyOf(sessions).forEach(MemberSession::close);
     proposer.withdraw(memberQueue);
     proposer.withdrawCostlyLane();
+  }
+
+  private void balanceUploads() {
+    if (!hasEnded) {
+      balancer.moveUpload(
+          sessions.stream().filter(session -> followers.isReady(session.getMemberName())));
+      environment.getMainLoop().schedule(BALANCE_INTERVAL_MILLIS, this::balanceUploads);
+    }
   }
 }

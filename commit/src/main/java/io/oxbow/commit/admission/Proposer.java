@@ -17,7 +17,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /**
  * Decides, for one term, which queued submissions enter the log next. The live lane goes first. The
@@ -116,6 +115,10 @@ final class Proposer {
     return budget;
   }
 
+  long getRoundIntervalMillis() {
+    return roundIntervalMillis;
+  }
+
   void submit(SubmissionQueue queue, Submission submission) {
     boolean wasEmpty = queue.isEmpty();
     queue.add(submission);
@@ -146,11 +149,8 @@ final class Proposer {
         .sum();
   }
 
-  /**
-   * Records that the oldest proposal has been executed, and reports the submitters of skipped
-   * sections.
-   */
-  void completeProposal(List<SectionResult> results, LongConsumer onSkipped) {
+  /** Records that the oldest proposal has been executed. */
+  void completeProposal(List<SectionResult> results) {
     Proposal proposal = proposals.remove();
     Invariants.check(
         results.size() == proposal.sources().size(),
@@ -160,7 +160,8 @@ final class Proposer {
     for (int index = 0; index < results.size(); index++) {
       SectionSource source = proposal.sources().get(index);
       if (source.epoch() == source.queue().getEpoch()) {
-        completeSection(source.queue(), results.get(index), onSkipped);
+        completeSection(source.queue(), results.get(index));
+        source.queue().reportResult(results.get(index).status());
       }
     }
     isCostlyCommandInFlight &= proposal.lane() != Lane.COSTLY;
@@ -180,8 +181,7 @@ final class Proposer {
     }
   }
 
-  private void completeSection(
-      SubmissionQueue queue, SectionResult result, LongConsumer onSkipped) {
+  private void completeSection(SubmissionQueue queue, SectionResult result) {
     if (result.status() == Status.COMPLETED && result.excessSteps() == 0 && !queue.isCostly()) {
       // The queue stays in its lane.
       var _ = queue.recordExecution(result);
@@ -200,9 +200,6 @@ final class Proposer {
       enterLane(ownQueue);
     }
     reenterLane(queue);
-    if (result.status() == Status.SKIPPED) {
-      onSkipped.accept(submission.section().submitterId());
-    }
   }
 
   private void scheduleDispatch() {

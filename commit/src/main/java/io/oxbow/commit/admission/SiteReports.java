@@ -2,11 +2,11 @@ package io.oxbow.commit.admission;
 
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.SiteRecord;
-import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.runtime.Clock;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What each site last told this member while it led. Owned by the main loop. */
@@ -23,7 +23,7 @@ public final class SiteReports {
    * @param drainPerSecond how fast the site's backlog shrinks
    */
   public record Entry(
-      MessageLink link,
+      BooleanSupplier isUploadOpen,
       SiteReport report,
       long receiveMillis,
       boolean backlogged,
@@ -50,8 +50,8 @@ public final class SiteReports {
     return csn;
   }
 
-  void record(MessageLink link, SiteReport report, boolean backlogged) {
-    String site = link.getPeerSite();
+  void recordReport(
+      String site, SiteReport report, boolean backlogged, BooleanSupplier isUploadOpen) {
     long nowMillis = clock.getMonotonicMillis();
     Entry previous = entriesBySite.get(site);
     double rate = previous == null ? 0 : previous.drainPerSecond();
@@ -60,6 +60,6 @@ public final class SiteReports {
       double latest = Math.max(0, drainedCount * 1000 / (nowMillis - previous.receiveMillis()));
       rate = rate == 0 ? latest : RATE_WEIGHT * latest + (1 - RATE_WEIGHT) * rate;
     }
-    entriesBySite.put(site, new Entry(link, report, nowMillis, backlogged, rate));
+    entriesBySite.put(site, new Entry(isUploadOpen, report, nowMillis, backlogged, rate));
   }
 }

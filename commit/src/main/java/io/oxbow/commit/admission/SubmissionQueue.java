@@ -6,7 +6,7 @@ import io.oxbow.commit.execution.CommandResult.Status;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 
 /** One submitter's sections that wait at the leader, in order. Owned by the main loop. */
 final class SubmissionQueue {
@@ -25,10 +25,10 @@ final class SubmissionQueue {
   /** Proposed submissions whose results have not arrived. */
   private final Deque<Submission> inFlight = new ArrayDeque<>();
 
-  /** Submissions to propose again, before all others. They have had their credit. */
+  /** Submissions to propose again, before all others. */
   private final Deque<Submission> repeated = new ArrayDeque<>();
 
-  private final IntConsumer onProposed;
+  private final Consumer<Status> onFinished;
   private long queuedBytes;
 
   /** Changes whenever the results of the submissions in flight become irrelevant. */
@@ -43,9 +43,9 @@ final class SubmissionQueue {
   /** Orders the backlog lane: the bytes that this queue has been served, over their weights. */
   long virtualTime;
 
-  /** Creates a queue that reports the raw bytes of each submission that leaves it. */
-  SubmissionQueue(IntConsumer onProposed) {
-    this.onProposed = onProposed;
+  /** Creates a queue that reports each submission that is completed or skipped, in order. */
+  SubmissionQueue(Consumer<Status> onFinished) {
+    this.onFinished = onFinished;
   }
 
   boolean isEmpty() {
@@ -80,7 +80,6 @@ final class SubmissionQueue {
     if (first == null) {
       first = submissions.remove();
       queuedBytes -= first.getCostBytes();
-      onProposed.accept(first.rawBytes());
     }
     inFlight.add(first);
     return first;
@@ -94,6 +93,12 @@ final class SubmissionQueue {
     }
     virtualSteps += result.excessSteps();
     return inFlight.remove();
+  }
+
+  void reportResult(Status status) {
+    if (status != Status.INTERRUPTED) {
+      onFinished.accept(status);
+    }
   }
 
   /** Queues an interrupted submission again, and those in flight, which build on it. */

@@ -1,7 +1,7 @@
 package io.oxbow.commit.admission;
 
-import io.oxbow.commit.admission.SubmissionQueue.Submission;
-import io.oxbow.commit.execution.Command;
+import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.commit.execution.BlockPreparer;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.Blocks;
@@ -9,12 +9,19 @@ import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.Credit;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.ForwardedBlock;
+import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.Upload;
+import io.oxbow.replication.wire.UploadEvent;
+import io.oxbow.replication.wire.UploadStart;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
- * An open upload at the leader. Its credit is a window beyond what has been proposed, so credit
- * that a site does not use takes nothing from the others. Owned by the main loop.
+ * A site's open upload at any member. It keeps each block until a leader has executed it. Its
+ * credit is a window beyond what has been executed, so credit that a site does not use takes
+ * nothing from the others. Owned by the main loop.
  */
 final class UploadLink {
   /** The most that a block's vectors add to its payload. */
@@ -27,26 +34,31 @@ final class UploadLink {
   private final MessageLink link;
   private final String replicaSet;
   private final AdmissionSettings settings;
-  private final Leadership leadership;
-  private final SubmissionQueue queue = new SubmissionQueue(this::recordProposed);
+  private final UploadForwarder forwarder;
+  private final BlockPreparer.UploadStream stream;
+  private final Queue<ForwardedBlock> forwardedBlocks = new ArrayDeque<>();
   private long receivedBytes;
-  private long proposedBytes;
+  private long executedBytes;
   private long limitBytes;
 
-  /** The unsent writes that the site reported, at least 1; 0 while it is in the live lane. */
-  private long backlogWriteCount;
+  /** The size of the unexecuted blocks, each counted as the larger of its raw and wire sizes. */
+  private long heldBytes;
+
+  private boolean isBacklogged;
 
   UploadLink(
       long id,
       MessageLink link,
       String replicaSet,
       AdmissionSettings settings,
-      Leadership leadership) {
+      UploadForwarder forwarder,
+      BlockPreparer preparer) {
     this.id = id;
     this.link = link;
     this.replicaSet = replicaSet;
     this.settings = settings;
-    this.leadership = leadership;
+    this.forwarder = forwarder;
+    this.stream = preparer.openStream(replicaSet);
   }
 
   long getId() {
@@ -57,25 +69,31 @@ final class UploadLink {
     return link;
   }
 
-  SubmissionQueue getQueue() {
-    return queue;
-  }
-
-  boolean isBacklogged() {
-    return backlogWriteCount > 0;
-  }
-
-  long getBacklogWriteCount() {
-    return backlogWriteCount;
+  int getForwardedBlockCount() {
+    return forwardedBlocks.size();
   }
 
   /** Sends the first credit, with the vector at which the upload resumes. */
-  void start(VersionVector committed) {
+  void sendFirstCredit(VersionVector committed) {
     limitBytes = settings.enabled() ? settings.liveWindowBytes() : Long.MAX_VALUE;
     sendCredit(Credit.newBuilder().setCommitted(Vectors.toWire(committed)));
   }
 
-  /** Queues a block without decompressing it. */
+  /** Starts the upload in the leader's session, with the blocks that earlier ones left open. */
+  void forwardStart() {
+    UploadStart.Builder start =
+        UploadStart.newBuilder()
+            .setNodeName(link.getPeerName())
+            .setSite(link.getPeerSite())
+            .setReplicaSet(replicaSet);
+    forwarder.addEvent(createEvent().setStart(start));
+    forwardedBlocks.forEach(block -> forwarder.addEvent(createEvent().setBlock(block)));
+  }
+
+  void forwardReport(SiteReport report) {
+    forwarder.addEvent(createEvent().setReport(report));
+  }
+
   void receiveUpload(Upload upload) {
     int rawBytes = upload.getBlock().getRawBytes();
     int wireBytes = upload.getBlock().getSerializedSize();
@@ -87,47 +105,76 @@ final class UploadLink {
     }
     if (receivedBytes >= limitBytes
         || (settings.enabled()
-            && queue.getQueuedBytes() > settings.backlogWindowBytes() + Blocks.MAX_RAW_BYTES)) {
+            && heldBytes > settings.backlogWindowBytes() + Blocks.MAX_RAW_BYTES)) {
       throw new MalformedDataException(
           "block starts at byte " + receivedBytes + ", beyond the credit of " + limitBytes);
     }
-    receivedBytes += rawBytes;
-
     // A site that claims no backlog, but fills more than the live window, has one.
-    boolean backlogged =
+    isBacklogged =
         Long.compareUnsigned(upload.getUnsentWriteCount(), settings.liveMaxUnsentWrites()) > 0
-            || queue.getQueuedBytes() >= settings.liveWindowBytes();
-    long writeCount =
-        backlogged ? Math.clamp(upload.getUnsentWriteCount(), 1, Integer.MAX_VALUE) : 0;
-    leadership.updateBacklog(backlogWriteCount, writeCount);
-    backlogWriteCount = writeCount;
-    Command.Section section =
-        new Command.Section(Command.Kind.UPLOAD, replicaSet, id, upload.getBlock().toByteArray());
-    leadership
-        .getProposer()
-        .submit(
-            queue,
-            new Submission(
-                section, rawBytes, !backlogged, leadership.getBacklogWeight(writeCount)));
+            || heldBytes >= settings.liveWindowBytes();
+    byte[] payload = upload.getBlock().toByteArray();
+    ForwardedBlock block =
+        ForwardedBlock.newBuilder()
+            .setPayload(UnsafeByteOperations.unsafeWrap(payload))
+            .setRawBytes(rawBytes)
+            .setBacklogWriteCount(
+                isBacklogged ? Math.clamp(upload.getUnsentWriteCount(), 1, Integer.MAX_VALUE) : 0)
+            .build();
+    receivedBytes += rawBytes;
+    heldBytes += getHeldBytes(block);
+    if (settings.enabled()) {
+      stream.addBlock(payload, () -> forwardBlock(block));
+    } else {
+      forwardBlock(block);
+    }
     grantCredit();
   }
 
-  private void recordProposed(int rawBytes) {
-    proposedBytes += rawBytes;
+  /** Releases the oldest forwarded block. */
+  void recordExecution() {
+    ForwardedBlock block = forwardedBlocks.poll();
+    if (block == null) {
+      throw new MalformedDataException("upload " + id + " has no forwarded block to complete");
+    }
+    executedBytes += block.getRawBytes();
+    heldBytes -= getHeldBytes(block);
     grantCredit();
+  }
+
+  void stopPreparation() {
+    stream.close();
+  }
+
+  private void forwardBlock(ForwardedBlock block) {
+    forwardedBlocks.add(block);
+    forwarder.addEvent(createEvent().setBlock(block));
+  }
+
+  private static int getHeldBytes(ForwardedBlock block) {
+    return Math.max(block.getRawBytes(), block.getPayload().size());
+  }
+
+  private UploadEvent.Builder createEvent() {
+    return UploadEvent.newBuilder().setUploadId(id);
   }
 
   private void grantCredit() {
     long windowBytes =
-        isBacklogged() ? leadership.getBacklogWindowBytes() : settings.liveWindowBytes();
-    if (proposedBytes + windowBytes - limitBytes >= Math.max(1, windowBytes / GRANTS_PER_WINDOW)) {
-      limitBytes = proposedBytes + windowBytes;
+        Math.clamp(
+            isBacklogged ? forwarder.getPacing().getBacklogWindowBytes() : 0,
+            settings.liveWindowBytes(),
+            settings.backlogWindowBytes());
+    if (executedBytes + windowBytes - limitBytes >= Math.max(1, windowBytes / GRANTS_PER_WINDOW)) {
+      limitBytes = executedBytes + windowBytes;
       sendCredit(Credit.newBuilder());
     }
   }
 
   private void sendCredit(Credit.Builder credit) {
-    credit.setLimitBytes(limitBytes).setBlockIntervalMillis(leadership.getBlockIntervalMillis());
+    credit
+        .setLimitBytes(limitBytes)
+        .setBlockIntervalMillis(forwarder.getPacing().getBlockIntervalMillis());
     link.send(Envelope.newBuilder().setCredit(credit));
   }
 }

@@ -2,14 +2,11 @@ package io.oxbow.commit.requests;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.api.ErrorCode;
-import io.oxbow.commit.admission.Admission;
-import io.oxbow.commit.execution.Command;
+import io.oxbow.commit.admission.LeaderLink;
 import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.settings.RequestSettings;
-import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Query;
-import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.Refusal;
@@ -19,24 +16,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gets batches of writes into the log, through whichever member leads. The results come from this
  * member's own execution of the batch, which it recognises by a random submitter id. After a leader
  * change it sends again, which the sessions' high-water marks make safe. Owned by the main loop.
  */
-public final class WriteForwarder implements MessageLink.Handler {
+public final class WriteForwarder implements LeaderLink.Listener {
   private static final long RETRY_MILLIS = 50;
 
   private final Environment environment;
   private final EventLoop loop;
   private final RequestSettings settings;
-  private final MessageLink.Timeouts timeouts;
-  private final String nodeName;
-  private final Admission admission;
+  private final LeaderLink leader;
   private final Map<Long, Batch> batchesById = new LinkedHashMap<>();
-  private @Nullable MessageLink leaderLink;
   private long pendingBytes;
   private boolean retryScheduled;
 
@@ -59,18 +52,12 @@ public final class WriteForwarder implements MessageLink.Handler {
     }
   }
 
-  public WriteForwarder(
-      Environment environment,
-      RequestSettings settings,
-      MessageLink.Timeouts timeouts,
-      String nodeName,
-      Admission admission) {
+  public WriteForwarder(Environment environment, RequestSettings settings, LeaderLink leader) {
     this.environment = environment;
     this.loop = environment.getMainLoop();
     this.settings = settings;
-    this.timeouts = timeouts;
-    this.nodeName = nodeName;
-    this.admission = admission;
+    this.leader = leader;
+    leader.addListener(this);
   }
 
   /** Submits the payload of a direct section, and calls back with a result for each write. */
@@ -88,11 +75,8 @@ public final class WriteForwarder implements MessageLink.Handler {
     sendBatches();
   }
 
-  public void onLeaderChanged() {
-    if (leaderLink != null) {
-      leaderLink.close();
-      leaderLink = null;
-    }
+  @Override
+  public void onLeaderConnected() {
     batchesById.values().forEach(batch -> batch.inFlight = false);
     sendBatches();
   }
@@ -114,24 +98,11 @@ public final class WriteForwarder implements MessageLink.Handler {
   }
 
   @Override
-  public void onOpen(MessageLink link) {
-    sendBatches();
-  }
-
-  @Override
-  public void onMessage(MessageLink link, Envelope message) {
+  public void onLeaderMessage(Envelope message) {
     Batch batch = batchesById.get(message.getQueryReply().getQueryId());
     if (message.hasQueryReply() && batch != null) {
       batch.sentCount--;
       batch.inFlight = false;
-    }
-  }
-
-  @Override
-  public void onClose(MessageLink link) {
-    if (link.equals(leaderLink)) {
-      leaderLink = null;
-      batchesById.values().forEach(batch -> batch.inFlight = false);
     }
   }
 
@@ -154,17 +125,10 @@ public final class WriteForwarder implements MessageLink.Handler {
   }
 
   private boolean sendBatch(long submitterId, byte[] payload) {
-    String leader = admission.getLeaderName();
-    if (leader == null || leader.equals(nodeName)) {
-      return admission.submitSection(Command.Kind.DIRECT, submitterId, payload);
-    }
-    if (leaderLink == null) {
-      leaderLink = MessageLink.connect(environment, loop, timeouts, leader, Channel.UPLOAD, this);
-    }
-    if (!leaderLink.isOpen()) {
+    if (!leader.isConnected()) {
       return false;
     }
-    leaderLink.send(
+    leader.sendMessage(
         Envelope.newBuilder()
             .setQuery(
                 Query.newBuilder()

@@ -1,0 +1,220 @@
+package io.oxbow.commit.admission;
+
+import io.oxbow.commit.admission.SubmissionQueue.Submission;
+import io.oxbow.commit.execution.Command;
+import io.oxbow.commit.execution.CommandResult.Status;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.ForwardedBlock;
+import io.oxbow.replication.wire.LeaderReply;
+import io.oxbow.replication.wire.MemberBatch;
+import io.oxbow.replication.wire.Query;
+import io.oxbow.replication.wire.QueryReply;
+import io.oxbow.replication.wire.UploadEnd;
+import io.oxbow.replication.wire.UploadEvent;
+import io.oxbow.replication.wire.UploadStart;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The leader's end of one member's {@link LeaderLink}. It queues the blocks of that member's
+ * uploads, and reports their execution. A batch of clients' writes arrives as a {@code Query} whose
+ * id is the submitter id, and is answered only if it is not queued. Owned by the main loop.
+ */
+final class MemberSession {
+  /** A reply only renews credit, of which a window covers far more than this. */
+  private static final long REPLY_DELAY_MILLIS = 10;
+
+  private final Environment environment;
+  private final String memberName;
+  private final Leadership leadership;
+  private final Consumer<Envelope.Builder> sender;
+  private final Map<Long, Upload> uploadsById = new LinkedHashMap<>();
+  private LeaderReply.Builder reply = LeaderReply.newBuilder();
+  private long minRoundTripMillis = FollowerProgress.MAX_ROUND_TRIP_MILLIS;
+  private boolean isReplyScheduled;
+  private boolean isClosed;
+
+  /** An upload that the member terminates. */
+  final class Upload {
+    private final long id;
+    private final UploadStart start;
+    private final SubmissionQueue queue = new SubmissionQueue(this::recordResult);
+
+    /** The unsent writes that the site reported, at least 1; 0 while it is in the live lane. */
+    private long backlogWriteCount;
+
+    private Upload(long id, UploadStart start) {
+      this.id = id;
+      this.start = start;
+    }
+
+    String getNodeName() {
+      return start.getNodeName();
+    }
+
+    long getBacklogWriteCount() {
+      return backlogWriteCount;
+    }
+
+    /** Makes the member close the link. The site tries {@code nextMemberName}, unless empty. */
+    void closeLink(String nextMemberName) {
+      withdrawBlocks();
+      reply.addEnds(
+          UploadEvent.newBuilder()
+              .setUploadId(id)
+              .setEnd(UploadEnd.newBuilder().setNextMemberName(nextMemberName)));
+      scheduleReply();
+    }
+
+    private boolean isOpen() {
+      return uploadsById.containsKey(id);
+    }
+
+    private void queueBlock(ForwardedBlock block) {
+      leadership.updateBacklog(backlogWriteCount, block.getBacklogWriteCount());
+      backlogWriteCount = block.getBacklogWriteCount();
+      Command.Section section =
+          new Command.Section(
+              Command.Kind.UPLOAD, start.getReplicaSet(), id, block.getPayload().toByteArray());
+      double weight = leadership.getBacklogWeight(backlogWriteCount);
+      Submission submission =
+          new Submission(section, block.getRawBytes(), backlogWriteCount == 0, weight);
+      leadership.getProposer().submit(queue, submission);
+    }
+
+    private void recordResult(Status status) {
+      if (status == Status.SKIPPED) {
+        closeLink(memberName);
+      } else {
+        reply.addExecutedUploadIds(id);
+        scheduleReply();
+      }
+    }
+
+    private void withdrawBlocks() {
+      uploadsById.remove(id);
+      leadership.updateBacklog(backlogWriteCount, 0);
+      leadership.getProposer().withdraw(queue);
+    }
+  }
+
+  MemberSession(
+      Environment environment,
+      String memberName,
+      Leadership leadership,
+      Consumer<Envelope.Builder> sender) {
+    this.environment = environment;
+    this.memberName = memberName;
+    this.leadership = leadership;
+    this.sender = sender;
+    environment.getMainLoop().execute(this::sendReply);
+  }
+
+  String getMemberName() {
+    return memberName;
+  }
+
+  int getUploadCount() {
+    return uploadsById.size();
+  }
+
+  long countBacklogUploads() {
+    return uploadsById.values().stream().filter(upload -> upload.backlogWriteCount > 0).count();
+  }
+
+  List<Upload> listUploads() {
+    return List.copyOf(uploadsById.values());
+  }
+
+  void receiveMessage(Envelope message) {
+    if (isClosed) {
+      return;
+    }
+    switch (message.getBodyCase()) {
+      case MEMBER_BATCH -> receiveBatch(message.getMemberBatch());
+      case QUERY -> submitWrites(message.getQuery());
+      default -> throw new MalformedDataException(message.getBodyCase() + " on a leader link");
+    }
+  }
+
+  /** Drops the queued blocks, which the member sends again in its next session. */
+  void close() {
+    isClosed = true;
+    listUploads().forEach(Upload::withdrawBlocks);
+    leadership.removeSession(this);
+  }
+
+  private void receiveBatch(MemberBatch batch) {
+    if (batch.hasEchoedTimeMillis()) {
+      long roundTripMillis =
+          environment.getClock().getMonotonicMillis() - batch.getEchoedTimeMillis();
+      minRoundTripMillis = Math.clamp(roundTripMillis, 0, minRoundTripMillis);
+    }
+    if (batch.hasCsn()) {
+      leadership.getFollowers().recordReport(memberName, batch.getCsn(), minRoundTripMillis);
+    }
+    batch.getEventsList().forEach(this::receiveEvent);
+  }
+
+  private void receiveEvent(UploadEvent event) {
+    Upload upload = uploadsById.get(event.getUploadId());
+    if (upload == null) {
+      // Any other event was sent before the member learned of the upload's end.
+      if (event.hasStart()) {
+        leadership.closeUploads(event.getStart().getNodeName());
+        uploadsById.put(event.getUploadId(), new Upload(event.getUploadId(), event.getStart()));
+      }
+      return;
+    }
+    switch (event.getBodyCase()) {
+      case BLOCK -> upload.queueBlock(event.getBlock());
+      case REPORT ->
+          leadership
+              .getReports()
+              .recordReport(
+                  upload.start.getSite(),
+                  event.getReport(),
+                  upload.backlogWriteCount > 0,
+                  upload::isOpen);
+      case END -> upload.withdrawBlocks();
+      default ->
+          throw new MalformedDataException(event.getBodyCase() + " in open upload " + upload.id);
+    }
+  }
+
+  private void submitWrites(Query query) {
+    byte[] payload = query.getPayload().toByteArray();
+    if (payload.length > Admission.MAX_SECTION_BYTES) {
+      throw new MalformedDataException(
+          "forwarded writes exceed " + Admission.MAX_SECTION_BYTES + " bytes");
+    }
+    if (!leadership.submitSection(Command.Kind.DIRECT, query.getQueryId(), payload)) {
+      sender.accept(
+          Envelope.newBuilder()
+              .setQueryReply(QueryReply.newBuilder().setQueryId(query.getQueryId())));
+    }
+  }
+
+  private void scheduleReply() {
+    if (!isReplyScheduled) {
+      isReplyScheduled = true;
+      environment.getMainLoop().schedule(REPLY_DELAY_MILLIS, this::sendReply);
+    }
+  }
+
+  private void sendReply() {
+    isReplyScheduled = false;
+    if (!isClosed) {
+      reply
+          .setPacing(leadership.createPacing())
+          .setTimeMillis(environment.getClock().getMonotonicMillis());
+      Envelope.Builder message = Envelope.newBuilder().setLeaderReply(reply);
+      reply = LeaderReply.newBuilder();
+      sender.accept(message);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package io.oxbow.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Uploads that a follower terminates. */
+final class UploadForwardingTest {
+  private static final int WRITE_COUNT = 3_000;
+
+  private final TestGroup group = new TestGroup(3, new TestSettings());
+  private final ScriptedSite site = group.addSite("site-1");
+
+  @Test
+  void uploadOutlastsTheLeader() {
+    startDrainAtFollower();
+    group.simulation.getNode(group.getLeader()).kill();
+
+    assertEachWriteHasOneVerdict(site);
+    assertThat(site.closedUploadCount).isZero();
+    assertThat(group.simulation.getCounterTotal("commit_resent_blocks")).isPositive();
+  }
+
+  @Test
+  void uploadOutlastsTheLinkToTheLeader() {
+    String follower = startDrainAtFollower();
+    group.simulation.getNetwork().resetLinks(follower, group.getLeader());
+
+    assertEachWriteHasOneVerdict(site);
+    assertThat(site.closedUploadCount).isZero();
+  }
+
+  @Test
+  void siteResumesAtAnotherMemberWhenItsForwarderIsKilled() {
+    group.simulation.getNode(startDrainAtFollower()).kill();
+
+    assertEachWriteHasOneVerdict(site);
+    assertThat(site.closedUploadCount).isOne();
+  }
+
+  @Test
+  void forwarderThatIsCutFromTheLeaderClosesItsUploads() {
+    String follower = startDrainAtFollower();
+    group.simulation.getNetwork().cut(follower, group.getLeader());
+
+    group.simulation.runUntil(() -> site.closedUploadCount > 0, 3_000);
+    assertEachWriteHasOneVerdict(site);
+  }
+
+  @Test
+  void leaderShowsTheReportsThatAFollowerReceives() {
+    startDrainAtFollower();
+    site.waitUntilDrained();
+    group.simulation.runFor(1_000);
+
+    List<?> sites = (List<?>) group.getMember(group.getLeader()).getStatus().details().get("sites");
+    assertThat(((Map<?, ?>) sites.getFirst()).get("connected")).isEqualTo(true);
+    assertThat(((Map<?, ?>) sites.getFirst()).get("csn")).isEqualTo(site.position.getCsn());
+  }
+
+  @Test
+  void backlogsAtOneMemberAreSpreadOverAllMembers() {
+    List<ScriptedSite> sites =
+        IntStream.range(0, 5).mapToObj(index -> group.addSite("cut-" + index)).toList();
+    site.moveUpload("hq-2");
+    sites.forEach(each -> each.moveUpload("hq-2"));
+    slowExecution();
+    sites.forEach(each -> each.addBacklog(WRITE_COUNT));
+
+    group.simulation.runUntil(
+        () ->
+            sites.stream()
+                .map(ScriptedSite::getUploadMember)
+                .toList()
+                .containsAll(TestGroup.MEMBERS),
+        1_000);
+    sites.forEach(this::assertEachWriteHasOneVerdict);
+    assertThat(site.closedUploadCount).as("reconnections of the live site").isZero();
+  }
+
+  /** Returns the follower at which the site is in the middle of its backlog. */
+  private String startDrainAtFollower() {
+    String follower = group.getLeader().equals("hq-2") ? "hq-3" : "hq-2";
+    site.moveUpload(follower);
+    slowExecution();
+    site.addBacklog(WRITE_COUNT);
+    group.waitUntil(() -> site.getCommittedTimestamp() > 0);
+    assertThat(site.getCommittedTimestamp()).isLessThan(WRITE_COUNT / 2);
+    return follower;
+  }
+
+  private void slowExecution() {
+    TestGroup.MEMBERS.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(3));
+  }
+
+  private void assertEachWriteHasOneVerdict(ScriptedSite drained) {
+    drained.waitUntilDrained();
+    assertThat(drained.listVerdicts(drained.name)).hasSize(WRITE_COUNT);
+    assertThat(group.simulation.getCounterTotal("commit_duplicates")).isZero();
+  }
+}

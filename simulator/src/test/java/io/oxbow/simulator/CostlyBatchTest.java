@@ -66,6 +66,8 @@ class CostlyBatchTest {
     fleet.simulation.runFor(1000);
     List<WriteResult> results = submitBatch(NODE_A, "batch", WRITE_COUNT);
     countExecutionsUntil(() -> !results.isEmpty());
+    // The third node has no clients, so it runs the batch only at its next tick.
+    countExecutionsUntil(() -> countSiteExecutions() >= 2 * (WRITE_COUNT + 1) + 1);
     fleet.simulation.getNetwork().healAll();
     fleet.cutSite(SITE);
     // Each node runs every write, and two of them replay the batch after the receipt.

@@ -36,6 +36,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -74,6 +75,7 @@ class AccessControlTest {
 
   @AfterAll
   static void stopCluster() {
+    fleet.cluster().getHttpClient().shutdownNow();
     cluster.close();
   }
 
@@ -314,10 +316,13 @@ class AccessControlTest {
       assertThat(reply.toString()).doesNotContain("987654");
     }
     String page =
-        fleet.fetchBody(
-            fleet.issueToken("carried", "scanner", SECOND_SITE),
-            SECOND_SITE,
-            "/v1/sessions/shift/verdicts");
+        fleet
+            .fetchLines(
+                fleet.issueToken("carried", "scanner", SECOND_SITE),
+                SECOND_SITE,
+                "/v1/sessions/shift/verdicts",
+                "application/json")
+            .collect(Collectors.joining());
     assertThat(page).contains("insufficient_stock").doesNotContain("987654");
     Token bothSites = fleet.issueToken("carried", "scanner", FIRST_SITE + "," + SECOND_SITE);
     assertThat(waitForVerdict(fleet.createClient(bothSites, SECOND_SITE), rejection).reason())
@@ -360,6 +365,30 @@ class AccessControlTest {
                 .path("available")
                 .asInt())
         .isEqualTo(3);
+  }
+
+  @Test
+  void retryAtAnotherSiteDoesNotCopyAnUnreadableResult() throws IOException {
+    String definition =
+"""
+{"name": "get_own_stock", "parameters": {},
+ "update": [{"result": {"available": "read(site(), 'stock/O').available"}}]}
+""";
+    fleet.runAdmin(
+        "procedure register "
+            + Files.writeString(directory.resolve("get_own_stock.json"), definition));
+    fleet.waitUntilCurrent(ClusterOptions.ALL_SITES);
+    OxbowClient atFirstSite = fleet.createClient("retrying", "scanner", FIRST_SITE);
+    commitWrite(atFirstSite, createCall("receive_stock", FIRST_SITE, "sku", "O", "quantity", 77));
+    WriteBody write = ProcedureCall.of("get_own_stock", Map.of()).toBody("s", 1, 0);
+
+    WriteReply original = atFirstSite.sendWrite(write, TIMEOUT);
+    WriteReply retry =
+        fleet.createClient("retrying", "scanner", SECOND_SITE).sendWrite(write, TIMEOUT);
+
+    assertThat(original.result()).hasToString("{\"available\":77}");
+    assertThat(retry.csn()).isEqualTo(original.csn());
+    assertThat(retry.result()).hasToString("{\"withheld\":true}");
   }
 
   @Test
@@ -460,6 +489,8 @@ class AccessControlTest {
     assertThat(waitForVerdict(scanner, pending).status()).isEqualTo(COMMITTED);
     assertThat(Files.readString(cluster.getKeys().getCaCertificateFile()))
         .doesNotContain(oldAuthority);
+    // The first HTTP client trusts only the old CA.
+    fleet = new SecureFleet(LocalCluster.attach(directory));
   }
 
   /** Runs last, because it ends the cluster's own admin token. */
@@ -479,10 +510,17 @@ class AccessControlTest {
     WriteReply pending = fleet.createClient(oldToken, FIRST_SITE).sendWrite(NOOP, Duration.ZERO);
     fleet.waitForAcceptance(newToken, FIRST_SITE);
     assertThat(fleet.runForError("admin rotate-token-key finish")).contains("needs the old key");
+    Stream<String> events =
+        fleet.fetchLines(
+            oldToken,
+            FIRST_SITE,
+            "/v1/sessions/" + pending.session() + "/verdicts",
+            "text/event-stream");
     fleet.runAdmin("admin rotate-token-key finish --force");
+    fleet.waitForRefusal(oldToken, FIRST_SITE, "did not sign");
     cluster.heal(FIRST_SITE);
 
-    fleet.waitForRefusal(oldToken, FIRST_SITE, "did not sign");
+    assertThat(events.limit(30)).anyMatch(line -> line.contains("has been removed"));
     assertThat(waitForVerdict(fleet.createClient(newToken, FIRST_SITE), pending).status())
         .isEqualTo(COMMITTED);
   }

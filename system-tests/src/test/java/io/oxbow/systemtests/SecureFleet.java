@@ -97,14 +97,16 @@ record SecureFleet(LocalCluster cluster) {
         cluster.createClientOptions(target, token.readText()).setRequestTimeout(Commands.TIMEOUT));
   }
 
-  String fetchBody(Token token, String target, String path) {
+  /** Returns the lines of a response, as soon as its headers have arrived. */
+  Stream<String> fetchLines(Token token, String target, String path, String mediaType) {
     HttpRequest request =
         HttpRequest.newBuilder(cluster.getNodes(target).getFirst().url().resolve(path))
+            .header("Accept", mediaType)
             .header("Authorization", "Bearer " + token.readText())
             .build();
     return cluster
         .getHttpClient()
-        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .sendAsync(request, HttpResponse.BodyHandlers.ofLines())
         .join()
         .body();
   }

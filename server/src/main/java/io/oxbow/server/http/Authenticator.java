@@ -80,6 +80,12 @@ final class Authenticator implements CallerVerifier {
   /** Throws {@link RefusedException} unless the token is valid at this node now. */
   void checkValidity(Identity identity) {
     checkValidityAt(identity, api.self().site());
+    // A verdict stream outlives the key set that verified its token.
+    TokenVerifier verifier = api.tokenVerifier().get();
+    if (!verifier.equals(identity.verifier())
+        && !verifier.listKeyIds().contains(identity.token().keyId())) {
+      throw createUnauthorized("the key that signed the token has been removed");
+    }
     if (api.service().getDeviceBlocks().isBlocked(identity.caller())) {
       throw createUnauthorized(
           "the token %s or its principal is blocked at site %s"

@@ -64,9 +64,9 @@ public final class TokenVerifier {
   public @Nullable VerifiedToken verifyToken(String bearerToken) {
     try {
       SignedJWT token = SignedJWT.parse(bearerToken);
-      for (JWSVerifier verifier : verifiersByKeyId.values()) {
-        if (token.verify(verifier)) {
-          return readClaims(token.getJWTClaimsSet());
+      for (Map.Entry<String, JWSVerifier> entry : verifiersByKeyId.entrySet()) {
+        if (token.verify(entry.getValue())) {
+          return readClaims(token.getJWTClaimsSet(), entry.getKey());
         }
       }
       return null;
@@ -76,7 +76,8 @@ public final class TokenVerifier {
     }
   }
 
-  private static @Nullable VerifiedToken readClaims(JWTClaimsSet claims) throws ParseException {
+  private static @Nullable VerifiedToken readClaims(JWTClaimsSet claims, String keyId)
+      throws ParseException {
     String role = claims.getStringClaim(Credential.ROLE_CLAIM);
     if (role == null
         || claims.getExpirationTime() == null
@@ -92,7 +93,8 @@ public final class TokenVerifier {
             Role.valueOf(role.toUpperCase(Locale.ROOT)),
             claims.getAudience(),
             expiresAt),
-        claims);
+        claims,
+        keyId);
   }
 
   private static boolean isValidName(@Nullable String name) {

@@ -8,7 +8,7 @@ import com.nimbusds.jwt.proc.ExpiredJWTException;
 import org.jspecify.annotations.Nullable;
 
 /** A token whose signature has been checked. Its validity period must be checked on each use. */
-public record VerifiedToken(Credential credential, JWTClaimsSet claims) {
+public record VerifiedToken(Credential credential, JWTClaimsSet claims, String keyId) {
   private static final DefaultJWTClaimsVerifier<SecurityContext> CLAIMS_VERIFIER =
       createClaimsVerifier();
 

@@ -62,6 +62,7 @@ final class BlockSource {
   }
 
   private final String site;
+  private final RecordKey ownPrefix;
   private final long originId;
   private final Catalog catalog;
   private final Caller caller;
@@ -77,6 +78,7 @@ final class BlockSource {
   /** Creates a source whose predictions start from {@code sharedRecords}, a concurrent map. */
   BlockSource(String site, long originId, Catalog catalog, Map<RecordKey, byte[]> sharedRecords) {
     this.site = site;
+    this.ownPrefix = RecordKey.of(site, "");
     this.originId = originId;
     this.catalog = catalog;
     this.sharedRecords = sharedRecords;
@@ -145,7 +147,7 @@ final class BlockSource {
 
   /** Shows the other sites what this one has written outside its own partition. */
   void publishSharedRecords() {
-    RecordKey ownPrefix = RecordKey.of(site, "");
+
     records.forEach(
         (key, value) -> {
           if (!key.startsWith(ownPrefix)) {
@@ -192,7 +194,7 @@ final class BlockSource {
   /** No workload deletes an initial record of a shared partition. */
   private byte @Nullable [] readRecord(RecordKey key) {
     byte[] value = records.get(key);
-    return value != null ? value : sharedRecords.get(key);
+    return value != null || key.startsWith(ownPrefix) ? value : sharedRecords.get(key);
   }
 
   private Write acceptWrite(WorkloadWrite generated, long csn) {

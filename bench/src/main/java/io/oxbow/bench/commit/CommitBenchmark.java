@@ -23,11 +23,16 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -39,6 +44,7 @@ import org.HdrHistogram.Recorder;
 public final class CommitBenchmark {
   private static final String COMMIT_ROLE = "commit";
   private static final String DRIVER_ROLE = "driver";
+  private static final int TRUNCATION_TIMEOUT_SECONDS = 600;
 
   /** Bounds the memory that one site's initial records take while they are uploaded. */
   private static final int MAX_INITIAL_ENTRIES = 512;
@@ -148,6 +154,9 @@ public final class CommitBenchmark {
   private void runPhases(HeadquartersLoad headquarters, Path timelineFile)
       throws IOException, InterruptedException {
     ProgressLog.printMessage("creating the records with seed " + plan.shape().seed());
+    if (plan.isTruncated()) {
+      fleet.enableSnapshots();
+    }
     ParallelTasks.runOnProcessors(sites, this::createRecords);
     fleet.waitUntil(sites, site -> site.countTentativeEntries() == 0);
     backlogSites.forEach(site -> site.setConnected(false));
@@ -155,6 +164,9 @@ public final class CommitBenchmark {
       site.source().acknowledgeAllVerdicts();
       site.loop().execute(() -> site.network().setUplink(plan.uplink()));
     }
+    ProgressLog.printMessage("building the backlogs");
+    ParallelTasks.runOnProcessors(backlogSites, this::buildBacklog);
+    ProgressLog.printMessage("starting the live load");
     List<LiveLoad> liveLoads =
         sites.subList(plan.siteCount(), sites.size()).stream()
             .map(site -> new LiveLoad(site, plan.liveWritesPerSecond(), liveLatencyMicros))
@@ -165,17 +177,52 @@ public final class CommitBenchmark {
           new HeadquartersWorkload(plan.shape(), sites.stream().map(RunningSite::getName).toList()),
           check::addHeadquartersWrite);
     }
-    ProgressLog.printMessage("building the backlogs");
     long cutNanos = System.nanoTime();
-    ParallelTasks.runOnProcessors(backlogSites, this::buildBacklog);
     Thread.sleep(plan.outage());
+    if (plan.isTruncated()) {
+      awaitTruncation();
+    }
     report.putField("outage_seconds", (System.nanoTime() - cutNanos) / 1e9);
+    int[] earlierSnapshotCounts = countSnapshots().toArray();
     drainBacklogs(timelineFile);
+    if (plan.isTruncated()) {
+      reportSnapshots(earlierSnapshotCounts);
+    }
     liveLoads.forEach(LiveLoad::stop);
     headquarters.stop();
     fleet.waitUntil(sites, site -> site.countTentativeEntries() == 0);
     long finalCsn = fleet.findHighestCsn();
     fleet.waitUntil(sites, site -> site.getCsn() >= finalCsn);
+  }
+
+  private void awaitTruncation() throws InterruptedException {
+    RunningSite site = Collections.max(backlogSites, Comparator.comparingLong(RunningSite::getCsn));
+    long cutCsn = site.getCsn();
+    ProgressLog.printMessage("waiting until every member has truncated CSN " + cutCsn);
+    for (int seconds = 0;
+        !group.listMemberNames().stream().allMatch(site.standIn()::isBehindLog);
+        seconds++) {
+      if (seconds == TRUNCATION_TIMEOUT_SECONDS) {
+        throw new LoadException(
+            "a member still has CSN %d after %d s; lower log.retention_bytes or raise --live-rate"
+                .formatted(cutCsn, seconds));
+      }
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+  }
+
+  private IntStream countSnapshots() {
+    return backlogSites.stream().mapToInt(site -> site.standIn().getSnapshotCount());
+  }
+
+  private void reportSnapshots(int[] earlierCounts) {
+    IntSummaryStatistics counts =
+        backlogSites.stream()
+            .mapToInt(site -> site.standIn().getSnapshotCount() - earlierCounts[site.index()])
+            .summaryStatistics();
+    report.putField("installed_snapshots", counts.getSum());
+    report.putField("min_snapshots_per_site", counts.getMin());
+    report.putField("max_snapshots_per_site", counts.getMax());
   }
 
   private void createRecords(RunningSite site) {
@@ -221,15 +268,16 @@ public final class CommitBenchmark {
         seconds = (System.nanoTime() - startNanos) / 1e9;
       }
       ProgressLog.printMessage(String.format(Locale.ROOT, "healed in %.1f s", seconds));
+      double verdictCount = (double) (fleet.findHighestCsn() - startCsn);
       UplinkTraffic traffic = sumBacklogTraffic().subtractTraffic(trafficBefore);
       report.putFigure(Figure.HEAL_SECONDS, seconds);
       report.putFigure(Figure.VERDICTS_PER_SECOND, writeCount / seconds);
+      report.putField("total_verdicts_per_second", verdictCount / seconds);
       reportLatency(timeline.getTotalLatencyMicros());
       report.putFigure(Figure.WIRE_BYTES_PER_WRITE, traffic.sentBytes() / writeCount);
       report.putFigure(Figure.DOWNLOAD_BYTES_PER_WRITE, traffic.receivedBytes() / writeCount);
       reportResources(resources.measureUse());
-      MemberCounters.fetchCounters(group)
-          .reportSince(countersBefore, (double) (fleet.findHighestCsn() - startCsn), report);
+      MemberCounters.fetchCounters(group).reportSince(countersBefore, verdictCount, report);
     }
   }
 

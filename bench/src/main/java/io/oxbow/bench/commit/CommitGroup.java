@@ -6,6 +6,7 @@ import io.oxbow.server.config.Topology;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -23,7 +24,7 @@ record CommitGroup(
     HttpClient httpClient,
     String adminToken,
     Collection<Long> processIds) {
-  private static final Duration METRICS_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   List<String> listMemberNames() {
     return topology.listCommitNodes().stream().map(Topology.Node::name).toList();
@@ -34,11 +35,13 @@ record CommitGroup(
         topology, adminToken, keys == null ? null : keys.getCaCertificateFile());
   }
 
-  HttpRequest createMetricsRequest(Topology.Node member) {
-    return HttpRequest.newBuilder(URI.create(member.formatUrl(keys != null) + "/metrics"))
-        .header("Authorization", "Bearer " + adminToken)
-        .timeout(METRICS_TIMEOUT)
-        .build();
+  HttpResponse<String> fetchPath(Topology.Node member, String path) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(member.formatUrl(keys != null) + path))
+            .header("Authorization", "Bearer " + adminToken)
+            .timeout(REQUEST_TIMEOUT)
+            .build();
+    return httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param liveSiteCount further sites without a backlog, whose verdict latency is measured
  * @param liveWritesPerSecond the rate of each live site
  * @param outage how long the live load runs between building the backlogs and draining them
+ * @param isTruncated whether the outage then goes on until the sites are behind every member's log
  */
 public record CommitPlan(
     Workload workload,
@@ -25,7 +26,8 @@ public record CommitPlan(
     int liveSiteCount,
     int liveWritesPerSecond,
     UplinkShape uplink,
-    Duration outage) {
+    Duration outage,
+    boolean isTruncated) {
   private static final int MAX_SKU_BYTES = 128;
 
   /** What the backlogs consist of. */
@@ -36,6 +38,8 @@ public record CommitPlan(
     STANDARD,
     /** The same mix with large records, writes that span partitions, and headquarters' writes. */
     WAREHOUSE,
+    /** Only the warehouse workload's moves within a site, 2% of them from a wrong location. */
+    MOVES,
     /** Reservations over uniform keys, so that caches smaller than the data do not help. */
     COLD
   }

@@ -60,11 +60,7 @@ record MemberCounters(Map<String, Map<String, Double>> valuesByMember) {
   }
 
   private static Map<String, Double> fetchValues(CommitGroup group, Topology.Node member) {
-    HttpResponse<String> response =
-        group
-            .httpClient()
-            .sendAsync(group.createMetricsRequest(member), HttpResponse.BodyHandlers.ofString())
-            .join();
+    HttpResponse<String> response = group.fetchPath(member, "/metrics");
     if (response.statusCode() != 200) {
       throw new LoadException("/metrics has status " + response.statusCode());
     }

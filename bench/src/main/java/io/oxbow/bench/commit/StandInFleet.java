@@ -1,6 +1,7 @@
 package io.oxbow.bench.commit;
 
 import io.oxbow.bench.load.LoadException;
+import io.oxbow.bench.load.ParallelTasks;
 import io.oxbow.bench.workload.PalletDetails;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.cluster.fleet.KeyDirectory;
@@ -98,6 +99,11 @@ final class StandInFleet implements AutoCloseable {
     return chunkFiles;
   }
 
+  void enableSnapshots() {
+    ParallelTasks.runOnProcessors(
+        sites, site -> site.standIn().enableSnapshots(chunkDirectory.resolve(site.getName())));
+  }
+
   long findHighestCsn() {
     return sites.stream().mapToLong(RunningSite::getCsn).max().orElseThrow();
   }
@@ -138,6 +144,7 @@ final class StandInFleet implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new LoadException("interrupted while stopping the sites", e);
     }
+    sites.forEach(site -> site.standIn().close());
     for (ChunkFile file : chunkFiles.values()) {
       file.close();
     }

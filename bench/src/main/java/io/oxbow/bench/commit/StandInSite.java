@@ -7,12 +7,14 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.FeedAck;
 import io.oxbow.replication.wire.Frame;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.Subscribe;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
@@ -21,20 +23,27 @@ import io.oxbow.site.LeaderWatch;
 import io.oxbow.site.ReconnectingLink;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.Uploader;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands in for a site's uplink. It uploads with a site's own {@link Uploader}, subscribes to the
  * feed, and keeps the chunks for the checker instead of applying them. Owned by its environment's
  * main loop.
  */
-final class StandInSite implements MessageLink.Handler {
+final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listener, AutoCloseable {
   // A site node's intervals with default settings.
   private static final long TICK_MILLIS = 150;
   private static final int TICKS_PER_REPORT = 7;
   private static final long ACKNOWLEDGEMENT_BYTES = 16 << 10;
 
+  private final Environment environment;
   private final EventLoop loop;
   private final StandInTail tail;
   private final RecordKey originKey;
@@ -47,6 +56,8 @@ final class StandInSite implements MessageLink.Handler {
   private Position position = Position.getDefaultInstance();
   private long unacknowledgedBytes;
   private long tickCount;
+  private final AtomicInteger snapshotCount = new AtomicInteger();
+  private volatile @Nullable StandInSnapshots snapshots;
 
   /** Creates a disconnected site that keeps the chunks of the partitions in {@code chunkFiles}. */
   StandInSite(
@@ -54,6 +65,7 @@ final class StandInSite implements MessageLink.Handler {
       SiteIdentity identity,
       long originId,
       Map<String, ChunkFile> chunkFiles) {
+    this.environment = environment;
     this.chunkFiles = chunkFiles;
     loop = environment.getMainLoop();
     tail = new StandInTail(originId);
@@ -75,6 +87,47 @@ final class StandInSite implements MessageLink.Handler {
 
   StandInTail getTail() {
     return tail;
+  }
+
+  /** Lets the site return from behind the log. Any thread may call this and the next method. */
+  void enableSnapshots(Path directory) {
+    snapshots = new StandInSnapshots(environment, directory, this);
+  }
+
+  int getSnapshotCount() {
+    return snapshotCount.get();
+  }
+
+  /**
+   * Asks whether {@code member} would send a snapshot. It blocks, so only other threads call it.
+   */
+  boolean isBehindLog(String member) {
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    MessageLink.Handler handler =
+        new MessageLink.Handler() {
+          @Override
+          public void onOpen(MessageLink link) {
+            sendSubscribe(link);
+          }
+
+          @Override
+          public void onMessage(MessageLink link, Envelope message) {
+            answer.complete(message.hasSnapshotRequired());
+            link.close();
+          }
+
+          @Override
+          public void onClose(MessageLink link) {
+            answer.complete(false);
+          }
+        };
+    loop.execute(
+        () -> {
+          var _ =
+              MessageLink.connect(
+                  environment, loop, MessageLink.Timeouts.DEFAULT, member, Channel.FEED, handler);
+        });
+    return answer.join();
   }
 
   /** Calls {@code listener} with each new committed timestamp. */
@@ -100,11 +153,10 @@ final class StandInSite implements MessageLink.Handler {
 
   @Override
   public void onOpen(MessageLink link) {
-    unacknowledgedBytes = 0;
-    link.send(
-        Envelope.newBuilder()
-            .setSubscribe(
-                Subscribe.newBuilder().setPosition(position.toBuilder().setCsn(tail.getCsn()))));
+    if (snapshots == null || !snapshots.getReceiver().isActive()) {
+      unacknowledgedBytes = 0;
+      sendSubscribe(link);
+    }
   }
 
   @Override
@@ -113,17 +165,78 @@ final class StandInSite implements MessageLink.Handler {
       case FRAME -> receiveFrame(message.getFrame());
       case SNAPSHOT_REQUIRED ->
           handleSnapshotRequired(link, message.getSnapshotRequired().getTarget());
+      case SNAPSHOT_CHUNK -> receiveSnapshotChunk(message.getSnapshotChunk());
       default -> throw new LoadException("a stand-in's feed link got " + message.getBodyCase());
     }
   }
 
   @Override
-  public void onClose(MessageLink link) {}
+  public void onClose(MessageLink link) {
+    if (snapshots != null) {
+      snapshots.getReceiver().stopTransfer();
+    }
+  }
+
+  @Override
+  public void onInstalled(Position installed, @Nullable List<RecordKey> changedKeys) {
+    snapshotCount.incrementAndGet();
+    position = installed;
+    tail.setCsn(installed.getCsn());
+    Effect origin = Objects.requireNonNull(snapshots).findRecord(originKey);
+    if (origin != null) {
+      markCommitted(origin);
+    }
+    MessageLink link = feed.getOpenLink();
+    if (link != null) {
+      onOpen(link);
+    }
+  }
+
+  @Override
+  public void onRefused(String reason) {
+    throw new LoadException("a snapshot was refused: " + reason);
+  }
+
+  /** Call it once the loops have stopped. */
+  @Override
+  public void close() {
+    if (snapshots != null) {
+      snapshots.close();
+    }
+  }
+
+  private void sendSubscribe(MessageLink link) {
+    link.send(
+        Envelope.newBuilder().setSubscribe(Subscribe.newBuilder().setPosition(getPosition())));
+  }
+
+  private Position getPosition() {
+    return position.toBuilder().setCsn(tail.getCsn()).build();
+  }
+
+  private void receiveSnapshotChunk(SnapshotChunk chunk) {
+    ChunkFile file = chunkFiles.get(chunk.getRange().getPartition());
+    if (file != null && !chunk.getEffects().isEmpty()) {
+      file.appendChunk(chunk.getEffects());
+    }
+    Objects.requireNonNull(snapshots).getReceiver().onChunk(chunk);
+  }
+
+  private void markCommitted(Effect origin) {
+    tail.markCommitted(SetRecords.decodeTimestamp(origin.getLiveValue()));
+    onCommitted.accept(tail.getCommittedTimestamp());
+  }
 
   private void handleSnapshotRequired(MessageLink link, Position target) {
+    if (snapshots != null) {
+      snapshots.startTransfer(link, getPosition(), target);
+      return;
+    }
     if (tail.getHistoryId() != 0) {
       throw new LoadException(
-          "the log no longer has CSN " + tail.getCsn() + "; raise log.retention_bytes");
+          "the log no longer has CSN "
+              + tail.getCsn()
+              + "; raise log.retention_bytes, or use --truncated");
     }
     // The group is new, so its log still starts at CSN 0 and replaces the snapshot.
     position = target;
@@ -170,8 +283,7 @@ final class StandInSite implements MessageLink.Handler {
     if (partition.equals(setPartition)) {
       for (Effect effect : EffectChunks.decode(chunk)) {
         if (effect.key().equals(originKey)) {
-          tail.markCommitted(SetRecords.decodeTimestamp(effect.getLiveValue()));
-          onCommitted.accept(tail.getCommittedTimestamp());
+          markCommitted(effect);
         }
       }
     }

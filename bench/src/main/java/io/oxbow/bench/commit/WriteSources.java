@@ -50,7 +50,7 @@ final class WriteSources {
     this.plan = plan;
     skusBySite =
         switch (plan.workload()) {
-          case STANDARD, WAREHOUSE -> List.of();
+          case STANDARD, WAREHOUSE, MOVES -> List.of();
           case RESERVATIONS, COLD -> drawSkus(plan);
         };
   }
@@ -62,10 +62,11 @@ final class WriteSources {
     }
     SiteWorkload workload = new SiteWorkload(plan.shape(), siteIndex);
     boolean isLive = siteIndex >= plan.siteCount();
+    boolean isMoving = !isLive && plan.workload() == CommitPlan.Workload.MOVES;
     int backlogCount = isLive ? 0 : plan.writeCount() / plan.siteCount();
     return new Source(
         workload.createInitialWrites(),
-        Stream.generate(workload::nextWrite)
+        Stream.generate(isMoving ? workload::nextOwnMove : workload::nextWrite)
             .limit(isLive ? Long.MAX_VALUE : backlogCount)
             .iterator(),
         backlogCount);

@@ -80,15 +80,19 @@ final class PalletWorkload {
 
   WorkloadWrite nextMove(Inventory inventory) {
     int rank = nextPresentRank(inventory);
+    return inventory == own
+        ? moveOwnPallet(rank, createArguments(own, rank))
+        : nextGuessedMove(inventory, rank);
+  }
+
+  /** Returns a move between the shared locations, where no pallet of the site itself ever is. */
+  WorkloadWrite nextGuessedMove(Inventory inventory, int rank) {
     Map<String, Object> arguments = createArguments(inventory, rank);
-    if (inventory != own) {
-      int fromIndex = random.nextInt(2);
-      arguments.put("from", SHARED_LOCATIONS[fromIndex]);
-      arguments.put("to", SHARED_LOCATIONS[1 - fromIndex]);
-      return sessions.createWrite(
-          random.nextInt(sessions.getCount()), "move_pallet", arguments, false);
-    }
-    return moveOwnPallet(rank, arguments);
+    int fromIndex = random.nextInt(2);
+    arguments.put("from", SHARED_LOCATIONS[fromIndex]);
+    arguments.put("to", SHARED_LOCATIONS[1 - fromIndex]);
+    return sessions.createWrite(
+        random.nextInt(sessions.getCount()), "move_pallet", arguments, false);
   }
 
   /** Returns the move of a free pallet of the site to {@code region}, or back from there. */

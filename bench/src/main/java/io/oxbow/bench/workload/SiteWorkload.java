@@ -23,6 +23,7 @@ public final class SiteWorkload {
   public static final double READS_PER_WRITE = 0.5;
 
   private static final double GLOBAL_RATIO_OF_SHARED = 0.2;
+  private static final double STALE_MOVE_RATIO = 0.02;
 
   // Of the shared writes of each kind. They give 0.5%, 0.75% and 0.25% of all writes, since the
   // pick of an order uses one partition.
@@ -161,6 +162,15 @@ public final class SiteWorkload {
   /** Returns a write outside the standard mix, which adds one record to {@code global}. */
   public WorkloadWrite nextGlobalPalletCreation() {
     return pallets.nextCreation(global);
+  }
+
+  /**
+   * Returns a write outside the standard mix: a move in the site's partition, which may be stale.
+   */
+  public WorkloadWrite nextOwnMove() {
+    return random.nextDouble() < STALE_MOVE_RATIO
+        ? pallets.nextGuessedMove(own, own.nextPalletRank(random))
+        : pallets.nextMove(own);
   }
 
   /** Returns a read of a pallet or of stock. Issue {@link #READS_PER_WRITE} for each write. */

@@ -29,7 +29,8 @@ final class CommitCommand extends ReportCommand {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "One of reservations, standard, warehouse and cold. Default: reservations.")
+      description =
+          "One of reservations, standard, warehouse, moves and cold. Default: reservations.")
   CommitPlan.Workload workload = CommitPlan.Workload.RESERVATIONS;
 
   @Option(
@@ -86,8 +87,14 @@ final class CommitCommand extends ReportCommand {
       names = "--outage",
       paramLabel = "DURATION",
       description =
-          "How long the sites stay disconnected once their backlogs are built. Default: 3s.")
-  Duration outage = Duration.ofSeconds(3);
+          "How long the sites stay disconnected once their backlogs are built. Default: 10s.")
+  Duration outage = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--truncated",
+      description =
+          "Extends the outage until the sites are behind every member's log, so that they return by snapshot. Needs a small log.retention_bytes.")
+  boolean isTruncated;
 
   @Mixin UplinkOptions uplinkOptions = new UplinkOptions();
 
@@ -129,7 +136,8 @@ final class CommitCommand extends ReportCommand {
           new CommitPlan(
               workload,
               WorkloadOptions.createShape(
-                  workload == CommitPlan.Workload.WAREHOUSE,
+                  workload == CommitPlan.Workload.WAREHOUSE
+                      || workload == CommitPlan.Workload.MOVES,
                   recordCount,
                   seed,
                   siteCount + liveSiteCount),
@@ -140,7 +148,8 @@ final class CommitCommand extends ReportCommand {
               liveSiteCount,
               liveWritesPerSecond,
               new UplinkShape(uplinkOptions.roundTrip, uplinkOptions.getBitsPerSecond()),
-              outage);
+              outage,
+              isTruncated);
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     }

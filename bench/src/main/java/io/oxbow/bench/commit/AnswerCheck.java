@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,31 @@ final class AnswerCheck {
       SessionSite session,
       HistoryEvent.Verdict verdict,
       boolean isDependencyRejected) {}
+
+  /**
+   * A write that waits for its shared partition's check. Millions of decoded maps would keep the
+   * collector busy.
+   */
+  private record EncodedWrite(long csn, Supplier<DecidedWrite> decoder) {
+    static EncodedWrite encodeWrite(DecidedWrite write) {
+      String procedure = write.operation().procedure();
+      byte[] arguments = Values.fromJava(write.operation().arguments());
+      SessionSite session = write.session();
+      long sequence = write.verdict().sequence();
+      long csn = write.verdict().csn();
+      Outcome outcome = write.verdict().outcome();
+      byte[] detail = Values.fromJava(write.verdict().detail());
+      boolean isDependencyRejected = write.isDependencyRejected();
+      return new EncodedWrite(
+          csn,
+          () ->
+              new DecidedWrite(
+                  new Operation(procedure, decodeMap(arguments)),
+                  session,
+                  createVerdict(session.session(), sequence, csn, outcome, detail),
+                  isDependencyRejected));
+    }
+  }
 
   /** One session's received verdicts that are not checked yet, and its rejected sequences. */
   private static final class Session {
@@ -65,7 +91,7 @@ final class AnswerCheck {
 
   private final BenchmarkReport report;
   private final Map<String, ChunkFile> chunkFiles;
-  private final Map<String, Queue<DecidedWrite>> writesBySharedPartition =
+  private final Map<String, Queue<EncodedWrite>> writesBySharedPartition =
       new ConcurrentHashMap<>();
   private final Map<String, Queue<DecidedWrite>> headquartersWritesBySite =
       new ConcurrentHashMap<>();
@@ -131,7 +157,7 @@ final class AnswerCheck {
         } else {
           writesBySharedPartition
               .computeIfAbsent(partition, _ -> new ConcurrentLinkedQueue<>())
-              .add(decided);
+              .add(EncodedWrite.encodeWrite(decided));
         }
       }
     }
@@ -150,8 +176,8 @@ final class AnswerCheck {
         writes -> {
           PartitionModel model = new PartitionModel(writes.getKey());
           writes.getValue().stream()
-              .sorted(Comparator.comparingLong(decided -> decided.verdict().csn()))
-              .forEachOrdered(decided -> checkVerdict(model, decided));
+              .sorted(Comparator.comparingLong(EncodedWrite::csn))
+              .forEachOrdered(write -> checkVerdict(model, write.decoder().get()));
           checkRecords(writes.getKey(), model);
         });
   }
@@ -186,14 +212,8 @@ final class AnswerCheck {
     return new DecidedWrite(
         write.operation(),
         new SessionSite(write.session(), site, false),
-        new HistoryEvent.Verdict(
-            write.session(),
-            verdict.sequence(),
-            verdict.csn(),
-            outcome != Outcome.CONFLICT,
-            outcome,
-            decodeMap(verdict.detail()),
-            false),
+        createVerdict(
+            write.session(), verdict.sequence(), verdict.csn(), outcome, verdict.detail()),
         session.rejectedSequences.get(Math.toIntExact(write.requiredSequence())));
   }
 
@@ -239,6 +259,12 @@ final class AnswerCheck {
 
   private synchronized void addViolation(String message) {
     report.addViolation(message);
+  }
+
+  private static HistoryEvent.Verdict createVerdict(
+      String session, long sequence, long csn, Outcome outcome, byte @Nullable [] detail) {
+    return new HistoryEvent.Verdict(
+        session, sequence, csn, outcome != Outcome.CONFLICT, outcome, decodeMap(detail), false);
   }
 
   private static Map<String, Object> decodeMap(byte @Nullable [] value) {

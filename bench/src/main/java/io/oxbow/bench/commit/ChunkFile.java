@@ -5,6 +5,9 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SplitRecords;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.wire.SnapshotChunk;
+import io.oxbow.replication.wire.SnapshotRequest;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -13,7 +16,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -28,6 +33,10 @@ final class ChunkFile implements AutoCloseable {
 
   private final Path file;
   private final DataOutputStream output;
+
+  /** By chunk index, the ranges that a snapshot empties before that chunk. */
+  private final Map<Long, List<KeyRange>> replacedRanges = new HashMap<>();
+
   private long chunkCount;
 
   ChunkFile(Path directory) throws IOException {
@@ -46,14 +55,31 @@ final class ChunkFile implements AutoCloseable {
     }
   }
 
+  void appendSnapshotChunk(SnapshotChunk chunk) {
+    SnapshotRequest.Range range = chunk.getRange();
+    if (range.getSinceCsn() == 0) {
+      replacedRanges
+          .computeIfAbsent(chunkCount, _ -> new ArrayList<>())
+          .add(new KeyRange(range.getStartKey().toByteArray(), range.getEndKey().toByteArray()));
+    }
+    if (!chunk.getEffects().isEmpty()) {
+      appendChunk(chunk.getEffects());
+    }
+  }
+
   /** Visits the effects of all chunks in the order of their arrival. */
   void visitEffects(Consumer<Effect> visitor) {
+    visitChanges(visitor, _ -> {});
+  }
+
+  private void visitChanges(Consumer<Effect> visitor, Consumer<KeyRange> onReplaced) {
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file), BUFFER_BYTES))) {
       for (long index = 0; index < chunkCount; index++) {
         byte[] chunk = new byte[input.readInt()];
         input.readFully(chunk);
         EffectChunks.decode(chunk).forEach(visitor);
+        replacedRanges.getOrDefault(index + 1, List.of()).forEach(onReplaced);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -63,7 +89,9 @@ final class ChunkFile implements AutoCloseable {
   /** Visits the key and the value of each visible record that the chunks leave. */
   void visitFinalRecords(BiConsumer<RecordKey, byte[]> visitor) {
     Map<RecordKey, byte[]> records = new HashMap<>();
-    visitEffects(effect -> records.compute(effect.key(), (_, _) -> effect.value()));
+    visitChanges(
+        effect -> records.compute(effect.key(), (_, _) -> effect.value()),
+        range -> records.keySet().removeIf(range::contains));
     for (RecordKey key : records.keySet()) {
       if (!SplitRecords.isHiddenKey(key)) {
         visitor.accept(key, Objects.requireNonNull(SplitRecords.readRecord(records::get, key)));

@@ -216,8 +216,8 @@ final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listene
 
   private void receiveSnapshotChunk(SnapshotChunk chunk) {
     ChunkFile file = chunkFiles.get(chunk.getRange().getPartition());
-    if (file != null && !chunk.getEffects().isEmpty()) {
-      file.appendChunk(chunk.getEffects());
+    if (file != null) {
+      file.appendSnapshotChunk(chunk);
     }
     Objects.requireNonNull(snapshots).getReceiver().onChunk(chunk);
   }

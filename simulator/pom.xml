@@ -9,6 +9,10 @@
   </parent>
   <artifactId>oxbow-simulator</artifactId>
   <description>Seeded whole-cluster simulation of the production state machines.</description>
+  <properties>
+    <!-- One test JVM for every four cores. -->
+    <forkCount>0.25C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.oxbow</groupId>

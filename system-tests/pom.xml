@@ -9,6 +9,10 @@
   </parent>
   <artifactId>oxbow-system-tests</artifactId>
   <description>Tests on real processes, and the architecture rules.</description>
+  <properties>
+    <!-- One test JVM, and so one cluster, for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.oxbow</groupId>

@@ -1,13 +1,19 @@
 package io.oxbow.cluster;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Finds and checks ranges of loopback ports by binding them. */
@@ -23,6 +29,9 @@ public final class PortRanges {
   private static final int MIN_PORT = 1024;
   private static final int MAX_PORT = 65_535;
   private static final int MAX_ATTEMPTS = 200;
+
+  private static final int CLAIMED_BLOCK_PORTS = 32;
+  private static final long CLAIM_SECONDS = 120;
 
   private PortRanges() {}
 
@@ -40,7 +49,8 @@ public final class PortRanges {
     int firstPort = Math.max(MIN_PORT, endPort - AUTOMATIC_PORT_COUNT);
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       int basePort = ThreadLocalRandom.current().nextInt(firstPort, endPort - count);
-      if (findUsedPort(IntStream.range(basePort, basePort + count)).isEmpty()) {
+      if (findUsedPort(IntStream.range(basePort, basePort + count)).isEmpty()
+          && claimRange(basePort, count)) {
         return basePort;
       }
     }
@@ -59,6 +69,27 @@ public final class PortRanges {
           "port %d is in use, and the cluster needs ports %d to %d; free it or choose another base port"
               .formatted(usedPort.getAsInt(), basePort, basePort + count - 1));
     }
+  }
+
+  /**
+   * Keeps other processes from choosing the range before its nodes have bound it. A claim is a UDP
+   * socket on the first port of each block, which does not conflict with the nodes' TCP sockets.
+   */
+  private static boolean claimRange(int basePort, int count) {
+    List<DatagramSocket> claims = new ArrayList<>();
+    try {
+      for (int port = basePort - basePort % CLAIMED_BLOCK_PORTS;
+          port < basePort + count;
+          port += CLAIMED_BLOCK_PORTS) {
+        claims.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      }
+    } catch (SocketException _) {
+      claims.forEach(DatagramSocket::close);
+      return false;
+    }
+    CompletableFuture.delayedExecutor(CLAIM_SECONDS, TimeUnit.SECONDS)
+        .execute(() -> claims.forEach(DatagramSocket::close));
+    return true;
   }
 
   private static int readFirstEphemeralPort() {

@@ -25,6 +25,9 @@ final class ClassArchive {
   private static final List<String> TRAINING_NODES = List.of("hq-1", "site-001-a");
   private static final String CLASS_PATH_PROPERTY = "java.class.path";
 
+  /** Several test JVMs may each create the archive. */
+  private static final long PROCESS_ID = ProcessHandle.current().pid();
+
   private static boolean created;
 
   private ClassArchive() {}
@@ -49,7 +52,7 @@ final class ClassArchive {
   }
 
   private static void dumpArchive() throws IOException, InterruptedException {
-    Path partialFile = Path.of(ARCHIVE_FILE + ".partial");
+    Path partialFile = Path.of(ARCHIVE_FILE + "." + PROCESS_ID);
     ProcessBuilder dump =
         Commands.createJavaProcess(
             List.of(
@@ -93,6 +96,6 @@ final class ClassArchive {
   }
 
   private static Path getClassListFile(String name) {
-    return ARCHIVE_FILE.resolveSibling(name + ".classlist").toAbsolutePath();
+    return ARCHIVE_FILE.resolveSibling(name + "." + PROCESS_ID + ".classlist").toAbsolutePath();
   }
 }

@@ -121,15 +121,15 @@ public final class RecordCache {
       if (address >= readWindow.getEndAddress()) {
         return STALE_WINDOW;
       }
-      for (; address >= floorAddress; address = readWindow.getLink(address)) {
-        if (readWindow.hasKey(address, key.getEncoded())) {
-          return address;
-        }
+      while (address >= floorAddress && !readWindow.hasKey(address, key.getEncoded())) {
+        address = readWindow.getLink(address);
       }
-      // A concurrent put may have unlinked the key's old entry after this walk missed its new one.
+      // A concurrent put may have unlinked the key's previous entry after this walk passed the new
+      // one.
+      // The walk then found no entry, or a still older one.
       VarHandle.acquireFence();
       if ((long) BUCKET.getAcquire(buckets, bucketIndex) == bucket) {
-        return NOT_FOUND;
+        return address >= floorAddress ? address : NOT_FOUND;
       }
     }
   }

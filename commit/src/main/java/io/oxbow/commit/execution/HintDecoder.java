@@ -7,9 +7,7 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.runtime.ByteReader;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +82,7 @@ final class HintDecoder {
         (outcomeCode & HintFormat.AS_PREDICTED) != 0
             ? pending.write.getPredictedResult()
             : readValue(null);
-    Execution execution = createExecution(outcome, detail, keys, values);
+    Execution execution = new Execution(outcome, detail, keys, values);
     for (int count = input.readLength(); count > 0; count--) {
       String replicaSet = input.readByte() == 0 ? null : input.readString();
       execution = execution.withCause(new ExceptionCause(replicaSet, input.readBytes()));
@@ -93,16 +91,6 @@ final class HintDecoder {
     if (audit != null) {
       audit.checkExecution(runner, pending, catalog, execution);
     }
-  }
-
-  private static Execution createExecution(
-      Outcome outcome, byte @Nullable [] detail, RecordKey[] keys, byte[][] values) {
-    SequencedMap<RecordKey, byte @Nullable []> effects =
-        LinkedHashMap.newLinkedHashMap(keys.length);
-    for (int index = 0; index < keys.length; index++) {
-      effects.put(keys[index], values[index]);
-    }
-    return Execution.createSuccess(outcome, detail, effects);
   }
 
   private void readAccess() {

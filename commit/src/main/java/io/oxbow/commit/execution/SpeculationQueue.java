@@ -5,7 +5,6 @@ import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.engine.WriteExecutor;
-import io.oxbow.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,7 +45,7 @@ final class SpeculationQueue {
   private static final Comparator<QueuedCommand> LOG_ORDER =
       Comparator.comparingLong(queued -> queued.index);
 
-  private final EventLoop loop;
+  private final Executor loop;
   private final Executor workers;
   private final StoreFetcher fetcher;
   private final CommitState state;
@@ -100,7 +99,7 @@ final class SpeculationQueue {
   }
 
   SpeculationQueue(
-      EventLoop loop,
+      Executor loop,
       Executor workers,
       StoreFetcher fetcher,
       PipelineSettings settings,

@@ -1,0 +1,113 @@
+package io.oxbow.commit.execution;
+
+import static java.util.stream.IntStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.execution.BlockPreparer.UploadStream;
+import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.replication.wire.Hint;
+import io.oxbow.testkit.SimulatedDisk;
+import io.oxbow.testkit.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+final class BlockPreparerTest {
+  private static final int MAX_LOOKAHEAD = WorkingSet.MAX_PREDECESSOR_COUNT + 1;
+
+  private final Simulation simulation = new Simulation(1);
+  private final List<Runnable> diskReads = new ArrayList<>();
+  private final List<Hint> hints = new ArrayList<>();
+  private final TestMember member =
+      new TestMember(new SimulatedDisk(1), TestBlocks.CATALOG, Runnable::run, diskReads::add);
+  private final BlockPreparer preparer =
+      new BlockPreparer(
+          simulation.addNode("hq-1", "hq").start(),
+          PipelineSettings.DEFAULTS,
+          member.createProducer(hints::add));
+  private final UploadStream stream = preparer.openStream("a");
+  private final List<Integer> releasedNumbers = new ArrayList<>();
+  private int blockCount;
+
+  @Test
+  void aSmallBlockWaitsOnlyForEarlierBlocksOfItsLink() {
+    addBlock(stream, createLargePayload());
+    addBlock(stream, new byte[10]);
+    addBlock(preparer.openStream("b"), new byte[10]);
+    assertThat(releasedNumbers).containsExactly(2);
+
+    simulation.runFor(100);
+    assertThat(releasedNumbers).containsExactly(2, 0, 1);
+    assertThat(hints).hasSize(1);
+  }
+
+  @Test
+  void theLookaheadAdvancesAsBlocksAreAppliedOrTimeOut() {
+    range(0, 15).forEach(_ -> addBlock(stream, createLargePayload()));
+    simulation.runFor(1_000);
+    assertThat(releasedNumbers).hasSize(MAX_LOOKAHEAD);
+
+    preparer.reportApplied(List.of(hints.get(1).getBlockDigest()));
+    simulation.runFor(1_000);
+    assertThat(releasedNumbers).hasSize(MAX_LOOKAHEAD + 2);
+
+    simulation.runFor(5_000);
+    assertThat(releasedNumbers).hasSize(15).isSorted();
+  }
+
+  @Test
+  void linksWhoseBlocksAreNotOrderedDoNotStarveAnother() {
+    for (int count = 0; count < 10; count++) {
+      UploadStream other = preparer.openStream("b");
+      range(0, MAX_LOOKAHEAD).forEach(_ -> addBlock(other, createLargePayload()));
+    }
+    simulation.runFor(1_000);
+    assertThat(releasedNumbers).hasSizeLessThan(blockCount);
+
+    addBlock(stream, createLargePayload());
+    simulation.runFor(100);
+    assertThat(releasedNumbers).endsWith(blockCount - 1);
+  }
+
+  @Test
+  void aClosedLinkReleasesNothing() {
+    addBlock(stream, createLargePayload());
+    addBlock(stream, new byte[10]);
+    stream.close();
+    simulation.runFor(10_000);
+
+    assertThat(releasedNumbers).isEmpty();
+  }
+
+  @Test
+  void blocksPassWithoutHintsWhileTheDiskStalls() {
+    addBlock(stream, new TestBlocks("a").buildReceipts(new Random(1).ints(1_000)).payload());
+    addBlock(stream, createLargePayload());
+    simulation.runFor(1_000);
+    assertThat(releasedNumbers).isEmpty();
+
+    simulation.runFor(2_000);
+    assertThat(releasedNumbers).containsExactly(0, 1);
+    assertThat(hints).isEmpty();
+
+    diskReads.forEach(Runnable::run);
+    simulation.runFor(100);
+    addBlock(stream, createLargePayload());
+    simulation.runFor(100);
+    assertThat(releasedNumbers).containsExactly(0, 1, 2);
+    assertThat(hints).hasSize(2);
+  }
+
+  /** The block is malformed, which must not keep it from its turn. */
+  private byte[] createLargePayload() {
+    byte[] payload = new byte[PipelineSettings.DEFAULTS.preparedBlockBytes()];
+    new Random(blockCount).nextBytes(payload);
+    return payload;
+  }
+
+  private void addBlock(UploadStream target, byte[] payload) {
+    int number = blockCount++;
+    target.addBlock(payload, () -> releasedNumbers.add(number));
+  }
+}

@@ -1,0 +1,209 @@
+package io.oxbow.commit.execution;
+
+import static java.util.stream.IntStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oxbow.commit.hints.HintStore.HeldHint;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.wire.Hint;
+import io.oxbow.testkit.SimulatedDisk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A member that loads hints must end with the same bytes as one that never sees any. */
+final class HintValidationTest {
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final TestMember preparer = createMember();
+  private final TestMember receiver = createMember();
+  private final TestBlocks site = new TestBlocks("a");
+  private final TestBlocks otherSite = new TestBlocks("b");
+  private final List<WorkingSet> preparedRecords = new ArrayList<>();
+  private long lastIndex = 1;
+
+  @Test
+  void aReceiverNeitherExecutesNorReadsColdRecords() {
+    applyBlock(site.buildReceipts(range(0, 50)));
+    evictCaches();
+    Command.Section block = site.buildReceipts(range(0, 100).map(number -> number % 50));
+    deliverHint(prepareBlock(block), false);
+
+    assertThat(applyBlock(block)).isZero();
+    assertThat(receiver.takeCount("commit_hinted_reads")).isEqualTo(50);
+    // The origin's timestamp and the session's record.
+    assertThat(receiver.takeCount("commit_store_reads")).isEqualTo(2);
+  }
+
+  @Test
+  void onlyWritesWhoseReadsChangedRunAgain() {
+    Command.Section block = site.buildReceipts(range(0, 100).map(number -> number % 50));
+    deliverHint(prepareBlock(block), false);
+    applyBlock(otherSite.buildReceipts(IntStream.of(7)));
+
+    assertThat(applyBlock(block)).isEqualTo(2);
+  }
+
+  @Test
+  void aChangeToAPredecessorReachesTheBlocksPreparedOnIt() {
+    Command.Section first = site.buildReceipts(range(0, 20));
+    Command.Section second = site.buildReceipts(range(0, 20));
+    deliverHint(prepareBlock(first), false);
+    deliverHint(prepareBlock(second), false);
+    applyBlock(otherSite.buildReceipts(IntStream.of(7)));
+
+    assertThat(applyBlock(first)).isEqualTo(1);
+    assertThat(applyBlock(second)).isEqualTo(1);
+  }
+
+  @Test
+  void theEffectsOfAPredecessorThatWasNeverOrderedAreNotTrusted() {
+    prepareBlock(otherSite.buildReceipts(range(0, 5)));
+    Command.Section block = site.buildReceipts(range(0, 20));
+    deliverHint(prepareBlock(block), false);
+
+    assertThat(applyBlock(block)).isEqualTo(5);
+  }
+
+  @Test
+  void aChangeThatHasLeftTheCacheStillOutdatesTheHint() {
+    Command.Section block = site.buildReceipts(range(0, 20));
+    deliverHint(prepareBlock(block), false);
+    applyBlock(otherSite.buildReceipts(IntStream.of(7)));
+    evictCaches();
+
+    assertThat(applyBlock(block)).isEqualTo(1);
+  }
+
+  @Test
+  void aHintMadeAfterItsBlockRanIsInvalidAtALaggingMember() {
+    // The first copy is skipped, since it precedes its base. The second has other reads.
+    site.buildReceipts(range(0, 1));
+    Command.Section block = site.buildReceipts(range(0, 20));
+    preparer.addEntry(2, block);
+    preparer.addEntry(3, otherSite.buildReceipts(range(0, 20)));
+    runTasks();
+    deliverHint(prepareBlock(block), false);
+    receiver.addEntry(2, block);
+    runTasks();
+
+    assertThat(receiver.takeCount("commit_invalid_hints")).isEqualTo(1);
+    assertThat(receiver.takeCount("commit_hinted_reads")).isZero();
+  }
+
+  @Test
+  void aCatalogChangeInvalidatesTheHint() {
+    Command.Section block = site.buildReceipts(range(0, 20));
+    deliverHint(prepareBlock(block), false);
+    Catalog withoutRights = TestBlocks.createCatalog(List.of());
+    preparer.publishState(++lastIndex, 0, withoutRights);
+    receiver.publishState(lastIndex, 0, withoutRights);
+
+    assertThat(applyBlock(block)).isEqualTo(20);
+  }
+
+  @Test
+  void aDamagedHintIsIgnored() {
+    Command.Section block = site.buildReceipts(range(0, 20));
+    Hint hint = prepareBlock(block);
+    deliverHint(hint.toBuilder().setBodyChecksum(~hint.getBodyChecksum()).build(), false);
+
+    assertThat(applyBlock(block)).isEqualTo(20);
+  }
+
+  @Test
+  void theHintOfTheSameBytesFromAnotherReplicaSetIsNotUsed() {
+    Command.Section block = site.buildReceipts(range(0, 20));
+    deliverHint(prepareBlock(block), false);
+    applyBlock(new Command.Section(Command.Kind.UPLOAD, "b", 0, block.payload()));
+
+    assertThat(receiver.takeCount("commit_used_hints")).isZero();
+  }
+
+  @Test
+  void anAuditPassesAnOutdatedHint() {
+    applyBlock(site.buildReceipts(range(0, 10)));
+    Command.Section block = site.buildReceipts(range(0, 20));
+    deliverHint(prepareBlock(block), true);
+    applyBlock(otherSite.buildReceipts(IntStream.of(7, 17)));
+    applyBlock(block);
+
+    assertThat(receiver.takeCount("commit_audited_hints")).isEqualTo(1);
+  }
+
+  @Test
+  void anAuditStopsOnAWrongExecution() {
+    preparer.publishState(lastIndex, 0, TestBlocks.createCatalog(List.of()));
+    Command.Section block = site.buildReceipts(range(0, 20));
+    deliverHint(prepareBlock(block), true);
+
+    assertThatThrownBy(() -> applyBlock(block))
+        .hasMessageContaining(
+            "the hint of hq-1 differs from this member's execution of sequence 1");
+  }
+
+  @Test
+  void anAuditStopsOnAWrongStoredValue() {
+    applyBlock(site.buildReceipts(range(0, 20)));
+    evictCaches();
+    CommittedStore store = preparer.state.getStore();
+    store.apply(
+        List.of(new Effect(RecordKey.of("global", "stock/7-sku"), 8, null)), store.getPosition());
+    Command.Section block = site.buildReceipts(range(0, 20));
+    deliverHint(prepareBlock(block), true);
+
+    assertThatThrownBy(() -> applyBlock(block))
+        .hasMessageContaining(
+            "the hint of hq-1 differs from this member's value of global/stock/7-sku");
+  }
+
+  private TestMember createMember() {
+    return new TestMember(new SimulatedDisk(1), TestBlocks.CATALOG, tasks::add, tasks::add);
+  }
+
+  private Hint prepareBlock(Command.Section block) {
+    List<Hint> hints = new ArrayList<>();
+    preparer
+        .createProducer(hints::add)
+        .prepareBlock(
+            block,
+            List.copyOf(preparedRecords),
+            result -> preparedRecords.addFirst(result.records()));
+    runTasks();
+    return hints.getFirst();
+  }
+
+  private void deliverHint(Hint hint, boolean isAudited) {
+    receiver.hints.addHint(new HeldHint(hint, "hq-1", isAudited));
+  }
+
+  /** Returns the receiver's executions. The preparer holds no hint, so it executes every write. */
+  private long applyBlock(Command.Section block) {
+    receiver.takeCount("commit_store_reads");
+    preparer.addEntry(++lastIndex, block);
+    receiver.addEntry(lastIndex, block);
+    runTasks();
+    assertThat(receiver.state.getApplied().index()).isEqualTo(lastIndex);
+    assertThat(receiver.listRecords()).isEqualTo(preparer.listRecords());
+    return receiver.takeCount("commit_executions");
+  }
+
+  private void evictCaches() {
+    long csn = receiver.state.getApplied().csn();
+    applyBlock(otherSite.buildReceipts(range(1000, 1200)));
+    applyBlock(otherSite.buildReceipts(range(1000, 1200)));
+    assertThat(receiver.state.getCache().holdsAllChangesAfter(csn)).isFalse();
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.PartitionChanges;
+import io.oxbow.commit.cache.RecordCache;
+import io.oxbow.commit.execution.SpeculationQueue.QueuedCommand;
+import io.oxbow.commit.hints.HintStore;
+import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.consensus.CommittedEntry;
+import io.oxbow.engine.Catalog;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.Hint;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.storage.Disk;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+
+/** One member's execution stages without a log or links, on the threads that a test gives it. */
+final class TestMember implements Metrics, AutoCloseable {
+  /** So small that a few blocks evict all that has been flushed. */
+  private static final long CACHE_BYTES = 16 << 10;
+
+  final CommitState state;
+  final HintStore hints = new HintStore(1 << 20);
+  private final Map<String, Long> counts = new ConcurrentHashMap<>();
+  private final ExecutionMetrics metrics = new ExecutionMetrics(this);
+  private final Executor loop;
+  private final StoreFetcher fetcher;
+  private final SpeculationQueue queue;
+
+  TestMember(Disk disk, Catalog catalog, Executor loop, Executor workers) {
+    PipelineSettings settings = createSettings();
+    this.loop = loop;
+    state = new CommitState(disk, settings);
+    fetcher = new StoreFetcher(state, workers, 4);
+    HintLoader loader = new HintLoader(state, hints, 1, this);
+    queue =
+        new SpeculationQueue(loop, workers, fetcher, settings, state, loader, this::applyCommands);
+    publishState(1, 0, catalog);
+  }
+
+  HintProducer createProducer(Consumer<Hint> onHint) {
+    return new HintProducer(state, fetcher, metrics, hint -> onHint.accept(hint.build()));
+  }
+
+  /** The catalog is entry 1, so the first block has index 2. */
+  void addEntry(long index, Command.Section block) {
+    byte[] command = new Command(0, 64 << 20, List.of(block)).encode();
+    loop.execute(() -> queue.add(new CommittedEntry(index, 1, command)));
+  }
+
+  void publishState(long index, long csn, Catalog catalog) {
+    RecordCache cache = state.getCache();
+    long address = cache.getEndAddress();
+    state.publishApplied(
+        new AppliedState(index, csn, catalog, cache.getWindow(), address, address, List.of()));
+  }
+
+  List<Effect> listRecords() {
+    List<Effect> records = new ArrayList<>();
+    try (StateView view = state.getStore().openView();
+        StateCursor cursor =
+            view.openCursor(KeyRange.ALL_RECORDS, StateCursor.Direction.ASCENDING)) {
+      for (Effect record; (record = cursor.readNext()) != null; ) {
+        records.add(record);
+      }
+    }
+    return records;
+  }
+
+  /** Returns a counter's growth since the previous call. */
+  long takeCount(String name) {
+    Long count = counts.remove(name);
+    return count == null ? 0 : count;
+  }
+
+  @Override
+  public Counter getCounter(String name, String description) {
+    return amount -> counts.merge(name, amount, Long::sum);
+  }
+
+  @Override
+  public void registerGauge(String name, String description, DoubleSupplier value) {}
+
+  @Override
+  public void close() {
+    state.close();
+  }
+
+  /** Flushes after each command. */
+  private void applyCommands() {
+    for (QueuedCommand next; (next = queue.peek()) != null && next.job != null; ) {
+      Generation generation = new Generation();
+      CommandOutcome outcome = next.job.commit(generation, metrics);
+      metrics.storeReads().add(outcome.storeReadCount());
+      publishState(next.index, outcome.csn(), outcome.catalog());
+      AppliedState applied = state.getApplied();
+      List<Effect> effects = new ArrayList<>();
+      for (PartitionChanges changes : generation.listPartitions()) {
+        for (long address : changes.copyAddresses(0, applied.endAddress())) {
+          effects.add(applied.window().copyEffect(address));
+        }
+      }
+      state.getStore().apply(effects, Position.newBuilder().setCsn(outcome.csn()).build());
+      state.getCache().markFlushed(applied.endAddress());
+      queue.removeApplied();
+    }
+  }
+
+  private static PipelineSettings createSettings() {
+    try {
+      RecordComponent[] components = PipelineSettings.class.getRecordComponents();
+      Object[] values = new Object[components.length];
+      for (int index = 0; index < values.length; index++) {
+        values[index] =
+            components[index].getName().equals("cacheBytes")
+                ? CACHE_BYTES
+                : components[index].getAccessor().invoke(PipelineSettings.DEFAULTS);
+      }
+      Class<?>[] types =
+          Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+      return PipelineSettings.class.getConstructor(types).newInstance(values);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot copy the default PipelineSettings", e);
+    }
+  }
+}

@@ -112,7 +112,9 @@ final class SpeculationQueue {
     this.state = state;
     this.hints = hints;
     this.maxStartedWeight = COMMANDS_PER_WORKER * MAX_COMMAND_WEIGHT * settings.workerThreadCount();
-    this.smallSectionBytes = settings.smallSectionBytes();
+    // A hint builds on the earlier blocks, so without them its reads would look changed.
+    this.smallSectionBytes =
+        Math.min(settings.smallSectionBytes(), settings.preparedBlockBytes() - 1);
     this.onPrepared = onPrepared;
   }
 

@@ -92,7 +92,8 @@ public final class CommitNode implements NodeService {
     EventLoop executorLoop = environment.createLoop("commit-executor");
     Executor readers =
         environment.createWorkerPool("commit-reader", settings.feed().readerThreadCount());
-    state = new CommitState(disk, settings.pipeline());
+    state =
+        new CommitState(disk, settings.pipeline(), settings.writeLog(), environment.getMetrics());
     AppliedState recovered = state.getApplied();
     feedLog = new FeedLog(disk, settings.log(), recovered.csn());
     StateMachine stateMachine = new StateMachine(disk, nodeName);
@@ -327,6 +328,8 @@ public final class CommitNode implements NodeService {
         pipeline::getCompactionDebtBytes);
     metrics.registerGauge("commit_feed_log_bytes", "The retained log", feedLog::getSizeBytes);
     metrics.registerGauge(
+        "commit_write_log_bytes", "The write log", () -> state.getWriteLog().getSizeBytes());
+    metrics.registerGauge(
         "commit_pipeline_bytes", "Blocks proposed and not executed", admission::getInFlightBytes);
     metrics.registerGauge(
         "commit_pipeline_budget_bytes", "The limit on their backlog", admission::getBudgetBytes);
@@ -396,7 +399,8 @@ public final class CommitNode implements NodeService {
 
     @Override
     public long getStateBytes() {
-      return state.useStore(store -> store.getKeyValueStore().getSizeBytes());
+      return state.useStore(
+          store -> store.getKeyValueStore().getSizeBytes() + state.getWriteLog().getSizeBytes());
     }
 
     void reportResult(CommandResult result) {

@@ -6,6 +6,7 @@ import io.oxbow.commit.settings.LogSettings;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.consensus.ConsensusSettings;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.digest.DigestSettings;
@@ -14,6 +15,7 @@ import io.oxbow.replication.snapshot.SnapshotSettings;
 /** The settings of a commit node. None affects a verdict, so members may differ in them. */
 public record CommitSettings(
     LogSettings log,
+    WriteLogSettings writeLog,
     AdmissionSettings admission,
     PipelineSettings pipeline,
     FeedSettings feed,
@@ -27,6 +29,7 @@ public record CommitSettings(
   public static final CommitSettings DEFAULTS =
       new CommitSettings(
           LogSettings.DEFAULTS,
+          WriteLogSettings.DEFAULTS,
           AdmissionSettings.DEFAULTS,
           PipelineSettings.DEFAULTS,
           FeedSettings.DEFAULTS,

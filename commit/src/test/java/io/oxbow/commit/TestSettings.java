@@ -6,6 +6,7 @@ import io.oxbow.commit.settings.LogSettings;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.consensus.ConsensusSettings;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.digest.DigestSettings;
@@ -15,6 +16,7 @@ import java.util.random.RandomGenerator;
 /** Small limits, so that eviction, flushes and stalls happen constantly. */
 final class TestSettings {
   LogSettings log = LogSettings.DEFAULTS;
+  WriteLogSettings writeLog = new WriteLogSettings(Long.MAX_VALUE, Long.MAX_VALUE, 0);
   AdmissionSettings admission =
       new AdmissionSettings(
           true, 4 << 10, 50, 16 << 10, 64 << 10, 2 << 10, 64 << 20, 4 << 10, 32 << 10, 40);
@@ -50,6 +52,7 @@ final class TestSettings {
         new FeedSettings(2 << 10, maxFrameBytes, 8 << 10, 50, 1000, random.nextInt(500), 2);
     return new CommitSettings(
         log,
+        writeLog,
         admission,
         pipeline,
         feed,

@@ -47,6 +47,25 @@ public record Entry(
     return new Stamp(timestamp, originId, index);
   }
 
+  /**
+   * Omits each malformed write: it names no session that could get a verdict, and must not block
+   * its successors.
+   */
+  public List<Write> decodeWellFormedWrites() {
+    ByteReader input = new ByteReader(buffer, offset, length);
+    List<Write> writes = new ArrayList<>(writeCount);
+    for (int index = 0; index < writeCount; index++) {
+      int writeLength = input.readLength();
+      int writeOffset = input.skip(writeLength);
+      try {
+        writes.add(Write.wrap(buffer, writeOffset, writeLength));
+      } catch (MalformedDataException _) {
+        // Only malformed framing makes the whole entry unreadable.
+      }
+    }
+    return writes;
+  }
+
   /** Returns views over the writes, or throws {@link MalformedDataException}. */
   public List<Write> decodeWrites() {
     ByteReader input = new ByteReader(buffer, offset, length);

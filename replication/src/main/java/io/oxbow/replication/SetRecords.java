@@ -74,6 +74,15 @@ public final class SetRecords {
     return appendNumber(createSessionPrefix(session), lastSequence);
   }
 
+  /** Returns whether {@code key} is that of a verdict run of any replica set. */
+  public static boolean isVerdictRunKey(RecordKey key) {
+    int offset = key.getPartitionLength() + 1;
+    return key.isInternal()
+        && offset < key.getEncoded().length
+        && key.getEncoded()[offset] == VERDICT_RUN
+        && key.getPartition().startsWith(Catalog.getSetPartition(""));
+  }
+
   /** Returns the CSN, origin id or last sequence with which {@code key} ends. */
   public static long getKeyNumber(RecordKey key) {
     byte[] encoded = key.getEncoded();

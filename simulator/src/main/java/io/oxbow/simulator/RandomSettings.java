@@ -6,6 +6,7 @@ import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.commit.settings.LogSettings;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.consensus.ConsensusSettings;
 import io.oxbow.replay.ReplaySettings;
 import io.oxbow.replication.digest.DigestSettings;
@@ -55,6 +56,10 @@ final class RandomSettings {
     return new CommitSettings(
         new LogSettings(
             drawLimit(2 << 10, defaults.log().retentionBytes()), defaults.log().retentionMillis()),
+        new WriteLogSettings(
+            drawLimit(2 << 10, defaults.writeLog().retentionBytes()),
+            drawLimit(2_000, defaults.writeLog().retentionMillis()),
+            drawLimit(16, defaults.writeLog().minRunBytes())),
         drawAdmissionSettings(),
         drawPipelineSettings(),
         drawFeedSettings(),

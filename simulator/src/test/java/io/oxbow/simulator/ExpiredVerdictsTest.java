@@ -46,6 +46,7 @@ class ExpiredVerdictsTest {
     CommitSettings defaults = CommitSettings.DEFAULTS;
     return new CommitSettings(
         defaults.log(),
+        defaults.writeLog(),
         defaults.admission(),
         defaults.pipeline(),
         defaults.feed(),

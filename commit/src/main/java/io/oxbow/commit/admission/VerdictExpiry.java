@@ -1,6 +1,7 @@
 package io.oxbow.commit.admission;
 
 import io.oxbow.commit.execution.Command;
+import io.oxbow.commit.log.RunReference;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.StoreClock;
@@ -54,9 +55,27 @@ public final class VerdictExpiry {
   /** The replacements that a step found, and where the next one resumes; null in the next set. */
   private record Step(byte[] payload, @Nullable RecordKey lastKey) {}
 
+  /** What expiry needs of a run, which it gets without a read of the write log. */
+  private record RunHeader(
+      long firstSequence, long lastSequence, long commitTimeMillis, boolean isExpired) {
+    static RunHeader decode(Effect record) {
+      RunReference reference = RunReference.find(record);
+      if (reference != null) {
+        return new RunHeader(
+            reference.firstSequence(),
+            SetRecords.getKeyNumber(record.key()),
+            reference.commitTimeMillis(),
+            false);
+      }
+      VerdictRun run = StoredVerdicts.decodeRun(record);
+      return new RunHeader(
+          run.firstSequence(), run.lastSequence(), run.commitTimeMillis(), run.isExpired());
+    }
+  }
+
   /** The latest commit time and version of a run that has reached some age. */
   private record Cutoff(long commitTimeMillis, long version) {
-    boolean includes(Effect record, VerdictRun run) {
+    boolean includes(Effect record, RunHeader run) {
       return run.commitTimeMillis() <= commitTimeMillis && record.version() <= version;
     }
   }
@@ -94,7 +113,8 @@ public final class VerdictExpiry {
     long heldCsn = admission.getReports().getHeldCsn(state.getApplied().catalog(), replicaSet);
     readers.execute(
         () -> {
-          Step step = state.readView(view -> findExpiredRuns(view, set, afterKey, heldCsn));
+          Step step =
+              state.readUnresolvedView(view -> findExpiredRuns(view, set, afterKey, heldCsn));
           String nextSet = step.lastKey() == null ? findNextSet(currentSet) : currentSet;
           environment.getMainLoop().execute(() -> finishStep(step, nextSet));
         });
@@ -158,7 +178,7 @@ public final class VerdictExpiry {
           SessionKey session = SetRecords.getKeySession(record.key());
           Effect next = cursor.readNextLive();
           boolean isLast = next == null || !SetRecords.getKeySession(next.key()).equals(session);
-          VerdictRun run = StoredVerdicts.decodeRun(record);
+          RunHeader run = RunHeader.decode(record);
           boolean due =
               anyCutoff.includes(record, run)
                   || (acknowledgedCutoff.includes(record, run)
@@ -194,7 +214,7 @@ public final class VerdictExpiry {
         environment.getClock().getWallClockMillis() - ageMillis, Math.min(oldCsn, heldCsn));
   }
 
-  private static boolean isAcknowledged(StateView view, SessionKey session, VerdictRun run) {
+  private static boolean isAcknowledged(StateView view, SessionKey session, RunHeader run) {
     return run.isExpired()
         || run.lastSequence()
             <= StoredVerdicts.readSession(view, session).getAcknowledgedSequence();

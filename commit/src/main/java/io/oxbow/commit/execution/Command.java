@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.engine.Write;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
@@ -34,7 +35,17 @@ public record Command(
   }
 
   /** One submission. The leader derives {@code replicaSet} from the authenticated site. */
-  public record Section(Kind kind, String replicaSet, long submitterId, byte[] payload) {}
+  public record Section(Kind kind, String replicaSet, long submitterId, byte[] payload) {
+    /** Returns the well-formed writes of a section that is not malformed as a whole, in order. */
+    public List<Write> decodeWrites() {
+      return DecodedSection.decodeWrites(this);
+    }
+  }
+
+  /** Returns this command with only the section at {@code index}. */
+  Command selectSection(int index) {
+    return new Command(timeMillis, memoryBytes, List.of(sections.get(index)), formatVersion);
+  }
 
   /** Returns whether all sections are uploads, of whose results only the leader needs any. */
   boolean isUploadOnly() {
@@ -57,7 +68,7 @@ public record Command(
   }
 
   /** Decodes a log entry. An empty one, which is Raft's own, has no sections. */
-  static Command decode(byte[] bytes) {
+  public static Command decode(byte[] bytes) {
     List<Section> sections = new ArrayList<>();
     if (bytes.length == 0) {
       return new Command(0, 0, sections);

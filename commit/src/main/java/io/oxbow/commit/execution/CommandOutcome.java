@@ -15,4 +15,6 @@ record CommandOutcome(
     int duplicateCount,
     int storeReadCount,
     List<SectionResult> sections,
-    List<DirectResult> directResults) {}
+    List<DirectResult> directResults,
+    List<DecodedSection> decodedSections,
+    List<VerdictWriter.DerivableRun> derivableRuns) {}

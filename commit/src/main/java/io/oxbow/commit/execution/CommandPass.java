@@ -51,6 +51,8 @@ final class CommandPass {
 
   private final List<SectionResult> sectionResults = new ArrayList<>();
   private final List<DirectResult> directResults = new ArrayList<>();
+  private List<DecodedSection> decodedSections = List.of();
+  private List<VerdictWriter.DerivableRun> derivableRuns = List.of();
   private Catalog catalog;
   private long csn;
   private int verdictCount;
@@ -81,10 +83,13 @@ final class CommandPass {
         duplicateCount,
         records.getStoreReadCount(),
         sectionResults,
-        directResults);
+        directResults,
+        decodedSections,
+        derivableRuns);
   }
 
   void run(List<DecodedSection> sections) {
+    decodedSections = sections;
     records.startPass();
     for (DecodedSection section : sections) {
       sectionResults.add(
@@ -105,7 +110,7 @@ final class CommandPass {
     }
     sessions.finishPass(/* isFinal= */ verdicts != null);
     if (verdicts != null) {
-      verdicts.finishRuns();
+      derivableRuns = verdicts.finishRuns();
     }
   }
 

@@ -44,7 +44,7 @@ sealed interface DecodedSection {
       ByteReader input = new ByteReader(section.payload());
       return switch (section.kind()) {
         case UPLOAD -> decodeUpload(source, Block.parseFrom(section.payload()), prepare);
-        case DIRECT -> decodeDirect(source, input, prepare);
+        case DIRECT -> new Direct(source, prepareWrites(decodeDirectWrites(input), prepare));
         case EXPIRY -> decodeExpiry(input);
       };
     } catch (InvalidProtocolBufferException | MalformedDataException e) {
@@ -52,34 +52,50 @@ sealed interface DecodedSection {
     }
   }
 
+  /**
+   * Returns the writes that {@link #decode} finds, or throws where that gives {@link Malformed}.
+   */
+  static List<Write> decodeWrites(Command.Section section) {
+    try {
+      return switch (section.kind()) {
+        case UPLOAD ->
+            Blocks.decodeEntries(Block.parseFrom(section.payload())).stream()
+                .<Write>mapMulti((entry, sink) -> entry.decodeWellFormedWrites().forEach(sink))
+                .toList();
+        case DIRECT -> decodeDirectWrites(new ByteReader(section.payload()));
+        case EXPIRY -> List.of();
+      };
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("an upload section holds no block", e);
+    }
+  }
+
   private static Upload decodeUpload(
       Source source, Block block, Function<Write, PendingWrite> prepare) {
     List<StampedWrites> entries = new ArrayList<>();
     for (Entry entry : Blocks.decodeEntries(block)) {
-      ByteReader input = new ByteReader(entry.buffer(), entry.offset(), entry.length());
-      List<PendingWrite> writes = new ArrayList<>(entry.writeCount());
-      for (int index = 0; index < entry.writeCount(); index++) {
-        int length = input.readLength();
-        int offset = input.skip(length);
-        try {
-          writes.add(prepare.apply(Write.wrap(entry.buffer(), offset, length)));
-        } catch (MalformedDataException e) {
-          // It names no session that could get a verdict, and must not block its successors.
-        }
-      }
+      List<PendingWrite> writes = prepareWrites(entry.decodeWellFormedWrites(), prepare);
       entries.add(new StampedWrites(entry.originId(), entry.timestamp(), writes));
     }
     return new Upload(source, Vectors.fromWire(block.getBase()), entries);
   }
 
-  private static Direct decodeDirect(
-      Source source, ByteReader input, Function<Write, PendingWrite> prepare) {
-    List<PendingWrite> writes = new ArrayList<>();
+  private static List<Write> decodeDirectWrites(ByteReader input) {
+    List<Write> writes = new ArrayList<>();
     while (input.hasRemaining()) {
       int length = input.readLength();
-      writes.add(prepare.apply(Write.wrap(input.getBuffer(), input.skip(length), length)));
+      writes.add(Write.wrap(input.getBuffer(), input.skip(length), length));
     }
-    return new Direct(source, writes);
+    return writes;
+  }
+
+  private static List<PendingWrite> prepareWrites(
+      List<Write> writes, Function<Write, PendingWrite> prepare) {
+    List<PendingWrite> prepared = new ArrayList<>(writes.size());
+    for (Write write : writes) {
+      prepared.add(prepare.apply(write));
+    }
+    return prepared;
   }
 
   private static Expiry decodeExpiry(ByteReader input) {

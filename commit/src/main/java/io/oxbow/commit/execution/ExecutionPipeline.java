@@ -168,7 +168,7 @@ public final class ExecutionPipeline {
     runAfterFlush(
         () -> {
           CommittedStore store = state.getStore();
-          var _ = store.getKeyValueStore().createCheckpoint(directory);
+          state.createCheckpoint(directory);
           long index = StoreMetadata.decode(store.getMetadata()).appliedIndex();
           created.complete(new CheckpointPosition(index, store.getPosition().getCsn()));
         });
@@ -249,6 +249,12 @@ public final class ExecutionPipeline {
         queued.index,
         before.index());
     CommandOutcome outcome = job.commit(generation, metrics);
+    flusher.getLogger().addCommand(before.csn(), queued.command, outcome);
+    // The write log holds the command on the heap until the generation is flushed.
+    queued
+        .command
+        .sections()
+        .forEach(section -> generation.addCleanBytes(section.payload().length));
     publishState(queued.index, outcome.csn(), outcome.catalog());
     queue.removeApplied();
     preparer.reportApplied(queued.blockDigests);

@@ -7,6 +7,8 @@ import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.feed.ChunkEncoder;
 import io.oxbow.commit.feed.FeedLog;
+import io.oxbow.commit.log.BatchWriter;
+import io.oxbow.commit.log.RunInliner;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.AppliedState;
@@ -15,7 +17,9 @@ import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.commit.state.StoreClock;
 import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.engine.Catalog;
 import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectBatch;
 import io.oxbow.replication.state.EffectRuns;
 import io.oxbow.replication.state.StateView;
@@ -23,20 +27,24 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.KeyValueStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes closed generations to the feed log and the store. Workers sort and encode ranges of
- * partitions in parallel; the flush loop, which makes every change to the store, completes the
- * generations in order. Its methods may be called from any thread.
+ * Writes closed generations to the write log, the feed log and the store. Workers sort and encode
+ * ranges of partitions in parallel; the flush loop, which makes every change to the store,
+ * completes the generations in order. Its methods may be called from any thread.
  */
 final class GenerationFlusher {
   /** A table file is written in batches that stay in the processor's cache. */
@@ -54,6 +62,9 @@ final class GenerationFlusher {
   private final CommitState state;
   private final FeedLog feedLog;
   private final ReplicatedLog log;
+  private final CommandLogger logger;
+  private final RunInliner inliner;
+  private final Metrics.Counter referencedRuns;
   private final Queue<Step> steps = new ArrayDeque<>();
   private long lastDurableMillis;
   private long compactionDeferredUntilMillis = Long.MIN_VALUE;
@@ -96,6 +107,14 @@ final class GenerationFlusher {
     this.state = state;
     this.feedLog = feedLog;
     this.log = log;
+    this.logger = new CommandLogger(environment, state);
+    this.inliner = new RunInliner(environment.getMetrics());
+    this.referencedRuns =
+        environment
+            .getMetrics()
+            .getCounter(
+                "commit_referenced_verdict_runs",
+                "Verdict runs stored as references to the write log");
     this.lastDurableMillis = clock.getMonotonicMillis();
     environment
         .getMetrics()
@@ -104,6 +123,10 @@ final class GenerationFlusher {
             "Table files that await their first compaction",
             () -> level0FileCount);
     loop.execute(this::runUpkeep);
+  }
+
+  CommandLogger getLogger() {
+    return logger;
   }
 
   long getLevel0FileCount() {
@@ -137,6 +160,7 @@ final class GenerationFlusher {
 
   /** Flushes {@code generation}, which ends at {@code end}, and calls back on the flush loop. */
   void flushGeneration(Generation generation, AppliedState end, Runnable onFlushed) {
+    CompletableFuture<Optional<BatchWriter.Result>> commands = logger.finishBatch();
     loop.execute(
         () -> {
           boolean ingest = generation.getSizeBytes() >= settings.ingestBytes();
@@ -145,25 +169,43 @@ final class GenerationFlusher {
                   generation, ingest ? Math.min(MAX_PART_COUNT, settings.flushThreadCount()) : 1);
           Step step =
               new Step(
-                  parts.size(),
+                  parts.size() + 1,
                   () -> {
+                    commands.resultNow().ifPresent(this::commitCommands);
                     storeParts(parts, end);
                     onFlushed.run();
                   });
           steps.add(step);
-          for (Part part : parts) {
-            workers.execute(
-                () -> {
-                  preparePart(part, end, ingest);
-                  loop.execute(
-                      () -> {
-                        step.pendingPartCount--;
-                        runReadySteps();
-                      });
-                });
-          }
-          runReadySteps();
+          var _ =
+              commands.thenRun(
+                  () ->
+                      loop.execute(
+                          () -> {
+                            Map<Long, Effect> references =
+                                commands
+                                    .resultNow()
+                                    .map(BatchWriter.Result::referencesByVersion)
+                                    .orElse(Map.of());
+                            for (Part part : parts) {
+                              workers.execute(
+                                  () -> {
+                                    preparePart(part, end, ingest, references);
+                                    loop.execute(() -> completePart(step));
+                                  });
+                            }
+                            completePart(step);
+                          }));
         });
+  }
+
+  private void completePart(Step step) {
+    step.pendingPartCount--;
+    runReadySteps();
+  }
+
+  private void commitCommands(BatchWriter.Result commands) {
+    state.getWriteLog().commitBatch(commands, storeClock.getMillis(state.getStore()));
+    referencedRuns.add(commands.referencesByVersion().size());
   }
 
   private void runReadySteps() {
@@ -188,15 +230,22 @@ final class GenerationFlusher {
     return parts;
   }
 
-  private void preparePart(Part part, AppliedState end, boolean ingest) {
+  private void preparePart(
+      Part part, AppliedState end, boolean ingest, Map<Long, Effect> referencesByVersion) {
     CacheWindow window = end.window();
     EffectRuns run = ingest ? new EffectRuns(state.getStore()) : null;
     EffectBatch batch =
         new EffectBatch(ingest ? 2 * RUN_BATCH_BYTES : Math.toIntExact(part.sizeBytes));
     for (PartitionChanges changes : part.partitions) {
       long[] sorted = EntrySorter.sortLatest(window, changes.copyAddresses(0, end.endAddress()));
+      boolean hasVerdicts = changes.getPartition().startsWith(Catalog.getSetPartition(""));
       for (long address : sorted) {
-        window.copyTo(address, batch);
+        Effect reference = hasVerdicts ? referencesByVersion.get(window.getVersion(address)) : null;
+        if (reference != null && window.hasKey(address, reference.key().getEncoded())) {
+          batch.add(reference);
+        } else {
+          window.copyTo(address, batch);
+        }
         if (run != null && batch.getSizeBytes() >= RUN_BATCH_BYTES) {
           run.addBatch(batch);
           batch.clear();
@@ -238,6 +287,7 @@ final class GenerationFlusher {
     byte[] metadata =
         StoreMetadata.decode(store.getMetadata())
             .advance(end.index(), new StoreMetadata.Sample(nowMillis, end.csn()), retention)
+            .withWriteLogRange(state.getWriteLog().getRange())
             .encode();
     if (runs.isEmpty()) {
       store.apply(batch, position, metadata);
@@ -258,6 +308,7 @@ final class GenerationFlusher {
   private void reportDurable(long index) {
     lastDurableMillis = clock.getMonotonicMillis();
     log.markStateDurable(index);
+    state.getWriteLog().truncatePrefix();
   }
 
   private void updateCompactionDeferral() {
@@ -283,6 +334,7 @@ final class GenerationFlusher {
             metadata.findCsnOlderThan(nowMillis, retention.tombstoneMillis()),
             retention.sweepRecordCount());
     hasMore |= store.sweepReplacedBodies(feedLog.getStartCsn(), retention.sweepRecordCount());
+    hasMore |= inliner.inlineExpiredRuns(state.getWriteLog(), store, nowMillis);
     KeyFilter keyFilter = state.getKeyFilter();
     if (keyFilter.isLoading()) {
       try (StateView stored = store.openView()) {

@@ -5,6 +5,7 @@ import io.oxbow.engine.Execution;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
+import io.oxbow.replication.Verdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class PendingWrite {
   int readCount;
   long costSteps;
   boolean mispredicted;
+
+  /** Set if the final pass executed the write. */
+  @Nullable Verdict verdict;
 
   PendingWrite(Write write, SessionProgress session) {
     this.write = write;

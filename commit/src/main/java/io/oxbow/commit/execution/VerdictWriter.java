@@ -13,6 +13,7 @@ import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
+import io.oxbow.replication.state.Effect;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +33,9 @@ final class VerdictWriter {
   private final int commandVersion;
   private final List<OpenRun> runs = new ArrayList<>();
 
+  /** A run without the verdict of any duplicate, so that the command's writes reproduce it. */
+  record DerivableRun(Effect record, long firstSequence, long firstCsn) {}
+
   /** Consecutive verdicts of a session in one replica set; all expired if the builder has none. */
   static final class OpenRun {
     private final Source source;
@@ -40,7 +44,9 @@ final class VerdictWriter {
     private final long firstSequence;
     private final boolean expired;
     private long lastSequence;
+    private long firstCsn;
     private long version;
+    private boolean hasDuplicate;
 
     private OpenRun(
         Source source, SessionProgress session, long sequence, boolean expired, long timeMillis) {
@@ -70,6 +76,7 @@ final class VerdictWriter {
     OpenRun run = extendRun(source, pending, false, csn);
     run.builder.addVerdict(verdict);
     record.addReplicaSet(source.replicaSet());
+    pending.verdict = verdict;
     return verdict;
   }
 
@@ -142,6 +149,7 @@ final class VerdictWriter {
     }
     if (ownRun == null) {
       OpenRun run = extendRun(source, pending, verdict == null, csn);
+      run.hasDuplicate = true;
       if (verdict != null) {
         run.builder.addVerdict(verdict);
       }
@@ -161,13 +169,20 @@ final class VerdictWriter {
     return first;
   }
 
-  void finishRuns() {
+  /** Writes all runs, and returns the derivable ones. */
+  List<DerivableRun> finishRuns() {
+    List<DerivableRun> derivableRuns = new ArrayList<>(runs.size());
     for (OpenRun run : runs) {
-      writeRecord(
-          run.source.setRecords().createVerdictRunKey(run.session.key, run.lastSequence),
-          run.version,
-          run.builder.build());
+      RecordKey key =
+          run.source.setRecords().createVerdictRunKey(run.session.key, run.lastSequence);
+      byte[] value = run.builder.build();
+      writeRecord(key, run.version, value);
+      if (!run.hasDuplicate) {
+        derivableRuns.add(
+            new DerivableRun(new Effect(key, run.version, value), run.firstSequence, run.firstCsn));
+      }
     }
+    return derivableRuns;
   }
 
   /** Judges by the rights that the duplicate's site had when it accepted the duplicate. */
@@ -198,6 +213,7 @@ final class VerdictWriter {
         || pending.sequence - run.firstSequence >= MAX_RUN_VERDICTS
         || !run.source.replicaSet().equals(source.replicaSet())) {
       run = new OpenRun(source, pending.session, pending.sequence, expired, timeMillis);
+      run.firstCsn = csn;
       sessionRuns.add(run);
       runs.add(run);
     }

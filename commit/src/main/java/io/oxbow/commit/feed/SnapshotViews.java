@@ -2,7 +2,6 @@ package io.oxbow.commit.feed;
 
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
@@ -53,7 +52,7 @@ final class SnapshotViews {
 
   private void tryOpenView(long csn, long remainingMillis, CompletableFuture<StateView> result) {
     if (state.getStore().getPosition().getCsn() >= csn) {
-      result.complete(new CountedView(state.useStore(CommittedStore::openView)));
+      result.complete(new CountedView(state.openStoredView()));
     } else if (remainingMillis <= 0) {
       openCount--;
     } else {

@@ -2,11 +2,14 @@ package io.oxbow.commit.state;
 
 import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.RecordCache;
+import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.SessionMarks;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.StoreOptions;
@@ -17,8 +20,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The store and the cache of one member. The executor loop publishes each applied state, the flush
- * loop changes the store, and any thread may read through {@link #useStore} or {@link #readView}.
+ * The store, the write log and the cache of one member. The executor loop publishes each applied
+ * state, the flush loop changes the store, and any thread may read through {@link #useStore} or
+ * {@link #readView}.
  */
 public final class CommitState implements AutoCloseable {
   /** The store's directory. */
@@ -29,21 +33,28 @@ public final class CommitState implements AutoCloseable {
 
   private final Disk disk;
   private final PipelineSettings settings;
+  private final WriteLogSettings writeLogSettings;
+  private final Metrics metrics;
 
   /** Keeps a checkpoint from replacing the store while another thread uses it. */
   private final ReadWriteLock replacementLock = new ReentrantReadWriteLock();
 
   private volatile CommittedStore store;
+  private volatile WriteLog writeLog;
   private volatile RecordCache cache;
   private volatile KeyFilter keyFilter;
   private volatile AppliedState applied;
   private volatile CatalogStart catalogStart;
   private volatile SessionMarks sessionMarks = new SessionMarks(Catalog.EMPTY);
 
-  public CommitState(Disk disk, PipelineSettings settings) {
+  public CommitState(
+      Disk disk, PipelineSettings settings, WriteLogSettings writeLogSettings, Metrics metrics) {
     this.disk = disk;
     this.settings = settings;
+    this.writeLogSettings = writeLogSettings;
+    this.metrics = metrics;
     store = openStore(disk, settings);
+    writeLog = openWriteLog();
     cache = new RecordCache(settings.cacheBytes(), store.getPosition().getCsn());
     keyFilter = createKeyFilter(store, settings);
     applied = loadAppliedState(store, cache);
@@ -99,6 +110,29 @@ public final class CommitState implements AutoCloseable {
     return store;
   }
 
+  /** Returns the current store's write log. Readers use it inside {@link #useStore}. */
+  public WriteLog getWriteLog() {
+    return writeLog;
+  }
+
+  public WriteLogSettings getWriteLogSettings() {
+    return writeLogSettings;
+  }
+
+  /**
+   * Opens a view of the flushed state. Unlike the store's own views, it shows every verdict run
+   * whole.
+   */
+  public StateView openStoredView() {
+    return useStore(current -> writeLog.openView(current));
+  }
+
+  /** Writes a checkpoint of the flushed state and its write log. Only the flush loop may. */
+  public void createCheckpoint(String directory) {
+    var _ = store.getKeyValueStore().createCheckpoint(directory);
+    writeLog.addToCheckpoint(directory);
+  }
+
   public <T extends @Nullable Object> T useStore(Function<CommittedStore, T> action) {
     replacementLock.readLock().lock();
     try {
@@ -110,11 +144,24 @@ public final class CommitState implements AutoCloseable {
 
   /** Calls {@code reader} with a view of the latest applied state. It may block on the disk. */
   public <T extends @Nullable Object> T readView(Function<StateView, T> reader) {
+    return readOverlay(current -> writeLog.openView(current), reader);
+  }
+
+  /**
+   * Like {@link #readView}, but a verdict run may show as its {@link
+   * io.oxbow.commit.log.RunReference}.
+   */
+  public <T extends @Nullable Object> T readUnresolvedView(Function<StateView, T> reader) {
+    return readOverlay(CommittedStore::openView, reader);
+  }
+
+  private <T extends @Nullable Object> T readOverlay(
+      Function<CommittedStore, StateView> openView, Function<StateView, T> reader) {
     return useStore(
         current -> {
           while (true) {
             AppliedState state = applied;
-            StateView stored = current.openView();
+            StateView stored = openView.apply(current);
             try (StateView view = new OverlayView(cache, state, stored)) {
               // Otherwise a later state was published and flushed between the two reads above.
               if (stored.getPosition().getCsn() <= state.csn()) {
@@ -129,9 +176,11 @@ public final class CommitState implements AutoCloseable {
   public void installCheckpoint(String directory) {
     replacementLock.writeLock().lock();
     try {
+      writeLog.close();
       store.close();
       disk.installCheckpoint(directory, STORE_NAME);
       store = openStore(disk, settings);
+      writeLog = openWriteLog();
       cache = new RecordCache(settings.cacheBytes(), store.getPosition().getCsn());
       keyFilter = createKeyFilter(store, settings);
       applied = loadAppliedState(store, cache);
@@ -143,7 +192,17 @@ public final class CommitState implements AutoCloseable {
 
   @Override
   public void close() {
+    writeLog.close();
     store.close();
+  }
+
+  private WriteLog openWriteLog() {
+    return new WriteLog(
+        disk,
+        STORE_NAME,
+        writeLogSettings,
+        StoreMetadata.decode(store.getMetadata()).writeLogRange(),
+        metrics);
   }
 
   private static KeyFilter createKeyFilter(CommittedStore store, PipelineSettings settings) {

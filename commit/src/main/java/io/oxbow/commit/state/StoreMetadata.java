@@ -1,5 +1,6 @@
 package io.oxbow.commit.state;
 
+import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -11,11 +12,12 @@ import java.util.List;
  *
  * @param samples past CSNs with their times on the {@link StoreClock}, oldest first, which date
  *     tombstones and verdicts
+ * @param writeLogRange the part of the write log that the records may refer to
  */
-public record StoreMetadata(long appliedIndex, List<Sample> samples) {
+public record StoreMetadata(long appliedIndex, List<Sample> samples, WriteLog.Range writeLogRange) {
   /**
-   * Version 1 has the same layout. Its times are the wall clock's, and the store's clock continues
-   * them.
+   * Version 1 has no range of the write log. Its times are the wall clock's, and the store's clock
+   * continues them.
    */
   private static final int FORMAT_VERSION = 2;
 
@@ -27,22 +29,28 @@ public record StoreMetadata(long appliedIndex, List<Sample> samples) {
 
   public static StoreMetadata decode(byte[] bytes) {
     if (bytes.length == 0) {
-      return new StoreMetadata(0, List.of());
+      return new StoreMetadata(0, List.of(), WriteLog.Range.EMPTY);
     }
     ByteReader input = new ByteReader(bytes);
     input.expectVersion(bytes[0] == 1 ? 1 : FORMAT_VERSION, "commit store metadata");
     long appliedIndex = input.readVarint();
+    WriteLog.Range range =
+        bytes[0] == 1
+            ? WriteLog.Range.EMPTY
+            : new WriteLog.Range(input.readVarint(), input.readVarint());
     List<Sample> samples = new ArrayList<>();
     while (input.hasRemaining()) {
       samples.add(new Sample(input.readVarint(), input.readVarint()));
     }
-    return new StoreMetadata(appliedIndex, samples);
+    return new StoreMetadata(appliedIndex, samples, range);
   }
 
   public byte[] encode() {
     ByteWriter output = new ByteWriter(256);
     output.writeByte(FORMAT_VERSION);
     output.writeVarint(appliedIndex);
+    output.writeVarint(writeLogRange.startCsn());
+    output.writeVarint(writeLogRange.endCsn());
     for (Sample sample : samples) {
       output.writeVarint(sample.timeMillis());
       output.writeVarint(sample.csn());
@@ -63,7 +71,11 @@ public record StoreMetadata(long appliedIndex, List<Sample> samples) {
         next.remove(middle);
       }
     }
-    return new StoreMetadata(index, next);
+    return new StoreMetadata(index, next, writeLogRange);
+  }
+
+  public StoreMetadata withWriteLogRange(WriteLog.Range range) {
+    return new StoreMetadata(appliedIndex, samples, range);
   }
 
   /** Returns the highest CSN that is known to be at least {@code ageMillis} old. */

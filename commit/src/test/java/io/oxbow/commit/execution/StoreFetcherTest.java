@@ -3,11 +3,13 @@ package io.oxbow.commit.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.testkit.SimulatedDisk;
+import io.oxbow.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,7 +27,11 @@ final class StoreFetcherTest {
   private static final int THREAD_COUNT = 8;
 
   private final CommitState state =
-      new CommitState(new SimulatedDisk(1), PipelineSettings.DEFAULTS);
+      new CommitState(
+          new SimulatedDisk(1),
+          PipelineSettings.DEFAULTS,
+          WriteLogSettings.DEFAULTS,
+          new Simulation(1).addNode("hq-1", "hq").getMetrics());
   private final List<Runnable> tasks = new ArrayList<>();
   private final Map<RecordKey, @Nullable Effect> fetchedRecords = new HashMap<>();
   private final List<RecordKey> scatteredKeys = createKeys("%03d-suffix");

@@ -6,6 +6,7 @@ import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.SpeculationQueue.QueuedCommand;
 import io.oxbow.commit.hints.HintStore;
 import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.CommittedEntry;
@@ -17,7 +18,9 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Hint;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Metrics;
+import io.oxbow.runtime.Metrics.Counter;
 import io.oxbow.storage.Disk;
+import io.oxbow.testkit.Simulation;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +47,12 @@ final class TestMember implements Metrics, AutoCloseable {
   TestMember(Disk disk, Catalog catalog, Executor loop, Executor workers) {
     PipelineSettings settings = createSettings();
     this.loop = loop;
-    state = new CommitState(disk, settings);
+    state =
+        new CommitState(
+            disk,
+            settings,
+            WriteLogSettings.DEFAULTS,
+            new Simulation(1).addNode("hq-1", "hq").getMetrics());
     fetcher = new StoreFetcher(state, workers, 4);
     HintLoader loader = new HintLoader(state, hints, 1, this);
     queue =

@@ -1,0 +1,106 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.log.BatchWriter;
+import io.oxbow.commit.log.LoggedSection;
+import io.oxbow.commit.log.RunReference;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.replication.VerdictDeltas;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes executed commands for the write log on a loop of its own, so that the serial stage only
+ * hands them over. That loop does no I/O, and so keeps up with the executor loop, which calls it.
+ */
+final class CommandLogger {
+  /** The longest that a command waits for others to be compressed with, before readers see it. */
+  private static final long MAX_RECORD_DELAY_MILLIS = 100;
+
+  private final EventLoop loop;
+  private final CommitState state;
+  private @Nullable BatchWriter batch;
+  private boolean isTimerSet;
+
+  CommandLogger(Environment environment, CommitState state) {
+    this.loop = environment.createLoop("commit-write-log");
+    this.state = state;
+  }
+
+  /** Logs a command that used the CSNs after {@code fromCsn}. Its writes must no longer change. */
+  void addCommand(long fromCsn, Command command, CommandOutcome outcome) {
+    if (outcome.csn() > fromCsn) {
+      loop.execute(() -> encodeCommand(fromCsn, command, outcome));
+    }
+  }
+
+  /** Ends the batch of the commands added so far, if any. */
+  CompletableFuture<Optional<BatchWriter.Result>> finishBatch() {
+    CompletableFuture<Optional<BatchWriter.Result>> finished = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          finished.complete(Optional.ofNullable(batch).map(BatchWriter::finishBatch));
+          batch = null;
+        });
+    return finished;
+  }
+
+  private void encodeCommand(long fromCsn, Command command, CommandOutcome outcome) {
+    BatchWriter writer = batch == null ? new BatchWriter(state.getWriteLog(), fromCsn) : batch;
+    batch = writer;
+    long csn = fromCsn;
+    int sectionCount = command.sections().size();
+    for (int index = 0; index < sectionCount; index++) {
+      VerdictDeltas verdicts = encodeVerdicts(csn, outcome.decodedSections().get(index));
+      long toCsn = index == sectionCount - 1 ? outcome.csn() : verdicts.getLastCsn();
+      writer.addSection(
+          new LoggedSection(csn, toCsn, index, command.selectSection(index), verdicts.encode()));
+      csn = toCsn;
+    }
+    for (VerdictWriter.DerivableRun run : outcome.derivableRuns()) {
+      Effect record = run.record();
+      if (record.getLiveValue().length >= state.getWriteLogSettings().minRunBytes()) {
+        RunReference reference =
+            RunReference.create(
+                run.firstSequence(), command.timeMillis(), run.firstCsn(), record.getLiveValue());
+        writer.addReference(new Effect(record.key(), record.version(), reference.encode()));
+      }
+    }
+    if (!isTimerSet) {
+      isTimerSet = true;
+      loop.schedule(MAX_RECORD_DELAY_MILLIS, this::finishRecord);
+    }
+  }
+
+  private void finishRecord() {
+    isTimerSet = false;
+    if (batch != null) {
+      batch.finishRecord();
+    }
+  }
+
+  private static VerdictDeltas encodeVerdicts(long fromCsn, DecodedSection section) {
+    List<List<PendingWrite>> groups =
+        switch (section) {
+          case DecodedSection.Upload upload ->
+              upload.entries().stream().map(DecodedSection.StampedWrites::writes).toList();
+          case DecodedSection.Direct direct -> List.of(direct.writes());
+          case DecodedSection.Expiry _, DecodedSection.Malformed _ -> List.of();
+        };
+    VerdictDeltas verdicts = new VerdictDeltas(fromCsn);
+    int writeIndex = 0;
+    for (List<PendingWrite> writes : groups) {
+      for (PendingWrite pending : writes) {
+        if (pending.verdict != null) {
+          verdicts.addVerdict(writeIndex, pending.write, pending.verdict);
+        }
+        writeIndex++;
+      }
+    }
+    return verdicts;
+  }
+}

@@ -1,0 +1,85 @@
+package io.oxbow.commit.log;
+
+import io.oxbow.replication.state.Effect;
+import io.oxbow.runtime.Invariants;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Appends one generation's sections to the write log, without I/O. One thread uses it. */
+public final class BatchWriter {
+  /** Bounds what the look-up of one verdict reads; a full block of a backlog exceeds it. */
+  private static final int RECORD_BYTES = 32 << 10;
+
+  /**
+   * A finished batch, for {@link WriteLog#commitBatch}.
+   *
+   * @param referencesByVersion what the store gets in place of verdict runs
+   */
+  public record Result(
+      long fromCsn,
+      long toCsn,
+      long startPosition,
+      long directoryPosition,
+      Map<Long, Effect> referencesByVersion) {}
+
+  private final WriteLog log;
+  private final long fromCsn;
+  private final long startPosition;
+  private final BatchDirectory directory;
+  private final Map<Long, Effect> referencesByVersion = new HashMap<>();
+  private @Nullable SectionRecords openRecord;
+  private long toCsn;
+
+  public BatchWriter(WriteLog log, long fromCsn) {
+    this.log = log;
+    this.fromCsn = fromCsn;
+    this.toCsn = fromCsn;
+    this.startPosition = log.getBatches().getEndPosition();
+    this.directory = new BatchDirectory(fromCsn, startPosition);
+  }
+
+  public void addSection(LoggedSection section) {
+    Invariants.check(
+        section.getFromCsn() == toCsn,
+        "a section from CSN %s follows CSN %s",
+        section.getFromCsn(),
+        toCsn);
+    if (openRecord == null) {
+      openRecord = new SectionRecords(toCsn);
+    }
+    openRecord.addSection(section);
+    toCsn = section.getToCsn();
+    if (openRecord.getRawBytes() >= RECORD_BYTES) {
+      finishRecord();
+    }
+  }
+
+  /** Adds a record whose value is a {@link RunReference} to this batch. */
+  public void addReference(Effect reference) {
+    referencesByVersion.put(reference.version(), reference);
+  }
+
+  /** Makes the sections added so far readable. */
+  public void finishRecord() {
+    if (openRecord == null) {
+      return;
+    }
+    long position = log.getBatches().appendRecord(openRecord.encode());
+    openRecord = null;
+    if (toCsn > directory.getLastCsn()) {
+      directory.addRecord(toCsn, position);
+      log.publishRecord(toCsn, position);
+    }
+  }
+
+  public Result finishBatch() {
+    finishRecord();
+    referencesByVersion.keySet().stream()
+        .mapToLong(Long::longValue)
+        .sorted()
+        .forEach(directory::addRun);
+    return new Result(
+        fromCsn, toCsn, startPosition, directory.appendTo(log.getBatches()), referencesByVersion);
+  }
+}

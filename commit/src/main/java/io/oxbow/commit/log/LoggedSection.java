@@ -1,0 +1,83 @@
+package io.oxbow.commit.log;
+
+import io.oxbow.commit.execution.Command;
+import io.oxbow.replication.LoggedWrite;
+import io.oxbow.replication.VerdictDeltas;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One section of an executed command, which accounts for the CSNs ({@code fromCsn}, {@code toCsn}].
+ * Its writes are decoded at their first use. One thread at a time uses it.
+ */
+public final class LoggedSection {
+  private final long fromCsn;
+  private final long toCsn;
+  private final int sectionIndex;
+  private final Command command;
+  private final byte[] verdictDeltas;
+  private @Nullable List<LoggedWrite> writes;
+
+  /**
+   * Describes the section at {@code sectionIndex} of its command.
+   *
+   * @param command that command with this section alone. Its version selects the rules of execution
+   * @param verdictDeltas the {@link VerdictDeltas} of the section's well-formed writes
+   */
+  public LoggedSection(
+      long fromCsn, long toCsn, int sectionIndex, Command command, byte[] verdictDeltas) {
+    this.fromCsn = fromCsn;
+    this.toCsn = toCsn;
+    this.sectionIndex = sectionIndex;
+    this.command = command;
+    this.verdictDeltas = verdictDeltas;
+  }
+
+  static LoggedSection readFrom(ByteReader input, long fromCsn) {
+    return new LoggedSection(
+        fromCsn,
+        fromCsn + input.readVarint(),
+        Math.toIntExact(input.readVarint()),
+        Command.decode(input.readBytes()),
+        input.readBytes());
+  }
+
+  /** Writes everything but {@code fromCsn}. */
+  void writeTo(ByteWriter output) {
+    output.writeVarint(toCsn - fromCsn);
+    output.writeVarint(sectionIndex);
+    output.writeBytes(command.encode());
+    output.writeBytes(verdictDeltas);
+  }
+
+  public long getFromCsn() {
+    return fromCsn;
+  }
+
+  public long getToCsn() {
+    return toCsn;
+  }
+
+  public String getReplicaSet() {
+    return command.sections().getFirst().replicaSet();
+  }
+
+  /**
+   * Returns the executed writes, which leaves out duplicates and whatever was skipped or refused.
+   */
+  public List<LoggedWrite> listWrites() {
+    if (writes == null) {
+      writes =
+          verdictDeltas.length == 0
+              ? List.of()
+              : VerdictDeltas.decode(
+                  verdictDeltas,
+                  fromCsn,
+                  command.sections().getFirst().decodeWrites(),
+                  getReplicaSet());
+    }
+    return writes;
+  }
+}

@@ -1,0 +1,151 @@
+package io.oxbow.commit.log;
+
+import io.oxbow.commit.log.IndexedLog.Batch;
+import io.oxbow.commit.settings.WriteLogSettings;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.Disk;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every executed command in CSN order, as one batch for each generation. It lies inside the store's
+ * directory, because the store refers to it: a checkpoint or a repair replaces both atomically. It
+ * has no batch for CSNs that the member did not execute, such as those that a restore skips.
+ *
+ * <p>A {@link BatchWriter} appends, the flush loop commits and truncates, and any thread may read.
+ */
+public final class WriteLog implements AutoCloseable {
+  private static final String DIRECTORY_NAME = "/writes";
+  private static final String EXPORT_PREFIX = "/writes-";
+
+  /**
+   * The CSNs ({@code startCsn}, {@code endCsn}] that a store may refer to, and keeps in its
+   * metadata.
+   */
+  public record Range(long startCsn, long endCsn) {
+    public static final Range EMPTY = new Range(0, 0);
+  }
+
+  private final IndexedLog log;
+
+  /** The positions of the records that are in no committed batch yet. */
+  private final NavigableMap<Long, Long> recentPositionsByToCsn = new ConcurrentSkipListMap<>();
+
+  private final Metrics.Counter resolvedRuns;
+  private volatile Range range;
+
+  /**
+   * Opens the log of a recovered store, and makes it end with {@code range}; later commands are
+   * executed again.
+   *
+   * @throws DamagedDataException if it lacks a part of {@code range}
+   */
+  public WriteLog(
+      Disk disk, String storeDirectory, WriteLogSettings settings, Range range, Metrics metrics) {
+    resolvedRuns =
+        metrics.getCounter(
+            "commit_resolved_verdict_runs", "Verdict runs derived from the write log");
+    String directory = storeDirectory + DIRECTORY_NAME;
+    IndexedLog.importSegments(disk, storeDirectory + EXPORT_PREFIX, directory);
+    log =
+        new IndexedLog(
+            disk, directory, settings.retentionBytes(), settings.retentionMillis(), range.endCsn());
+    this.range = range;
+    Batch first = log.findBatchAfter(range.startCsn());
+    Batch last = log.findLastBatch();
+    Range recovered =
+        first == null || last == null ? Range.EMPTY : new Range(first.fromCsn(), last.toCsn());
+    if (!recovered.equals(range)) {
+      log.close();
+      throw new DamagedDataException(
+          "the write log holds %s, expected %s".formatted(recovered, range));
+    }
+    truncatePrefix();
+  }
+
+  public long getSizeBytes() {
+    return log.getSizeBytes();
+  }
+
+  public Range getRange() {
+    return range;
+  }
+
+  /** Returns the CSN through which the log can be read, durable or not; 0 if it is empty. */
+  public long getReadableCsn() {
+    Map.Entry<Long, Long> last = recentPositionsByToCsn.lastEntry();
+    return last == null ? range.endCsn() : last.getKey();
+  }
+
+  /** Returns a view of {@code store} in which every {@link RunReference} is resolved. */
+  public StateView openView(CommittedStore store) {
+    // The range advances after the store has changed, so the hold covers a view opened after it.
+    IndexedLog.Hold hold = log.addHold(range.startCsn());
+    return new ResolvingView(this, hold, store.openView());
+  }
+
+  /** Makes {@code batch} durable. It precedes the store's flush of the references to it. */
+  public void commitBatch(BatchWriter.Result batch, long timeMillis) {
+    log.commitBatch(
+        batch.fromCsn(),
+        batch.toCsn(),
+        timeMillis,
+        batch.startPosition(),
+        batch.directoryPosition());
+    range =
+        new Range(range.equals(Range.EMPTY) ? batch.fromCsn() : range.startCsn(), batch.toCsn());
+    recentPositionsByToCsn.headMap(batch.toCsn(), true).clear();
+  }
+
+  /** Drops what precedes the range and no view holds. The store must be durable. */
+  public void truncatePrefix() {
+    log.truncatePrefix(range.startCsn());
+  }
+
+  /** Adds the log to the checkpoint of its store in {@code directory}. */
+  public void addToCheckpoint(String directory) {
+    log.exportSegments(directory + EXPORT_PREFIX);
+  }
+
+  @Override
+  public void close() {
+    log.close();
+  }
+
+  IndexedLog getBatches() {
+    return log;
+  }
+
+  /** Records that the store no longer refers to anything before {@code storedRange}. */
+  void setRange(Range storedRange) {
+    range = storedRange;
+  }
+
+  void publishRecord(long toCsn, long position) {
+    recentPositionsByToCsn.put(toCsn, position);
+  }
+
+  void countResolvedRun() {
+    resolvedRuns.increment();
+  }
+
+  /** Returns the first record of sections that ends after {@code csn}, or null. */
+  byte @Nullable [] readRecordAfter(long csn) {
+    return log.<byte @Nullable []>readBatches(
+        csn,
+        _ -> {
+          // A record enters its batch before it leaves the recent ones, so this order misses none.
+          Map.Entry<Long, Long> recent = recentPositionsByToCsn.higherEntry(csn);
+          Batch batch = log.findBatchAfter(csn);
+          if (batch != null) {
+            return log.readRecord(BatchDirectory.findPosition(log, batch, csn));
+          }
+          return recent == null ? null : log.readRecord(recent.getValue());
+        });
+  }
+}

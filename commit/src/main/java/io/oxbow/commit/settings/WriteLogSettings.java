@@ -1,0 +1,23 @@
+package io.oxbow.commit.settings;
+
+import static io.oxbow.runtime.SettingRanges.checkRange;
+
+/**
+ * The write log. Its retention does not affect that of verdicts, which move to the store before
+ * their part of the log is truncated.
+ *
+ * @param retentionBytes the oldest writes are truncated while the log is larger than this
+ * @param retentionMillis writes are truncated once they are older than this
+ * @param minRunBytes a verdict run of this size is stored as a reference to the log. A smaller run
+ *     would save little beside its key, and would make each read of it decode a record of the log
+ */
+public record WriteLogSettings(long retentionBytes, long retentionMillis, int minRunBytes) {
+  public static final WriteLogSettings DEFAULTS =
+      new WriteLogSettings(64L << 30, 14 * 86_400_000L, 512);
+
+  public WriteLogSettings {
+    checkRange("retentionBytes", retentionBytes, 0, Long.MAX_VALUE);
+    checkRange("retentionMillis", retentionMillis, 0, Long.MAX_VALUE);
+    checkRange("minRunBytes", minRunBytes, 0, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,108 @@
+package io.oxbow.replication;
+
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Write;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes which writes of a list were executed, and what their verdicts add to the writes
+ * themselves. A verdict that equals its prediction and follows the previous one takes one byte,
+ * which compresses to almost nothing. One thread at a time uses an instance.
+ */
+public final class VerdictDeltas {
+  /** The outcome and the detail follow, because the write does not hold them byte for byte. */
+  private static final int EXPLICIT = 1;
+
+  /** The numbers of skipped writes and of skipped CSNs follow. */
+  private static final int STARTS_RANGE = 2;
+
+  private static final int FLAG_BITS = 2;
+
+  private final ByteWriter output = new ByteWriter(64);
+  private final PartitionLists partitionLists = new PartitionLists();
+  private int lastWriteIndex = -1;
+  private long lastCsn;
+
+  /** Starts the verdicts that follow {@code fromCsn}. */
+  public VerdictDeltas(long fromCsn) {
+    lastCsn = fromCsn;
+  }
+
+  /** Returns those of {@code writes} that were executed, in order. */
+  public static List<LoggedWrite> decode(
+      byte[] encoded, long fromCsn, List<Write> writes, String replicaSet) {
+    List<LoggedWrite> executed = new ArrayList<>(writes.size());
+    PartitionLists partitionLists = new PartitionLists();
+    int writeIndex = -1;
+    long csn = fromCsn;
+    for (ByteReader input = new ByteReader(encoded); input.hasRemaining(); ) {
+      int header = input.readByte() & 0xff;
+      if ((header & STARTS_RANGE) != 0) {
+        writeIndex += Math.toIntExact(input.readVarint());
+        csn += input.readVarint();
+      }
+      Write write = writes.get(++writeIndex);
+      List<String> partitions = partitionLists.readList(input, header >> FLAG_BITS);
+      boolean isExplicit = (header & EXPLICIT) != 0;
+      Outcome outcome =
+          isExplicit
+              ? Outcome.fromCode(input.readByte())
+              : Objects.requireNonNull(write.getPredictedOutcome());
+      byte[] detail = isExplicit ? readDetail(input) : getPredictedDetail(write);
+      Verdict verdict =
+          new Verdict(
+              write.getSequence(), ++csn, outcome, detail, write.getContentHash(), partitions);
+      executed.add(new LoggedWrite(write, verdict, replicaSet));
+    }
+    return executed;
+  }
+
+  /** Adds the verdict of the list's write at {@code writeIndex}, which exceeds all earlier ones. */
+  public void addVerdict(int writeIndex, Write write, Verdict verdict) {
+    byte[] detail = verdict.detail();
+    boolean isExplicit =
+        verdict.outcome() != write.getPredictedOutcome()
+            || !Arrays.equals(detail, getPredictedDetail(write));
+    boolean startsRange = writeIndex != lastWriteIndex + 1 || verdict.csn() != lastCsn + 1;
+    int tag = partitionLists.findTag(verdict.partitions());
+    output.writeByte(
+        (tag << FLAG_BITS) | (startsRange ? STARTS_RANGE : 0) | (isExplicit ? EXPLICIT : 0));
+    if (startsRange) {
+      output.writeVarint(writeIndex - lastWriteIndex - 1);
+      output.writeVarint(verdict.csn() - lastCsn - 1);
+    }
+    partitionLists.writeList(output, tag, verdict.partitions());
+    if (isExplicit) {
+      output.writeByte(verdict.outcome().getCode());
+      output.writeBytes(detail == null ? new byte[0] : detail);
+    }
+    lastWriteIndex = writeIndex;
+    lastCsn = verdict.csn();
+  }
+
+  /** Returns the CSN of the last verdict, or {@code fromCsn} without one. */
+  public long getLastCsn() {
+    return lastCsn;
+  }
+
+  public byte[] encode() {
+    return output.toByteArray();
+  }
+
+  private static byte @Nullable [] getPredictedDetail(Write write) {
+    return write.getPredictedOutcome() == Outcome.CONFLICT
+        ? write.getBindingReason()
+        : write.getPredictedResult();
+  }
+
+  private static byte @Nullable [] readDetail(ByteReader input) {
+    byte[] detail = input.readBytes();
+    return detail.length == 0 ? null : detail;
+  }
+}

@@ -274,6 +274,9 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   }
 
   private void handleReport(String sender, Report report) {
+    if (isNewlyCommitted(report.getCommittedMembership())) {
+      saveCommittedMembership(report.getCommittedMembership());
+    }
     peerReports.recordReport(sender, report);
     restartRule.recordReport(sender, report);
     holds.recordReport(sender, report);
@@ -349,7 +352,12 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       leadership.announceIfReady(delivery.getDeliveredIndex());
     }
     restartRule.recordSyncedPosition(log.getDurablePosition());
-    saveCommittedMembership();
+    Membership committed = getCommittedMembership();
+    if (isNewlyCommitted(committed)) {
+      saveCommittedMembership(committed);
+      // A leader that has removed itself sends no commit index any more.
+      sendReports();
+    }
     statusSink.accept(createStatus());
   }
 
@@ -357,17 +365,19 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
    * A restart forgets the commit index. A finished replacement would then look unfinished, and
    * admission would wait for reports from the six voters before it.
    */
-  private void saveCommittedMembership() {
-    Membership committed = log.getMembership(core.getCommitIndex());
-    if (committed.getRetiredCount()
-        > metadata.getContent().getCommittedMembership().getRetiredCount()) {
-      metadata.update(content -> content.setCommittedMembership(committed));
-    }
+  private void saveCommittedMembership(Membership committed) {
+    metadata.update(content -> content.setCommittedMembership(committed));
+  }
+
+  private boolean isNewlyCommitted(Membership committed) {
+    return committed.getRetiredCount()
+        > metadata.getContent().getCommittedMembership().getRetiredCount();
   }
 
   private Membership getCommittedMembership() {
     Membership latest = log.getLatestMembership();
-    return latest.equals(metadata.getContent().getCommittedMembership())
+    boolean isOwnRemoval = core.isRemoved() && latest.getChangedMember().equals(context.name());
+    return isOwnRemoval || latest.equals(metadata.getContent().getCommittedMembership())
         ? latest
         : log.getMembership(core.getCommitIndex());
   }

@@ -56,6 +56,18 @@ class MemberReplacementTest {
   }
 
   @Test
+  void fourOfFiveRestartAfterTheLeaderHasReplacedItself() {
+    awaitCompletion(leader.log.replaceMember(leader.getName(), NEW_MEMBER)).join();
+    group.simulation.runFor(50);
+    group.getRunningMembers().forEach(member -> group.getNode(member.getName()).crash());
+
+    followers.forEach(group::startMember);
+
+    group.commitEverywhere(10);
+    assertThat(group.awaitLeader().log.getStatus().voters()).contains(NEW_MEMBER).hasSize(5);
+  }
+
+  @Test
   void leaderReplacesItself() {
     assertThat(awaitCompletion(leader.log.replaceMember(leader.getName(), NEW_MEMBER)))
         .isCompleted();

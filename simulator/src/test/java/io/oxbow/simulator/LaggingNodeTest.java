@@ -67,6 +67,30 @@ final class LaggingNodeTest extends SessionTestBase {
   }
 
   @Test
+  void deferredCopyOfAWriteAlsoDefersTheSuccessorsOfItsOtherCopy() {
+    isolateNodes(List.of(NODE_C));
+    cluster.getSimulation().getNetwork().isolate(SITE_NODES);
+    scanner.logWrite(NODE_A, createReceipt("other", 1, 1000));
+    scanner.logWrite(NODE_A, createReceipt("s", 2, 1));
+    isolateNodes(List.of(NODE_B));
+    SimulatedCluster.COMMIT_NODES.forEach(
+        member -> cluster.getSimulation().getNetwork().heal(NODE_A, member));
+    scanner.awaitVerdict(NODE_A, createReceipt("s", 2, 1));
+    assertThat(scanner.logWrite(NODE_C, createReceipt("s", 3, 10)).outcome())
+        .isEqualTo(Outcome.DEFERRED);
+    scanner.submitWrites(NODE_B, 0, createReceipt("s", 3, 10), createReceipt("s", 4, 100));
+
+    cluster.getSimulation().getNetwork().heal(NODE_B, NODE_C);
+    cluster.getSimulation().runFor(5000);
+
+    scanner = new ScriptedScanner(cluster);
+    assertThat(readStock(NODE_B)).isEqualTo(1001L);
+    assertThat(readStock(NODE_C)).isEqualTo(1001L);
+    healNetwork();
+    assertThat(SITE_NODES).map(this::readStock).containsOnly(1111L);
+  }
+
+  @Test
   void droppingReadGuaranteesResumesPredictionsAndReads() {
     isolateNodes(List.of(NODE_C));
     scanner.decideWrite(NODE_A, createReceipt("s", 2, 1));

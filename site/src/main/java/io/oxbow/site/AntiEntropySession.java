@@ -178,9 +178,7 @@ final class AntiEntropySession {
             || HistoryRule.areUnrelated(replica.getPrefix().getPosition(), peer.getPosition())) {
           return;
         }
-        if (!replica.receivePeerEntries(Blocks.decodeEntries(block))) {
-          return;
-        }
+        replica.receiveEntries(Blocks.decodeEntries(block));
         heldBlocks.removeFirst();
         heldBytes -= block.getSerializedSize();
         heldMillis = 0;

@@ -208,18 +208,7 @@ final class Replica implements AutoCloseable {
 
   /** Logs the entries that are new. {@link #step} brings them into the view. */
   void receiveEntries(List<Entry> entries) {
-    var _ = logEntries(entries, /* mayStop= */ false);
-  }
 
-  /**
-   * Does the same, but stops and returns false at a write that may follow a deferred one, if the
-   * peer has the commits that the deferred one waits for. The view would otherwise show a gap.
-   */
-  boolean receivePeerEntries(List<Entry> entries) {
-    return logEntries(entries, /* mayStop= */ true);
-  }
-
-  private boolean logEntries(List<Entry> entries, boolean mayStop) {
     for (Entry entry : entries) {
       if (tail.getReceivedVector().covers(entry.originId(), entry.timestamp())
           || entry.timestamp() <= prefix.readTimestamp(entry.originId())) {
@@ -230,13 +219,9 @@ final class Replica implements AutoCloseable {
         if (write.getAwaitedCsn() > getCsn()) {
           runner.watchCsn(write.getAwaitedCsn());
         }
-        if (mayStop && write.getAcceptedCsn() >= runner.getLowestAwaitedCsn()) {
-          return false;
-        }
       }
       tail.appendEntry(entry);
     }
-    return true;
   }
 
   long getTotalCostSteps() {
@@ -374,7 +359,11 @@ final class Replica implements AutoCloseable {
     List<Rebase.Insertion> insertions = new ArrayList<>();
     boolean defersInsertions = batch != null && tail.getWriteCount() > maxInsertionCount;
     VersionVector insertedVector =
-        defersInsertions ? VersionVector.EMPTY : collectInsertions(committed, insertions, removals);
+        defersInsertions
+            ? VersionVector.EMPTY
+            : collectInsertions(committed, Long.MAX_VALUE, insertions, removals);
+    boolean insertsAwaitingWrite =
+        insertions.stream().anyMatch(each -> each.write().getAwaitedCsn() > target.getCsn());
     if (batch != null || !insertedVector.isEmpty()) {
       insertionsDeferred = defersInsertions;
       pass = new Pass(batch, insertedVector);
@@ -383,11 +372,12 @@ final class Replica implements AutoCloseable {
               target,
               batch == null ? List.of() : batch.changes(),
               // Another lineage may hold other partitions, which decides what is deferred.
-              /* isFullReplay= */ !isSameLineage(prefix.getPosition(), target.getPosition()),
+              /* isFullReplay= */ !isSameLineage(prefix.getPosition(), target.getPosition())
+                  || insertsAwaitingWrite,
               committed,
               removals,
               insertions,
-              batch == null && insertions.size() >= maxInsertionCount
+              batch == null && !insertsAwaitingWrite && insertions.size() >= maxInsertionCount
                   ? this::continueInsertions
                   : null));
     }
@@ -415,13 +405,18 @@ final class Replica implements AutoCloseable {
   private boolean continueInsertions(
       Collection<Rebase.Insertion> insertions, Collection<Stamp> removals) {
     VersionVector inserted = Objects.requireNonNull(pass).insertedVector();
-    pass = new Pass(null, inserted.merge(collectInsertions(inserted, insertions, removals)));
+    pass =
+        new Pass(null, inserted.merge(collectInsertions(inserted, getCsn(), insertions, removals)));
     return insertions.size() >= maxInsertionCount;
   }
 
-  /** Collects the received entries that sort before the view's end, and returns their vector. */
+  /**
+   * Collects the received entries that sort before the view's end, and returns their vector. It
+   * stops at an entry with a write that waits for a CSN above {@code maxAwaitedCsn}.
+   */
   private VersionVector collectInsertions(
       VersionVector excludedVector,
+      long maxAwaitedCsn,
       Collection<Rebase.Insertion> insertions,
       Collection<Stamp> removals) {
     VersionVector cursor = tail.mergeHeldOrigins(publishedVector, excludedVector);
@@ -432,6 +427,10 @@ final class Replica implements AutoCloseable {
         break;
       }
       List<Write> writes = entry.decodeWrites();
+      if (runner.getHighestAwaitedCsn() > maxAwaitedCsn
+          && writes.stream().anyMatch(write -> write.getAwaitedCsn() > maxAwaitedCsn)) {
+        break;
+      }
       for (int index = 0; index < writes.size(); index++) {
         Write write = writes.get(index);
         Stamp stamp = entry.getStamp(index);

@@ -77,7 +77,10 @@ final class SessionOrder {
     }
     long inheritedCsn = getInheritedCsn(session, request);
     // A peer has what committed through this replica set before the write, but maybe nothing else.
-    return inheritedCsn == 0 && isPredecessorFromAnotherSet(session, request)
+    // A CSN that is already reached also lets the write run behind an earlier one that waits.
+    return inheritedCsn == 0
+            && (isPredecessorFromAnotherSet(session, request)
+                || getPredecessorsAwaitedCsn(session, request) != 0)
         ? replica.getCsn()
         : inheritedCsn;
   }

@@ -57,11 +57,6 @@ final class TentativeRunner implements WriteRunner {
     return highestAwaitedCsn;
   }
 
-  /** Returns the lowest CSN that a write waits for, or {@link Long#MAX_VALUE}. */
-  long getLowestAwaitedCsn() {
-    return awaitedCsns.isEmpty() ? Long.MAX_VALUE : awaitedCsns.first();
-  }
-
   /** Makes the rebase that reaches {@code csn} replay the writes that wait for it. */
   void watchCsn(long csn) {
     highestAwaitedCsn = Math.max(highestAwaitedCsn, csn);
@@ -82,10 +77,16 @@ final class TentativeRunner implements WriteRunner {
     Execution execution;
     if (awaitedCsn != 0 && reader.read(VirtualRecords.createCsnKey(awaitedCsn)) == null) {
       watchCsn(awaitedCsn);
+      long firstSequence =
+          Math.min(
+              write.getSequence(),
+              VirtualRecords.readFirstAwaitingSequence(reader, write.getSessionKey()));
       execution =
           Execution.DEFERRED.withEffectIfAbsent(
               VirtualRecords.createAwaitingKey(write.getSessionKey()),
-              VirtualRecords.encodeCsn(awaitedCsn));
+              VirtualRecords.encodeWait(awaitedCsn, firstSequence));
+    } else if (followsAwaitingWrite(write, reader)) {
+      execution = Execution.DEFERRED;
     } else {
       execution = recordOutcome(write, execute(write, reader));
     }
@@ -94,6 +95,25 @@ final class TentativeRunner implements WriteRunner {
     return previous == null
         ? execution
         : inheritDeferral(execution, write.getSessionKey(), previous, reader);
+  }
+
+  /**
+   * A write's accepting node may have run a predecessor of which this view has a copy that waits.
+   * The records are read only while some write waits, so inserting such a write needs a full
+   * replay.
+   */
+  private boolean followsAwaitingWrite(Write write, RecordReader reader) {
+    // The accepting node exempts a write by naming a CSN that it has already reached.
+    if (awaitedCsns.isEmpty()
+        || (write.getAwaitedCsn() != 0 && write.getAwaitedCsn() <= write.getAcceptedCsn())) {
+      return false;
+    }
+    SessionKey session = write.getSessionKey();
+    WriteLink link = write.getLink();
+    WriteId previous = link == null ? null : link.previous();
+    return write.getSequence()
+        > VirtualRecords.readFirstAwaitingSequence(
+            reader, previous == null ? session : session.withSession(previous.session()));
   }
 
   private Execution execute(Write write, RecordReader reader) {

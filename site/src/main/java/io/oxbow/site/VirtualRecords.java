@@ -1,6 +1,7 @@
 package io.oxbow.site;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.TentativeValue;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code 'r' session sequence}: the write is rejected, by prediction or by verdict.
  *   <li>{@code 'd' session}: a write of the session has no local effect until its verdict.
- *   <li>{@code 'a' session}: a write of the session waits for the CSN that is the record's value.
+ *   <li>{@code 'a' session}: writes of the session wait. The value is their CSN and their first
+ *       sequence.
  *   <li>{@code 'c' csn}: the committed prefix has reached the CSN.
  * </ul>
  */
@@ -59,10 +61,22 @@ final class VirtualRecords {
     return value == null ? 0 : new ByteReader(value).readVarint();
   }
 
-  static byte[] encodeCsn(long csn) {
-    ByteWriter output = new ByteWriter(10);
+  static byte[] encodeWait(long csn, long firstSequence) {
+    ByteWriter output = new ByteWriter(20);
     output.writeVarint(csn);
+    output.writeVarint(firstSequence);
     return output.toByteArray();
+  }
+
+  /** Returns the first sequence of {@code session} that waits, or {@link Long#MAX_VALUE}. */
+  static long readFirstAwaitingSequence(RecordReader reader, SessionKey session) {
+    byte[] value = reader.read(createAwaitingKey(session));
+    if (value == null) {
+      return Long.MAX_VALUE;
+    }
+    ByteReader input = new ByteReader(value);
+    var _ = input.readVarint();
+    return input.readVarint();
   }
 
   static Rebase.Change createRejectionChange(SessionKey session, long sequence) {

@@ -3,9 +3,10 @@ package io.oxbow.simulator;
 import io.oxbow.checker.Check;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replication.state.Effect;
-import io.oxbow.replication.state.StateView;
+import io.oxbow.service.CommittedReads;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
@@ -17,6 +18,7 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
 import io.oxbow.site.PublishedView;
 import io.oxbow.site.SiteNode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,7 +155,7 @@ final class SimulatedObserver implements Participant {
     if (expected == null) {
       return;
     }
-    Map<RecordKey, ComparableRecord> records = listRecords(published.state(), expected, prefix);
+    Map<RecordKey, ComparableRecord> records = listRecords(published, expected, prefix);
     if (key != null) {
       pointRead.setExpected(
           records.getOrDefault(key, new ComparableRecord(key, (byte[]) null, false)));
@@ -167,19 +169,32 @@ final class SimulatedObserver implements Participant {
 
   /** Returns the records and tentative deletions under {@code prefix}. */
   private static Map<RecordKey, ComparableRecord> listRecords(
-      StateView state, TentativeView overlay, RecordKey prefix) {
-    Map<RecordKey, ComparableRecord> records = new TreeMap<>();
-    for (Effect record : state.scan(prefix, null, Integer.MAX_VALUE)) {
-      records.put(record.key(), new ComparableRecord(record.key(), record.value(), false));
+      PublishedView published, TentativeView overlay, RecordKey prefix) {
+    List<RecordResult> rows = new ArrayList<>();
+    for (Effect row : published.state().scan(prefix, null, Integer.MAX_VALUE)) {
+      if (overlay.get(row.key()) == null) {
+        rows.add(new RecordResult(row.key(), row.value(), 0, false, 0));
+      }
     }
     overlay
         .scan(prefix)
         .forEachRemaining(
-            value -> {
-              if (value.key().startsWith(prefix)) {
-                records.put(value.key(), new ComparableRecord(value.key(), value.value(), true));
+            row -> {
+              if (row.key().startsWith(prefix)) {
+                rows.add(new RecordResult(row.key(), row.value(), 0, true, 0));
               }
             });
+    Map<RecordKey, ComparableRecord> records = new TreeMap<>();
+    for (RecordResult row : rows) {
+      RecordResult record =
+          CommittedReads.completeRecord(
+              key -> {
+                TentativeValue value = overlay.get(key);
+                return value == null ? published.base().read(key) : value.value();
+              },
+              row);
+      records.put(row.key(), new ComparableRecord(record));
+    }
     return records;
   }
 

@@ -13,6 +13,13 @@ A seed reproduces its failure at the parent of the commit that fixed it. Bugs th
 | Code review; `ExpiredVerdictsTest` | A verdict stream whose verdicts had all expired queried the commit group in a tight loop | The site returned the empty page without waiting. | It waits for the next verdict. |
 | Code review; `ReadApiTest` | One request could close a site node's query link, again and again for 3 s | Two valid session tokens merged into one that the commit node refused as malformed. | The merged token has a limit, well below that of the decoder. |
 | Code review; `RejectionIndexTest` | A site predicted success for a write whose required write it knew to be rejected | The index of recent rejections ignored a verdict that a retry had brought from another site. | Such a verdict drops the session from the index. |
+| `simulate`, with deleted files | Writes that two disks had acknowledged never got a verdict | One node lost the oldest segment of its tentative log, which passed for a truncation. It uploaded the rest, the committed vector then covered the missing entries, and the peers dropped them. | The log records where it may start. `MissingSegmentTest` lost 32 of 150 writes before. |
+| `simulate`, with member replacement | The group stopped for good after `replace-member` had succeeded and the power failed | The new member was promoted with an empty log, because the whole log was shorter than the allowed lag. | Promotion waits until the new member has reached its floor. |
+| The same, 4 of about 1,700 seeds | The same, with four of five members up | The commit index is not stored, so the removal looked uncommitted and admission needed four of the six earlier voters. A leader that removed itself never told anyone of the commit. | Members store and report a committed removal. |
+| `simulate`, the view oracle, 18 of 300 seeds | `count_stock` was answered as applied and replayed as `count_unobserved` | Adding a virtual effect to an execution dropped its observations. | They are kept. |
+| The same, 13 of 300 seeds, and 3 of 1,000 after a first fix | A view ran a write without its predecessor | A lagging peer lacked a predecessor that had committed through another site. Later: a lagging node's deferred copy sorted before the copy that another node had run, and that node's later writes still ran. | The first names a CSN to wait for. For the second, replay defers the successors of any copy that waits. |
+| `simulate`, with cloned outboxes, 1 of 300 seeds | A read with the token lacked acknowledged writes | A copy of them waited for the CSN of a later token, which the coverage check ignored. | Such a read waits. |
+| `simulate`, with reopened outboxes, 2 of 700 seeds | A final status became tentative | Merging two tokens of eight marks evicted the newest mark. Merging in CSN order was not enough, since both can have one CSN. | Marks are merged by their age. |
 
 Three failures were faults of the test. The workload let a shared reservation draw on one site's own partition, so another site's release was rightly
 `forbidden`, which the model does not know. And the fault injector could back up a disk after flipping a bit in it, and restore it later (seed 619).

@@ -23,7 +23,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-NODE_COUNT = 5
+REPLICA_COUNT = 5
 BATCH_SIZE = 1_000
 INITIAL_STOCK = 1_000
 STALE_MOVE_RATIO = 0.02
@@ -167,7 +167,7 @@ class Cluster:
 
     def wait_for_standbys(self, condition: str) -> None:
         deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
-        while int(self.run_psql(0, "-c", f"SELECT count(*) FROM pg_stat_replication WHERE {condition}")) < NODE_COUNT - 1:
+        while int(self.run_psql(0, "-c", f"SELECT count(*) FROM pg_stat_replication WHERE {condition}")) < REPLICA_COUNT - 1:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"after {WAIT_TIMEOUT_SECONDS} s, a standby does not satisfy {condition}")
             time.sleep(0.1)
@@ -180,27 +180,27 @@ class Cluster:
         self.start_node(0)
         self.run_psql(0, "-v", f"split_details={split_details}", "-f", schema_file, "-c", "CREATE EXTENSION pg_prewarm", "-c", "VACUUM (FREEZE, ANALYZE)")
         self.control_node(0, "stop")
-        for node in range(1, NODE_COUNT):
+        for node in range(1, REPLICA_COUNT):
             self.run_server_command("cp", "-a", "replica-0", f"replica-{node}")
             self.run_server_command("touch", f"replica-{node}/standby.signal")
             self.configure_node(node, f"primary_conninfo = 'host=''{self.directory}'' port=1 user=postgres'")
-        self.configure_node(0, f"synchronous_standby_names = 'ANY {NODE_COUNT // 2} (*)'")
-        for node in range(NODE_COUNT):
+        self.configure_node(0, f"synchronous_standby_names = 'ANY {REPLICA_COUNT // 2} (*)'")
+        for node in range(REPLICA_COUNT):
             self.start_node(node)
         self.wait_for_standbys("sync_state = 'quorum' AND state = 'streaming'")
-        for node in range(NODE_COUNT):
+        for node in range(REPLICA_COUNT):
             self.run_psql(node, "-c", "SELECT pg_prewarm(oid) FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relpages > 0")
         subprocess.run(["sync", "--file-system", self.directory], check=True)
 
     def stop_nodes(self) -> None:
-        for node in range(NODE_COUNT):
+        for node in range(REPLICA_COUNT):
             if (self.directory / f"replica-{node}/postmaster.pid").exists():
                 self.control_node(node, "-m", "immediate", "stop")
 
     def find_violations(self, query: str, expected_hash: bytes) -> list[str]:
         return [
             f"node {node} differs from the serial execution in: {query}"
-            for node in range(NODE_COUNT)
+            for node in range(REPLICA_COUNT)
             if hashlib.sha256(self.run_psql(node, "-c", f"COPY ({query} ORDER BY 1) TO STDOUT")).digest() != expected_hash
         ]
 

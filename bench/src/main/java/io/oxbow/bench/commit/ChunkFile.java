@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -32,6 +33,7 @@ final class ChunkFile implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final Path file;
+  private final Executor writer;
   private final DataOutputStream output;
 
   /** By chunk index, the ranges that a snapshot empties before that chunk. */
@@ -39,17 +41,23 @@ final class ChunkFile implements AutoCloseable {
 
   private long chunkCount;
 
-  ChunkFile(Path directory) throws IOException {
+  /** {@code writer} runs the writes in order, and must have finished before {@link #close}. */
+  ChunkFile(Path directory, Executor writer) throws IOException {
+    this.writer = writer;
     file = Files.createTempFile(directory, "partition-", ".chunks");
     output =
         new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES));
   }
 
   void appendChunk(ByteString chunk) {
+    chunkCount++;
+    writer.execute(() -> writeChunk(chunk));
+  }
+
+  private void writeChunk(ByteString chunk) {
     try {
       output.writeInt(chunk.size());
       chunk.writeTo(output);
-      chunkCount++;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

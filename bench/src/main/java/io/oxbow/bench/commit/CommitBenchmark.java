@@ -257,6 +257,7 @@ public final class CommitBenchmark {
     double writeCount = (double) countBacklogWrites();
     try (ResourceSampler resources = new ResourceSampler(() -> roles)) {
       resources.resetCpuTime();
+      var _ = fleet.takeMaxPauseNanos();
       long startCsn = fleet.findHighestCsn();
       long startNanos = System.nanoTime();
       DrainTimeline timeline =
@@ -276,6 +277,7 @@ public final class CommitBenchmark {
       reportLatency(timeline.getTotalLatencyMicros());
       report.putFigure(Figure.WIRE_BYTES_PER_WRITE, traffic.sentBytes() / writeCount);
       report.putFigure(Figure.DOWNLOAD_BYTES_PER_WRITE, traffic.receivedBytes() / writeCount);
+      report.putField("driver_max_pause_ms", fleet.takeMaxPauseNanos() / 1e6);
       reportResources(resources.measureUse());
       MemberCounters.fetchCounters(group).reportSince(countersBefore, verdictCount, report);
     }

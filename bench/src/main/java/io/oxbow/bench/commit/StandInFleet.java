@@ -33,7 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -52,9 +55,10 @@ final class StandInFleet implements AutoCloseable {
 
   /** One loop, and the networks of its sites. */
   private record SharedLoop(NodeThreads threads, List<ShapedNetwork> networks) {
-    void deliverMessages() {
+    void deliverMessages(long previousNanos, AtomicLong maxPauseNanos) {
       long nowNanos = System.nanoTime();
-      threads.getMainLoop().schedule(1, this::deliverMessages);
+      maxPauseNanos.accumulateAndGet(nowNanos - previousNanos, Math::max);
+      threads.getMainLoop().schedule(1, () -> deliverMessages(nowNanos, maxPauseNanos));
       networks.forEach(network -> network.deliverMessages(nowNanos));
     }
   }
@@ -62,6 +66,17 @@ final class StandInFleet implements AutoCloseable {
   private final CommitGroup group;
   private final Path chunkDirectory;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+
+  /** Keeps a slow disk from stalling the sites' loops. */
+  private final ExecutorService chunkWriter =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform()
+              .name("chunk-writer")
+              .daemon()
+              .uncaughtExceptionHandler((_, cause) -> failure.compareAndSet(null, cause))
+              .factory());
+
+  private final AtomicLong maxPauseNanos = new AtomicLong();
   private final List<SharedLoop> loops = new ArrayList<>();
   private final NodeMetrics metrics = new NodeMetrics();
   private final Map<RecordKey, byte[]> sharedRecords = new ConcurrentHashMap<>();
@@ -76,7 +91,9 @@ final class StandInFleet implements AutoCloseable {
           new SharedLoop(
               new NodeThreads(cause -> failure.compareAndSet(null, cause)),
               new CopyOnWriteArrayList<>());
-      loop.threads().getMainLoop().execute(loop::deliverMessages);
+      loop.threads()
+          .getMainLoop()
+          .execute(() -> loop.deliverMessages(System.nanoTime(), maxPauseNanos));
       loops.add(loop);
     }
   }
@@ -102,6 +119,11 @@ final class StandInFleet implements AutoCloseable {
   void enableSnapshots() {
     ParallelTasks.runOnProcessors(
         sites, site -> site.standIn().enableSnapshots(chunkDirectory.resolve(site.getName())));
+  }
+
+  /** Returns the longest time for which a loop delivered no message since the previous call. */
+  long takeMaxPauseNanos() {
+    return maxPauseNanos.getAndSet(0);
   }
 
   long findHighestCsn() {
@@ -145,6 +167,7 @@ final class StandInFleet implements AutoCloseable {
       throw new LoadException("interrupted while stopping the sites", e);
     }
     sites.forEach(site -> site.standIn().close());
+    chunkWriter.close();
     for (ChunkFile file : chunkFiles.values()) {
       file.close();
     }
@@ -171,7 +194,7 @@ final class StandInFleet implements AutoCloseable {
     partitions.removeAll(chunkFiles.keySet());
     Map<String, ChunkFile> ownFiles = new HashMap<>();
     for (String partition : partitions) {
-      ownFiles.put(partition, new ChunkFile(chunkDirectory));
+      ownFiles.put(partition, new ChunkFile(chunkDirectory, chunkWriter));
     }
     chunkFiles.putAll(ownFiles);
     long originId = index + 1L;

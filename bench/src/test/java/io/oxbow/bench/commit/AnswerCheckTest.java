@@ -49,9 +49,9 @@ final class AnswerCheckTest {
   @EnumSource
   void reportsViolationOnlyForFaultyFeed(Fault fault, @TempDir Path directory) throws IOException {
     Map<String, ChunkFile> files;
-    try (ChunkFile own = new ChunkFile(directory);
-        ChunkFile shared = new ChunkFile(directory);
-        ChunkFile verdicts = new ChunkFile(directory)) {
+    try (ChunkFile own = new ChunkFile(directory, Runnable::run);
+        ChunkFile shared = new ChunkFile(directory, Runnable::run);
+        ChunkFile verdicts = new ChunkFile(directory, Runnable::run)) {
       files = Map.of(SITE, own, SHARED, shared, Catalog.getSetPartition(SITE), verdicts);
       verdicts.appendChunk(encodeVerdicts(fault));
       shared.appendChunk(encodeStock(SHARED, "A", fault == Fault.SHARED_RECORD ? 4 : 5));

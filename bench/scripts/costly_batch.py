@@ -6,34 +6,15 @@ measures verdicts at site-002. The script uses only the CLI and HTTP, so it runs
 """
 
 import argparse
-import json
-import subprocess
-import tempfile
 import time
-import urllib.request
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
-from pathlib import Path
-from typing import Any
 
-Json = dict[str, Any]
+from local_cluster import DEFAULT_COMMAND, Json, Node, start_cluster
 
 DAYS = "utc_days('2027-01-01T00:00:00Z', '2029-09-27T00:00:00Z')"
 # Three million steps, of the four million that a write may use.
 COSTLY_PROCEDURE = {"name": "costly", "let": {"days": DAYS}, "check": "days.all(a, days.all(b, b != ''))"}
 PROBE_INTERVAL_SECONDS = 0.02
-
-
-@dataclass
-class Node:
-    url: str
-    token: str
-
-    def send_request(self, path: str, body: Json | None = None) -> Json:
-        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
-        data = None if body is None else json.dumps(body).encode()
-        with urllib.request.urlopen(urllib.request.Request(self.url + path, data, headers)) as reply:
-            return json.load(reply)
 
 
 def create_booking(dock: str, minute: int) -> Json:
@@ -87,21 +68,11 @@ def measure_cluster(nodes: dict[str, Node], write_count: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--oxbow", default=Path(__file__).resolve().parents[2] / "oxbow", help="the command")
+    parser.add_argument("--oxbow", default=DEFAULT_COMMAND, help="the command")
     parser.add_argument("--writes", type=int, default=1000, help="in each batch; default: %(default)s")
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="oxbow-costly-") as directory:
-
-        def run_command(*words: str) -> str:
-            return subprocess.check_output([arguments.oxbow, "cluster", *words, "--dir", directory], text=True)
-
-        try:
-            run_command("start", "--sites", "2", "--base-port", "0")
-            status = json.loads(run_command("status", "--json").splitlines()[-1])
-            nodes = {node["name"]: Node(node["url"], status["admin_token"]) for node in status["nodes"]}
-            measure_cluster(nodes, arguments.writes)
-        finally:
-            run_command("stop")
+    with start_cluster(arguments.oxbow) as cluster:
+        measure_cluster(cluster.nodes, arguments.writes)
 
 
 if __name__ == "__main__":

@@ -70,14 +70,13 @@ final class RecordLayout {
         previousRecord == null
             ? new BitSet()
             : fields.findDifferences(new MapFields(previousRecord));
-    boolean isLargeChange = fields.getByteCount(hotIndexes) > MAX_NAMED_FIELD_BYTES;
-    if (isLargeChange) {
+    if (fields.getByteCount(hotIndexes) > MAX_NAMED_FIELD_BYTES) {
       hotIndexes.clear();
     }
     addNamedFields(hotIndexes);
     byte[] body = fields.buildMap(fields.complementIndexes(hotIndexes));
     // A record that is one changing list, such as a dock's bookings, has no constant part.
-    if (body.length < MIN_BODY_BYTES || (isLargeChange && fields.getCount() == 1)) {
+    if (body.length < MIN_BODY_BYTES || (previousRecord != null && fields.getCount() == 1)) {
       return null;
     }
     return new Rows(encodeHead(hotIndexes, body, new BitSet()), body);

@@ -5,6 +5,7 @@ import static io.oxbow.engine.TestStore.ADMIN;
 import static io.oxbow.engine.TestStore.SCANNER;
 import static io.oxbow.engine.TestStore.assertRejected;
 import static io.oxbow.engine.TestStore.createCall;
+import static io.oxbow.engine.TestStore.createVersion1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -216,13 +217,6 @@ class CutoffRuleTest {
     Execution execution = store.commit(createVersion1(request, ADMIN, "hq"));
     assertThat(execution.getEffectCount()).isOne();
     return execution;
-  }
-
-  /** Version 1 lacks one of the three final zero bytes, that of the context. */
-  private static Write createVersion1(WriteRequest request, Caller caller, String site) {
-    byte[] encoded = Write.create(request, caller, site, 0).getEncoded();
-    encoded[0] = 1;
-    return Write.wrap(Arrays.copyOf(encoded, encoded.length - 1));
   }
 
   private void putNodes(String nodes) throws Exception {

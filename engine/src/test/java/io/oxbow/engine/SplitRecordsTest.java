@@ -114,6 +114,19 @@ final class SplitRecordsTest {
   }
 
   @Test
+  void version1WriteReadsAndStoresWhatItsReleaseDid() throws WriteRefusedException {
+    Map<String, Object> record = createRecord(1, 1000);
+    byte[] arguments = Values.fromJava(Map.of("partition", "a", "records", Map.of("k0", record)));
+    WriteRequest put = WriteValidator.compile(createCall("put_records", Values.toJson(arguments)));
+    store.readKeys.clear();
+
+    store.commit(TestStore.createVersion1(put, ADMIN, Catalog.HEADQUARTERS));
+
+    assertThat(store.readKeys).isEmpty();
+    assertThat(store.records).containsExactly(Map.entry(KEY, Values.fromJava(record)));
+  }
+
+  @Test
   void headWithoutItsBodyGivesNoVerdict() throws WriteRefusedException {
     putRecord("k0", createRecord(1, 1000));
     store.records.remove(SplitRecords.getBodyKey(KEY));

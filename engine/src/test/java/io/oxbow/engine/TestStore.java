@@ -1,5 +1,6 @@
 package io.oxbow.engine;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.value.Values;
@@ -37,7 +38,14 @@ final class TestStore {
     return WriteRequest.createInline("session", 2000, encodeJson(body));
   }
 
-  static void assertRejected(Execution execution, String code) {
+  /** Version 1 lacks one of the three final zero bytes, that of the context. */
+  static Write createVersion1(WriteRequest request, Caller caller, String site) {
+    byte[] encoded = Write.create(request, caller, site, 0).getEncoded();
+    encoded[0] = 1;
+    return Write.wrap(Arrays.copyOf(encoded, encoded.length - 1));
+  }
+
+static void assertRejected(Execution execution, String code) {
     assertThat(execution.getOutcome()).as("%s", execution).isEqualTo(Outcome.CONFLICT);
     assertThat(execution.getEffectCount()).isZero();
     assertThat(Values.toJavaMap(execution.getReason())).containsEntry("code", code);

@@ -1,10 +1,10 @@
 package io.oxbow.engine;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.value.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -45,7 +45,7 @@ final class TestStore {
     return Write.wrap(Arrays.copyOf(encoded, encoded.length - 1));
   }
 
-static void assertRejected(Execution execution, String code) {
+  static void assertRejected(Execution execution, String code) {
     assertThat(execution.getOutcome()).as("%s", execution).isEqualTo(Outcome.CONFLICT);
     assertThat(execution.getEffectCount()).isZero();
     assertThat(Values.toJavaMap(execution.getReason())).containsEntry("code", code);

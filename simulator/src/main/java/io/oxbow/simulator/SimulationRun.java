@@ -13,7 +13,7 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
-import io.oxbow.site.SiteNode;
+import io.oxbow.site.node.SiteNode;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
 import java.io.PrintWriter;

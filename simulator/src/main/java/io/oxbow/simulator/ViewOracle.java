@@ -11,7 +11,7 @@ import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.TextbookView;
 import io.oxbow.replication.Entry;
-import io.oxbow.site.PublishedView;
+import io.oxbow.site.replica.PublishedView;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

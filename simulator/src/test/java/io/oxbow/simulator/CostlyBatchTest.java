@@ -11,7 +11,7 @@ import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.site.SiteNode;
+import io.oxbow.site.node.SiteNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -12,7 +12,7 @@ import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.View;
-import io.oxbow.site.SiteNode;
+import io.oxbow.site.node.SiteNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -8,7 +8,7 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.service.View;
-import io.oxbow.site.SiteNode;
+import io.oxbow.site.node.SiteNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;

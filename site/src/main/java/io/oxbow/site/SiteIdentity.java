@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 /**
  * A site node's name and the nodes that it talks to.
  *
- * @param peers the other nodes of its replica set according to the topology file, which {@link
+ * @param peers the other nodes of its replica set according to the topology file, which {@code
  *     Membership} uses only where the catalog names none
  * @param commitNodeNames the current members of the commit group
  */

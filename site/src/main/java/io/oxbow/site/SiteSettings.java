@@ -103,7 +103,7 @@ public record SiteSettings(
   }
 
   /** Returns {@link #siteFollowHistoryId} as a number, which is 0 for none. */
-  long getFollowedHistoryId() {
+  public long getFollowedHistoryId() {
     return siteFollowHistoryId.isEmpty() ? 0 : Long.parseUnsignedLong(siteFollowHistoryId, 16);
   }
 }

@@ -6,7 +6,7 @@ import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.Upload;
-import io.oxbow.site.UploadSource;
+import io.oxbow.site.uplink.UploadSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;

@@ -3,7 +3,7 @@ package io.oxbow.cluster.fleet;
 import io.oxbow.server.config.ConfigurationException;
 import io.oxbow.server.config.ConfigurationFiles;
 import io.oxbow.server.config.Topology;
-import io.oxbow.site.Membership;
+import io.oxbow.site.peer.Membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

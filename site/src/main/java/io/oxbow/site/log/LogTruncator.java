@@ -1,0 +1,60 @@
+package io.oxbow.site.log;
+
+import io.oxbow.replication.wire.Position;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.site.replica.SiteStorage;
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.SegmentLog;
+import java.util.concurrent.Executor;
+
+/**
+ * Deletes log segments whose content is committed through {@code csn}, after durably recording that
+ * CSN. Damage can pass for a torn tail and take the committed state back. Without the record, the
+ * node would then serve a view that lacks the deleted writes but has their successors.
+ *
+ * @param csn durable in the store or the commit log
+ */
+public record LogTruncator(
+    Disk disk, Executor storeLoop, SegmentLog tail, long historyId, long csn) {
+  /** A repair deletes it with the commit log. */
+  private static final String FILE = SiteStorage.COMMIT_LOG_DIRECTORY + "/truncation-csn";
+
+  private static final int FORMAT_VERSION = 1;
+
+  /** Throws {@link DamagedDataException} if {@code recovered} precedes a recorded truncation. */
+  public static void checkRecoveredPosition(Disk disk, Position recovered) {
+    byte[] stored = disk.readSmallFile(FILE, FORMAT_VERSION);
+    if (stored == null) {
+      return;
+    }
+    ByteReader input = new ByteReader(stored);
+    long historyId = input.readLong();
+    long csn = input.readVarint();
+    // A store that has lost everything names no history.
+    boolean isSameHistory = recovered.getHistoryId() == historyId || recovered.getHistoryId() == 0;
+    if (isSameHistory && recovered.getCsn() < csn) {
+      throw new DamagedDataException(
+          "the committed state ends at CSN %d, but the logs were truncated at CSN %d"
+              .formatted(recovered.getCsn(), csn));
+    }
+  }
+
+  /** Deletes the segments of {@code log} below {@code position}, on the store's loop. */
+  void truncatePrefix(SegmentLog log, long position) {
+    storeLoop.execute(
+        () -> {
+          if (log.hasSegmentBelow(position)) {
+            ByteWriter output = new ByteWriter(32);
+            output.writeLong(historyId);
+            output.writeVarint(csn);
+            disk.replaceSmallFile(FILE, FORMAT_VERSION, output.toByteArray());
+            if (log.equals(tail)) {
+              TailStart.recordPosition(disk, position);
+            }
+            log.truncatePrefix(position);
+          }
+        });
+  }
+}

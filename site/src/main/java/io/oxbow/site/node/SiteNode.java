@@ -1,0 +1,340 @@
+package io.oxbow.site.node;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.DeviceBlocks;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.WriteValidator;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.service.ChangePage;
+import io.oxbow.service.NodeService;
+import io.oxbow.service.NodeStatus;
+import io.oxbow.service.QueryClient;
+import io.oxbow.service.RecordPage;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.ScanRequest;
+import io.oxbow.service.SessionStatus;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.View;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.replica.PublishedView;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.request.AcceptanceQueue;
+import io.oxbow.site.request.ChangeFeed;
+import io.oxbow.site.request.DeviceBlockReads;
+import io.oxbow.site.request.ExceptionReads;
+import io.oxbow.site.request.PredictionWatchers;
+import io.oxbow.site.request.RecordReads;
+import io.oxbow.site.request.RequestSupport;
+import io.oxbow.site.request.RequestWaiters;
+import io.oxbow.site.request.SessionGuarantees;
+import io.oxbow.site.request.SessionReads;
+import io.oxbow.site.request.WriteAcceptance;
+import io.oxbow.site.request.WriteLookup;
+import io.oxbow.site.request.WriteReply;
+import io.oxbow.storage.Disk;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * A site node: one Bayou replica that accepts writes whatever the state of its links. Create and
+ * use it on the main loop.
+ */
+public final class SiteNode implements NodeService {
+  /** Writes are shed while this much waits for a slow disk. */
+  private static final long MAX_UNSYNCED_BYTES = 32 << 20;
+
+  private final SiteSettings settings;
+  private final Reconciler reconciler;
+  private final Replica replica;
+  private final RequestSupport support;
+  private final ExceptionReads exceptionReads;
+  private final DeviceBlockReads deviceBlockReads;
+  private final RecordReads recordReads;
+  private final SessionReads sessionReads;
+  private final PredictionWatchers watchers = new PredictionWatchers();
+  private final WriteValidator validator = new WriteValidator();
+  private final WriteReply.Counters writeCounters;
+  private final AcceptanceQueue acceptanceQueue;
+
+  /** Recovers the node's state from {@code disk}, and starts to reconcile it. */
+  public SiteNode(
+      Environment environment, Disk disk, SiteIdentity identity, SiteSettings settings) {
+    this.settings = settings;
+    RequestWaiters waiters = new RequestWaiters(environment.getMainLoop());
+    reconciler = new Reconciler(environment, disk, identity, settings, waiters, watchers);
+    replica = reconciler.getReplica();
+    support =
+        new RequestSupport(
+            environment,
+            identity,
+            settings,
+            replica,
+            reconciler.getDurability(),
+            waiters,
+            new SessionGuarantees(replica),
+            new WriteLookup(replica, reconciler.getDurability()),
+            reconciler.getQueries(),
+            new QueryClient(reconciler.getQueries()));
+    acceptanceQueue = new AcceptanceQueue(replica, environment.getMainLoop(), this::handleEntry);
+    exceptionReads = new ExceptionReads(support);
+    deviceBlockReads = new DeviceBlockReads(replica, identity.siteName());
+    recordReads = new RecordReads(support);
+    sessionReads = new SessionReads(support);
+    writeCounters = new WriteReply.Counters(environment.getMetrics());
+    registerGauges(environment.getMetrics());
+  }
+
+  /** Runs {@code override-peer-wait}, the only operator's command of a site node. */
+  public void runAdminCommand(String command, Responder<Map<String, Object>> responder) {
+    if (!command.equals("override-peer-wait")) {
+      responder.refuse(
+          new Refusal(
+              ErrorCode.FAILED_PRECONDITION,
+              "a site node runs only override-peer-wait; send " + command + " to a commit node"));
+    } else if (reconciler.getCatchUp().overridePeerWait()) {
+      reconciler.requestRound();
+      responder.respond(Map.of(), SessionToken.EMPTY);
+    } else {
+      responder.refuse(
+          new Refusal(
+              ErrorCode.FAILED_PRECONDITION,
+              "the node is not waiting for a peer: "
+                  + Objects.requireNonNullElse(reconciler.findNotReadyReason(), "it is ready")));
+    }
+  }
+
+  @Override
+  public void submitWrites(
+      RequestContext context,
+      List<WriteSubmission> submissions,
+      long waitMillis,
+      Responder<List<WriteResult>> responder) {
+    if (admitViewRequest(responder) && admitWrites(responder)) {
+      WriteReply reply = new WriteReply(support, writeCounters, context, waitMillis, responder);
+      acceptanceQueue.addRequest(
+          new WriteAcceptance(support, validator, context, submissions, acceptanceQueue, reply));
+    }
+  }
+
+  @Override
+  public void getRecord(
+      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+    if (admitViewRequest(responder)) {
+      recordReads.getRecord(context, key, view, responder);
+    }
+  }
+
+  @Override
+  public void scanRecords(
+      RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
+    if (admitViewRequest(responder)) {
+      recordReads.scanRecords(context, request, responder);
+    }
+  }
+
+  @Override
+  public void resolveToken(RequestContext context, Responder<Long> responder) {
+    if (admitRequest(responder)) {
+      recordReads.resolveToken(context, responder);
+    }
+  }
+
+  @Override
+  public void getWrite(
+      RequestContext context,
+      String session,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    if (admitRequest(responder)) {
+      sessionReads.getWrite(context, createKey(context, session), sequence, waitMillis, responder);
+    }
+  }
+
+  @Override
+  public void getSession(
+      RequestContext context, String session, Responder<SessionStatus> responder) {
+    if (admitRequest(responder)) {
+      sessionReads.getSession(context, createKey(context, session), responder);
+    }
+  }
+
+  @Override
+  public void listVerdicts(
+      RequestContext context,
+      String session,
+      long afterSequence,
+      int limit,
+      long waitMillis,
+      Responder<List<WriteStatus>> responder) {
+    if (admitRequest(responder)) {
+      sessionReads.listVerdicts(
+          context, createKey(context, session), afterSequence, limit, waitMillis, responder);
+    }
+  }
+
+  @Override
+  public Registration watchPredictions(
+      RequestContext context, String session, Consumer<WriteStatus> listener) {
+    return watchers.addListener(createKey(context, session), listener);
+  }
+
+  @Override
+  public void listExceptions(
+      RequestContext context,
+      long afterCsn,
+      int limit,
+      Responder<List<ExceptionRecord>> responder) {
+    if (admitRequest(responder)) {
+      exceptionReads.listExceptions(context, afterCsn, limit, responder);
+    }
+  }
+
+  @Override
+  public void listChanges(
+      RequestContext context,
+      String partition,
+      long afterCsn,
+      int limit,
+      long waitMillis,
+      Responder<ChangePage> responder) {
+    if (admitRequest(responder)) {
+      new ChangeFeed(support, context, partition, afterCsn, limit, responder).start(waitMillis);
+    }
+  }
+
+  @Override
+  public NodeStatus getStatus() {
+    return new NodeStatus(
+        reconciler.isReady(),
+        false,
+        replica.getCsn(),
+        replica.getTail().getWriteCount(),
+        reconciler.describe());
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return replica.getPrefix().getCatalog();
+  }
+
+  @Override
+  public DeviceBlocks getDeviceBlocks() {
+    return deviceBlockReads.readBlocks();
+  }
+
+  /** Returns the published view for inspection. It reads the whole tail from the disk. */
+  public PublishedView readPublishedView() {
+    return replica.readPublishedView();
+  }
+
+  @Override
+  public void close() {
+    reconciler.close();
+  }
+
+  private void handleEntry() {
+    reconciler.requestRound();
+    support.waiters().onEntriesPublished();
+  }
+
+  private boolean admitViewRequest(Responder<?> responder) {
+    reconciler.getScheduler().markViewUsed();
+    return admitRequest(responder);
+  }
+
+  private boolean admitRequest(Responder<?> responder) {
+    reconciler.markUrgent();
+    String notReadyReason = reconciler.findNotReadyReason();
+    if (notReadyReason != null) {
+      responder.refuse(new Refusal(ErrorCode.NOT_READY, notReadyReason));
+      return false;
+    }
+    if (support.durability().getWaiterCount() >= settings.siteMaxPendingReplies()) {
+      responder.refuse(
+          new Refusal(
+              ErrorCode.OVERLOADED,
+              settings.siteMaxPendingReplies() + " replies are waiting for a second disk"));
+      return false;
+    }
+    return true;
+  }
+
+  private boolean admitWrites(Responder<?> responder) {
+    TentativeLog tail = replica.getTail();
+    if (tail.getSizeBytes() + reconciler.getScratchBytes() >= settings.siteTailQuotaBytes()) {
+      responder.refuse(
+          new Refusal(
+              ErrorCode.DISK_FULL,
+              "the tentative log and its replay scratch files have reached site.tail_quota_bytes, "
+                  + settings.siteTailQuotaBytes()));
+    } else if (reconciler.getFreeBytes() < settings.siteDiskReserveBytes()) {
+      responder.refuse(
+          new Refusal(
+              ErrorCode.DISK_FULL,
+              "free disk space is below site.disk_reserve_bytes, "
+                  + settings.siteDiskReserveBytes()));
+    } else if (tail.getUnsyncedBytes() >= MAX_UNSYNCED_BYTES) {
+      responder.refuse(new Refusal(ErrorCode.OVERLOADED, "the disk is not keeping up"));
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  private void registerGauges(Metrics metrics) {
+    TentativeLog tail = replica.getTail();
+    metrics.registerGauge("site_tentative_bytes", "Size of the tentative log", tail::getSizeBytes);
+    metrics.registerGauge(
+        "site_scratch_bytes", "Size of the replay scratch files", reconciler::getScratchBytes);
+    metrics.registerGauge(
+        "site_oldest_write_age_seconds",
+        "Age of the oldest write without a verdict",
+        () ->
+            tail.getWriteCount() == 0
+                ? 0
+                : (support.environment().getClock().getWallClockMillis()
+                        - tail.readOldestAcceptTimeMillis())
+                    / 1e3);
+    metrics.registerGauge(
+        "site_commit_log_bytes", "Size of the commit log", replica.getCommitLog()::getSizeBytes);
+    metrics.registerGauge(
+        "site_connected",
+        "1 if a node of the site reaches the commit group",
+        () -> reconciler.isSiteConnected() ? 1 : 0);
+    metrics.registerGauge(
+        "site_alone",
+        "1 if the node acknowledges writes on one disk",
+        () -> support.durability().isAlone() ? 1 : 0);
+    metrics.registerGauge(
+        "site_pending_replies",
+        "Replies that wait for a second disk",
+        support.durability()::getWaiterCount);
+    metrics.registerGauge(
+        "site_waiting_requests",
+        "Requests that wait for a verdict or for the view",
+        support.waiters()::size);
+    metrics.registerGauge(
+        "site_replayed_writes",
+        "Executions of writes that had run before, since the start",
+        () -> replica.getView().getCounters().replayCount());
+  }
+
+  private static SessionKey createKey(RequestContext context, String session) {
+    return SessionKey.of(context.caller().principal(), session);
+  }
+}

@@ -1,0 +1,2 @@
+/** Decides how long background work may wait, so that it is done in batches. */
+package io.oxbow.site.pacing;

@@ -1,0 +1,242 @@
+package io.oxbow.site.peer;
+
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.Blocks;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.Vectors;
+import io.oxbow.replication.wire.Block;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.PeerStatus;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.pacing.PeerPacer;
+import io.oxbow.site.replica.HistoryRule;
+import io.oxbow.site.replica.Replica;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Continuous anti-entropy with one peer over one link. Each end reports its state, and streams what
+ * the other lacks; an interrupted exchange keeps its progress. Owned by the main loop.
+ */
+public final class AntiEntropySession {
+  /** Far above any sender's window, so that only a faulty peer reaches it. */
+  private static final long MAX_HELD_BYTES = 64 << 20;
+
+  /** What this node tells its peers about its role. */
+  public record Flags(
+      boolean ready,
+      boolean hasUplink,
+      boolean receivingSnapshot,
+      boolean urgent,
+      boolean diskStalled) {}
+
+  private final MessageLink link;
+  private final PeerState peer;
+  private final Replica replica;
+  private final SnapshotHandoff handoff;
+  private final SiteSettings settings;
+
+  /** Null until the peer's first status. */
+  private @Nullable PeerSender sender;
+
+  /** Blocks that build on commits which this node has not published yet. */
+  private final ArrayDeque<Block> heldBlocks = new ArrayDeque<>();
+
+  /** An offer can cross a change of the peer's state, so it is repeated at each tick. */
+  private boolean relayOffered;
+
+  private long heldBytes;
+  private long heldMillis;
+  private long consumedBlockBytes;
+
+  private VersionVector initialPeerVector = VersionVector.EMPTY;
+  private long initialPeerCsn;
+
+  private @Nullable Position reportedPosition;
+  private @Nullable Flags reportedFlags;
+  private VersionVector reportedCommitted = VersionVector.EMPTY;
+  private VersionVector reportedDurable = VersionVector.EMPTY;
+  private long reportedDurableCsn;
+  private long reportedBlockBytes;
+  private long unreportedFrameBytes;
+
+  AntiEntropySession(
+      MessageLink link,
+      PeerState peer,
+      Replica replica,
+      SnapshotHandoff handoff,
+      SiteSettings settings) {
+    this.link = link;
+    this.peer = peer;
+    this.replica = replica;
+    this.handoff = handoff;
+    this.settings = settings;
+  }
+
+  MessageLink getLink() {
+    return link;
+  }
+
+  /** Returns whether the published view covers what the peer had when the link opened. */
+  boolean isCaughtUp() {
+    boolean otherHistory =
+        peer.getPosition().getHistoryId() != replica.getCommitLog().getPosition().getHistoryId();
+    return sender != null
+        && !isBehind()
+        && (otherHistory
+            || (replica.getCsn() >= initialPeerCsn && replica.isPublished(initialPeerVector)));
+  }
+
+  /** Returns whether the commit log lacks commits that the peer had when the link opened. */
+  boolean isBehind() {
+    Position own = replica.getCommitLog().getPosition();
+    return own.getCsn() < initialPeerCsn && !HistoryRule.areUnrelated(own, peer.getPosition());
+  }
+
+  /** Returns whether this node has been unable to take the peer's entries for too long. */
+  boolean isStalled() {
+    return heldMillis >= settings.siteFailureTimeoutMillis();
+  }
+
+  boolean hasHeldBlocks() {
+    return !heldBlocks.isEmpty();
+  }
+
+  void handleMessage(Envelope message) {
+    peer.renewLease(settings.siteFailureTimeoutMillis());
+    if (message.hasPeerStatus()) {
+      handleStatus(message.getPeerStatus());
+    } else if (sender == null) {
+      throw new MalformedDataException(message.getBodyCase() + " precedes the first status");
+    } else if (message.hasBlock()) {
+      handleBlock(message.getBlock());
+    } else if (message.hasFrame()) {
+      unreportedFrameBytes += message.getFrame().getSerializedSize();
+      boolean applicable =
+          Replica.isSameLineage(peer.getPosition(), replica.getCommitLog().getPosition())
+              && !handoff.isReceiving();
+      if (applicable && !replica.getCommitLog().appendFrame(message.getFrame())) {
+        link.close();
+      }
+    } else {
+      handoff.handleMessage(link, message);
+    }
+  }
+
+  void handleTick(long elapsedMillis) {
+    heldMillis = heldBlocks.isEmpty() ? 0 : heldMillis + elapsedMillis;
+    if (sender != null) {
+      sender.handleTick();
+    }
+    relayOffered = false;
+    // The status doubles as the heartbeat.
+    reportedFlags = null;
+  }
+
+  /** Sends what the peer lacks. */
+  void exchange(Flags flags, boolean hasFeed, PeerPacer pacer) {
+    // The status goes first, since the peer interprets frames by the position in it.
+    sendStatus(flags);
+    if (sender != null) {
+      sender.sendMissing(pacer.getMode(peer), hasFeed);
+      relayOffered = relayOffered || handoff.offerRelay(link, peer);
+    }
+  }
+
+  private void handleStatus(PeerStatus status) {
+    if (sender == null) {
+      peer.clearVectors();
+    }
+    boolean wasUrgent = peer.isUrgent();
+    peer.applyStatus(status, replica.getCommittedVector());
+    if (sender == null) {
+      sender = new PeerSender(link, peer, replica, settings);
+      initialPeerVector = peer.getReceivedVector();
+      initialPeerCsn = peer.getPosition().getCsn();
+    }
+    if (peer.isUrgent() && !wasUrgent) {
+      // Its new clients may come from a failed node, whose last batch it never got.
+      sender.markAllOverdue();
+    }
+    sender.setConsumedBlockBytes(status.getConsumedBlockBytes());
+  }
+
+  private void handleBlock(Block block) {
+    heldBytes += block.getSerializedSize();
+    if (heldBytes > MAX_HELD_BYTES) {
+      throw new MalformedDataException("peer sent " + heldBytes + " bytes beyond its window");
+    }
+    peer.addReceived(Vectors.fromWire(block.getEnd()));
+    heldBlocks.add(block);
+  }
+
+  /** Takes the blocks that have become applicable. */
+  void consumeBlocks() {
+    try {
+      while (!heldBlocks.isEmpty()) {
+        Block block = heldBlocks.getFirst();
+        VersionVector base = Vectors.fromWire(block.getBase());
+        if (!replica.canReceiveEntries(base)
+            || HistoryRule.areUnrelated(replica.getPrefix().getPosition(), peer.getPosition())) {
+          return;
+        }
+        replica.receiveEntries(Blocks.decodeEntries(block));
+        heldBlocks.removeFirst();
+        heldBytes -= block.getSerializedSize();
+        heldMillis = 0;
+        consumedBlockBytes += block.getRawBytes();
+      }
+    } catch (MalformedDataException e) {
+      heldBlocks.clear();
+      link.closeMalformed(e);
+    }
+  }
+
+  private void sendStatus(Flags flags) {
+    CommitLog commitLog = replica.getCommitLog();
+    TentativeLog tail = replica.getTail();
+    Position position = commitLog.getPosition();
+    boolean lineageChanged =
+        reportedPosition == null || !Replica.isSameLineage(position, reportedPosition);
+    // What was merely received is not worth a message, since its sync will cause one shortly.
+    boolean synced =
+        !reportedDurable.dominates(tail.getDurableVector())
+            || reportedDurableCsn != commitLog.getDurableCsn();
+    boolean windowHalfUsed =
+        consumedBlockBytes - reportedBlockBytes + unreportedFrameBytes
+            >= settings.sitePeerWindowBytes() / 2;
+    if (!lineageChanged
+        && flags.equals(reportedFlags)
+        && !(synced && peer.isUrgent())
+        && !windowHalfUsed) {
+      return;
+    }
+    VersionVector newlyCommitted = replica.getCommittedVector().subtract(reportedCommitted);
+    link.send(
+        Envelope.newBuilder()
+            .setPeerStatus(
+                PeerStatus.newBuilder()
+                    .setPosition(
+                        lineageChanged ? position : position.toBuilder().clearPartitions().build())
+                    .setDurableCsn(commitLog.getDurableCsn())
+                    .setReceived(Vectors.toWire(newlyCommitted.merge(tail.getReceivedVector())))
+                    .setDurable(Vectors.toWire(newlyCommitted.merge(tail.getDurableVector())))
+                    .setConsumedBlockBytes(consumedBlockBytes)
+                    .setReady(flags.ready())
+                    .setUrgent(flags.urgent())
+                    .setDiskStalled(flags.diskStalled())
+                    .setHasUplink(flags.hasUplink())
+                    .setReceivingSnapshot(flags.receivingSnapshot())));
+    reportedPosition = position;
+    reportedFlags = flags;
+    reportedCommitted = replica.getCommittedVector();
+    reportedDurable = tail.getDurableVector();
+    reportedDurableCsn = commitLog.getDurableCsn();
+    reportedBlockBytes = consumedBlockBytes;
+    unreportedFrameBytes = 0;
+  }
+}

@@ -1,0 +1,127 @@
+package io.oxbow.site.peer;
+
+import io.oxbow.engine.Histories;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.runtime.Clock;
+import io.oxbow.site.replica.Replica;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Decides what may be exposed to clients: whatever two of the site's disks hold, or this node's
+ * disk while it is alone. Otherwise a crash of this node would leave its clients with tokens that
+ * no other node covers. Owned by the main loop.
+ */
+public final class Durability {
+  /** How many disks hold something. */
+  public enum Level {
+    /** Too few to expose it. */
+    PENDING,
+    SINGLE_DISK,
+    REPLICATED
+  }
+
+  /** Receives the level that was reached, which is {@code PENDING} only after the timeout. */
+  public interface Listener {
+    void onLevel(Level level);
+  }
+
+  private record Waiter(VersionVector vector, long csn, long deadlineMillis, Listener listener) {}
+
+  private final Replica replica;
+  private final List<PeerState> sitePeers;
+  private final Clock clock;
+  private final long timeoutMillis;
+
+  /** In order of what they wait for, because the published view only grows. */
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+
+  private long releasedCount;
+
+  public Durability(Replica replica, List<PeerState> sitePeers, Clock clock, long timeoutMillis) {
+    this.replica = replica;
+    this.sitePeers = sitePeers;
+    this.clock = clock;
+    this.timeoutMillis = timeoutMillis;
+  }
+
+  public boolean isAlone() {
+    for (PeerState peer : sitePeers) {
+      if (peer.isAcknowledging()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public int getWaiterCount() {
+    return waiters.size();
+  }
+
+  /** Returns how many waits have ended since the start. */
+  public long getReleasedCount() {
+    return releasedCount;
+  }
+
+  /** Returns whether the commits through {@code csn}, which are durable here, may be exposed. */
+  public boolean isCsnStable(long csn) {
+    long historyId = replica.getCommitLog().getPosition().getHistoryId();
+    for (PeerState peer : sitePeers) {
+      if (peer.getDurableCsn() >= csn
+          && Histories.haveCommonAncestor(peer.getPosition().getHistoryId(), historyId)) {
+        return true;
+      }
+    }
+    return isAlone();
+  }
+
+  public Level getEntryLevel(long originId, long timestamp) {
+    if (replica.getCommittedVector().covers(originId, timestamp)) {
+      return Level.REPLICATED;
+    }
+    boolean durableHere = replica.getTail().getDurableVector().covers(originId, timestamp);
+    int diskCount = durableHere ? 1 : 0;
+    for (PeerState peer : sitePeers) {
+      diskCount += peer.getDurableVector().covers(originId, timestamp) ? 1 : 0;
+    }
+    if (diskCount >= 2) {
+      return Level.REPLICATED;
+    }
+    return durableHere && isAlone() ? Level.SINGLE_DISK : Level.PENDING;
+  }
+
+  /** Calls {@code listener} once the view that is published now may be exposed. */
+  public void awaitPublishedView(boolean includeTentative, Listener listener) {
+    VersionVector vector = includeTentative ? replica.getPublishedVector() : VersionVector.EMPTY;
+    Level level = getLevel(vector, replica.getCsn());
+    if (level == Level.PENDING) {
+      long deadlineMillis = clock.getMonotonicMillis() + timeoutMillis;
+      waiters.add(new Waiter(vector, replica.getCsn(), deadlineMillis, listener));
+    } else {
+      listener.onLevel(level);
+    }
+  }
+
+  /** Releases the replies whose wait is over. */
+  public void releaseWaiters() {
+    while (!waiters.isEmpty()) {
+      Waiter waiter = waiters.getFirst();
+      Level level = getLevel(waiter.vector(), waiter.csn());
+      if (level == Level.PENDING && clock.getMonotonicMillis() < waiter.deadlineMillis()) {
+        return;
+      }
+      waiters.removeFirst();
+      releasedCount++;
+      waiter.listener().onLevel(level);
+    }
+  }
+
+  private Level getLevel(VersionVector vector, long csn) {
+    Level lowest = isCsnStable(csn) ? Level.REPLICATED : Level.PENDING;
+    for (int index = 0; index < vector.size() && lowest != Level.PENDING; index++) {
+      Level level = getEntryLevel(vector.getOriginIdAt(index), vector.getTimestampAt(index));
+      lowest = level == Level.REPLICATED ? lowest : level;
+    }
+    return lowest;
+  }
+}

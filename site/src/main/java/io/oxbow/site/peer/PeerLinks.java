@@ -1,0 +1,175 @@
+package io.oxbow.site.peer;
+
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Environment;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.site.pacing.PeerPacer;
+import io.oxbow.site.replica.Replica;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one {@link AntiEntropySession} with each reachable peer. Of two nodes, the one whose name
+ * sorts first connects. Owned by the main loop.
+ */
+public final class PeerLinks implements MessageLink.Handler {
+  private final Environment environment;
+  private final String nodeName;
+  private final Replica replica;
+  private final SnapshotHandoff handoff;
+  private final SiteSettings settings;
+  private final Runnable onEvent;
+  private final Map<String, PeerState> peers = new LinkedHashMap<>();
+  private final Map<String, AntiEntropySession> sessions = new LinkedHashMap<>();
+  private final Map<String, ReconnectingLink> connections = new LinkedHashMap<>();
+
+  public PeerLinks(
+      Environment environment,
+      String nodeName,
+      Replica replica,
+      SnapshotHandoff handoff,
+      SiteSettings settings,
+      Runnable onEvent) {
+    this.replica = replica;
+    this.handoff = handoff;
+    this.settings = settings;
+    this.onEvent = onEvent;
+    this.environment = environment;
+    this.nodeName = nodeName;
+  }
+
+  public void start() {
+    MessageLink.listen(
+        environment,
+        environment.getMainLoop(),
+        MessageLink.Timeouts.DEFAULT,
+        Channel.PEER,
+        _ -> this);
+  }
+
+  /** Closes the links of former peers, and connects to new ones. */
+  public void setPeers(List<PeerState> peerStates) {
+    for (PeerState former : List.copyOf(peers.values())) {
+      if (!peerStates.contains(former)) {
+        removePeer(former.getIdentity().name());
+      }
+    }
+    for (PeerState peer : peerStates) {
+      String name = peer.getIdentity().name();
+      if (peers.put(name, peer) == null && nodeName.compareTo(name) < 0) {
+        ReconnectingLink connection =
+            new ReconnectingLink(environment, Channel.PEER, () -> List.of(name), 0, this);
+        connections.put(name, connection);
+        connection.setEnabled(true);
+      }
+    }
+  }
+
+  private void removePeer(String name) {
+    peers.remove(name);
+    ReconnectingLink connection = connections.remove(name);
+    if (connection != null) {
+      connection.setEnabled(false);
+    }
+    AntiEntropySession session = sessions.remove(name);
+    if (session != null) {
+      session.getLink().close();
+    }
+  }
+
+  /** Returns whether this node has caught up from {@code peer} over the current link. */
+  public boolean isCaughtUpFrom(PeerState peer) {
+    AntiEntropySession session = sessions.get(peer.getIdentity().name());
+    return session != null && session.isCaughtUp();
+  }
+
+  /** Returns whether this node lacks commits that {@code peer} had when the current link opened. */
+  public boolean isBehind(PeerState peer) {
+    AntiEntropySession session = sessions.get(peer.getIdentity().name());
+    return session != null && session.isBehind();
+  }
+
+  /** Returns whether a peer of this site would wait in vain for this node's disk. */
+  public boolean isStalled() {
+    for (PeerState peer : peers.values()) {
+      AntiEntropySession session = sessions.get(peer.getIdentity().name());
+      if (peer.isSameSite() && session != null && session.isStalled()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean hasHeldBlocks() {
+    for (AntiEntropySession session : sessions.values()) {
+      if (session.hasHeldBlocks()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public void consumeBlocks() {
+    sessions.values().forEach(AntiEntropySession::consumeBlocks);
+  }
+
+  public void exchange(AntiEntropySession.Flags flags, boolean hasFeed, PeerPacer pacer) {
+    pacer.beginRound();
+    for (AntiEntropySession session : sessions.values()) {
+      session.exchange(flags, hasFeed, pacer);
+    }
+  }
+
+  public void handleTick(long elapsedMillis) {
+    peers.values().forEach(peer -> peer.handleTick(elapsedMillis, replica.getCommittedVector()));
+    sessions.values().forEach(session -> session.handleTick(elapsedMillis));
+  }
+
+  /** Restarts every exchange, because what the links have agreed on no longer holds. */
+  public void closeAll() {
+    sessions.values().forEach(session -> session.getLink().close());
+  }
+
+  @Override
+  public void onOpen(MessageLink link) {
+    PeerState peer = peers.get(link.getPeerName());
+    if (peer == null || !peer.getIdentity().site().equals(link.getPeerSite())) {
+      link.close();
+      return;
+    }
+    AntiEntropySession replaced =
+        sessions.put(
+            link.getPeerName(), new AntiEntropySession(link, peer, replica, handoff, settings));
+    if (replaced != null) {
+      replaced.getLink().close();
+    }
+    onEvent.run();
+  }
+
+  @Override
+  public void onMessage(MessageLink link, Envelope message) {
+    AntiEntropySession session = findSession(link);
+    if (session != null) {
+      session.handleMessage(message);
+      onEvent.run();
+    }
+  }
+
+  @Override
+  public void onClose(MessageLink link) {
+    if (findSession(link) != null) {
+      sessions.remove(link.getPeerName());
+    }
+    handoff.handleLinkClosed(link);
+    onEvent.run();
+  }
+
+  private @Nullable AntiEntropySession findSession(MessageLink link) {
+    AntiEntropySession session = sessions.get(link.getPeerName());
+    return session != null && session.getLink().equals(link) ? session : null;
+  }
+}

@@ -1,0 +1,168 @@
+package io.oxbow.site.peer;
+
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.BlockBuilder;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.Block;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.Frame;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.SnapshotRequired;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.pacing.PeerPacer;
+import io.oxbow.site.replica.HistoryRule;
+import io.oxbow.site.replica.Replica;
+
+/**
+ * The sending half of anti-entropy on one peer link: missing commits first, then missing tentative
+ * entries in tentative order, each within a window. Owned by the main loop.
+ *
+ * <p>What this node accepted, or got from the commit group, goes out when {@link PeerPacer} says.
+ * What it got from another peer has most likely reached this peer too, so it is relayed only once
+ * it is overdue.
+ */
+final class PeerSender {
+  private final MessageLink link;
+  private final PeerState peer;
+  private final Replica replica;
+  private final SiteSettings settings;
+
+  private VersionVector sentVector = VersionVector.EMPTY;
+  private VersionVector announcedCommitted = VersionVector.EMPTY;
+  private long sentBlockBytes;
+  private long consumedBlockBytes;
+  private long sentCsn;
+  private boolean snapshotOffered;
+
+  /** Whether a window stopped the last sending, which then continues as soon as it can. */
+  private boolean windowFull;
+
+  private long tickCount;
+  private VersionVector vectorAtTick = VersionVector.EMPTY;
+  private VersionVector overdueVector = VersionVector.EMPTY;
+  private long csnAtTick;
+  private long overdueCsn;
+
+  PeerSender(MessageLink link, PeerState peer, Replica replica, SiteSettings settings) {
+    this.link = link;
+    this.peer = peer;
+    this.replica = replica;
+    this.settings = settings;
+    markAllOverdue();
+  }
+
+  /** Relays all that this node holds now, without the wait for another node to send it. */
+  void markAllOverdue() {
+    vectorAtTick = replica.getTail().getReceivedVector();
+    overdueVector = vectorAtTick;
+    csnAtTick = replica.getCommitLog().getCsn();
+    overdueCsn = csnAtTick;
+  }
+
+  void setConsumedBlockBytes(long bytes) {
+    consumedBlockBytes = bytes;
+  }
+
+  void handleTick() {
+    snapshotOffered = false;
+    // A peer reports at least once a tick, so what is two ticks old has had time to be reported.
+    if (++tickCount % 2 == 0) {
+      overdueVector = vectorAtTick;
+      vectorAtTick = replica.getTail().getReceivedVector();
+      overdueCsn = csnAtTick;
+      csnAtTick = replica.getCommitLog().getCsn();
+    }
+  }
+
+  /** Sends what the windows allow. {@code hasFeed} says that the commit group feeds this node. */
+  void sendMissing(PeerPacer.Mode mode, boolean hasFeed) {
+    if (mode == PeerPacer.Mode.NOTHING && !windowFull) {
+      return;
+    }
+    if (mode == PeerPacer.Mode.EVERYTHING) {
+      markAllOverdue();
+    }
+    windowFull = false;
+    sendCommits(hasFeed);
+    sendEntries();
+  }
+
+  private void sendCommits(boolean hasFeed) {
+    CommitLog commitLog = replica.getCommitLog();
+    Position own = commitLog.getPosition();
+    Position other = peer.getPosition();
+    if (peer.isReceivingSnapshot()) {
+      sentCsn = 0;
+      return;
+    }
+    if (!Replica.isSameLineage(own, other)) {
+      // Of two unrelated histories, the one that the commit group feeds is current.
+      boolean ahead =
+          own.getHistoryId() == other.getHistoryId()
+              ? own.getSubscriptionVersion() > other.getSubscriptionVersion()
+              : other.getHistoryId() == 0
+                  || HistoryRule.isLaterGeneration(own, other)
+                  || (hasFeed && !HistoryRule.isLaterGeneration(other, own));
+      if (ahead && own.getHistoryId() != 0) {
+        offerSnapshot();
+      }
+      return;
+    }
+    sentCsn = Math.max(sentCsn, other.getCsn());
+    if (sentCsn < commitLog.getStartCsn()) {
+      offerSnapshot();
+      return;
+    }
+    long targetCsn = hasFeed && !peer.hasUplink() ? own.getCsn() : overdueCsn;
+    while (sentCsn < targetCsn
+        && commitLog.countBytesAfter(other.getCsn()) - commitLog.countBytesAfter(sentCsn)
+            < settings.sitePeerWindowBytes()) {
+      Frame frame = commitLog.readFrameAfter(sentCsn);
+      if (frame == null) {
+        return;
+      }
+      link.send(Envelope.newBuilder().setFrame(frame));
+      sentCsn = frame.getToCsn();
+    }
+    windowFull = sentCsn < targetCsn;
+  }
+
+  private void offerSnapshot() {
+    if (!snapshotOffered) {
+      snapshotOffered = true;
+      link.send(
+          Envelope.newBuilder()
+              .setSnapshotRequired(
+                  SnapshotRequired.newBuilder().setTarget(replica.getCommitLog().getPosition())));
+    }
+  }
+
+  private void sendEntries() {
+    TentativeLog tail = replica.getTail();
+    VersionVector committed = replica.getCommittedVector();
+    long originId = replica.getOriginId();
+    while (sentBlockBytes - consumedBlockBytes < settings.sitePeerWindowBytes()) {
+      sentVector = tail.mergeHeldOrigins(sentVector, peer.getReceivedVector(), committed);
+      if (sentVector.covers(originId, tail.getReceivedVector().getTimestamp(originId))
+          && sentVector.dominates(overdueVector.subtract(committed))) {
+        return;
+      }
+      // The entries may follow committed ones that this node no longer holds, so the base names
+      // those too. The peer takes blocks in order, so naming each once per link is enough.
+      BlockBuilder builder =
+          new BlockBuilder(sentVector.merge(committed.subtract(announcedCommitted)));
+      announcedCommitted = committed;
+      tail.fillBlock(builder, sentVector, settings.siteBlockBytes());
+      if (builder.getWriteCount() == 0) {
+        return;
+      }
+      sentVector = sentVector.merge(builder.getEnd());
+      Block block = builder.build(/* allowCompression= */ !peer.isSameSite());
+      sentBlockBytes += block.getRawBytes();
+      link.send(Envelope.newBuilder().setBlock(block));
+    }
+    windowFull = true;
+  }
+}

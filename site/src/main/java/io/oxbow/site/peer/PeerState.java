@@ -1,0 +1,123 @@
+package io.oxbow.site.peer;
+
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.Vectors;
+import io.oxbow.replication.wire.PeerStatus;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.site.SiteIdentity;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * What a peer has reported about itself. It outlives links, so that a reconnection does not look
+ * like a failure. Its vectors omit what this node knows to be committed. Owned by the main loop.
+ */
+public final class PeerState {
+  private final SiteIdentity.Peer identity;
+  private final boolean sameSite;
+  private Position position = Position.getDefaultInstance();
+  private PeerStatus status = PeerStatus.getDefaultInstance();
+  private VersionVector receivedVector = VersionVector.EMPTY;
+  private VersionVector durableVector = VersionVector.EMPTY;
+
+  /** The time left until the peer counts as failed. Only this node's own ticks consume it. */
+  private long leaseMillis;
+
+  PeerState(SiteIdentity.Peer identity, boolean sameSite) {
+    this.identity = identity;
+    this.sameSite = sameSite;
+  }
+
+  public SiteIdentity.Peer getIdentity() {
+    return identity;
+  }
+
+  public boolean isSameSite() {
+    return sameSite;
+  }
+
+  public boolean isAlive() {
+    return leaseMillis > 0;
+  }
+
+  /** Returns whether replies wait for this peer's disk. */
+  public boolean isAcknowledging() {
+    return sameSite && isAlive() && status.getReady();
+  }
+
+  /** Returns whether the peer can give this site's clients both acknowledgements and verdicts. */
+  public boolean isServing() {
+    return isAcknowledging() && !status.getDiskStalled();
+  }
+
+  /** Returns whether the peer's replies may be waiting for this node's disk. */
+  public boolean isUrgent() {
+    return sameSite && status.getUrgent();
+  }
+
+  public boolean hasUplink() {
+    return isAlive() && status.getHasUplink();
+  }
+
+  public boolean isReceivingSnapshot() {
+    return status.getReceivingSnapshot();
+  }
+
+  public Position getPosition() {
+    return position;
+  }
+
+  long getDurableCsn() {
+    return status.getDurableCsn();
+  }
+
+  VersionVector getReceivedVector() {
+    return receivedVector;
+  }
+
+  VersionVector getDurableVector() {
+    return durableVector;
+  }
+
+  /** Forgets the vectors before a link's first status, since the peer may have lost its disk. */
+  void clearVectors() {
+    receivedVector = VersionVector.EMPTY;
+    durableVector = VersionVector.EMPTY;
+  }
+
+  void applyStatus(PeerStatus update, VersionVector committed) {
+    status = update;
+    position =
+        update.getPosition().getPartitionsCount() > 0
+            ? update.getPosition()
+            : update.getPosition().toBuilder()
+                .addAllPartitions(position.getPartitionsList())
+                .build();
+    receivedVector =
+        receivedVector.merge(Vectors.fromWire(update.getReceived()).subtract(committed));
+    durableVector = durableVector.merge(Vectors.fromWire(update.getDurable()).subtract(committed));
+  }
+
+  void addReceived(VersionVector vector) {
+    receivedVector = receivedVector.merge(vector);
+  }
+
+  public Map<String, Object> describe() {
+    Map<String, Object> description = new LinkedHashMap<>();
+    description.put("name", identity.name());
+    description.put("alive", isAlive());
+    description.put("ready", isAlive() && status.getReady());
+    description.put("csn", position.getCsn());
+    return description;
+  }
+
+  void renewLease(long timeoutMillis) {
+    leaseMillis = timeoutMillis;
+  }
+
+  void handleTick(long elapsedMillis, VersionVector committed) {
+    leaseMillis = Math.max(0, leaseMillis - elapsedMillis);
+    receivedVector = receivedVector.subtract(committed);
+    durableVector = durableVector.subtract(committed);
+  }
+}

@@ -1,0 +1,158 @@
+package io.oxbow.site.recovery;
+
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.Entry;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.service.QueryClient;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.View;
+import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.node.Reconciler;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.SiteStorage;
+import io.oxbow.site.request.Responders;
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.LogPrefixReader;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Imports the tentative logs that {@link SiteRepair} set aside, since a write that was acknowledged
+ * on one disk may exist nowhere else. Owned by the main loop.
+ *
+ * <p>A log's entries build on commits that the log has dropped, and the replica may have got an
+ * older state from a peer. So the import waits for a CSN that the commit group confirms as its
+ * latest. It ends at the first unreadable record, on which every later one may depend.
+ */
+public final class TailSalvage {
+  private static final Logger LOG = LoggerFactory.getLogger(TailSalvage.class);
+
+  private static final long POLL_MILLIS = 200;
+  private static final long STEP_INTERVAL_MILLIS = 5;
+  private static final long MAX_UNSYNCED_BYTES = 1 << 20;
+
+  /** Every site may read the system partition. Only the CSN of the reply is used. */
+  private static final RecordKey PROBE_KEY = RecordKey.of(Catalog.SYSTEM_PARTITION, "csn");
+
+  private static final RequestContext PROBE_CONTEXT =
+      new RequestContext(
+          new Caller("repair", "", Role.SCANNER, Caller.ANY_SITE), SessionToken.EMPTY);
+
+  private final EventLoop mainLoop;
+  private final EventLoop storeLoop;
+  private final Disk disk;
+  private final Reconciler reconciler;
+  private final Replica replica;
+  private final int stepBytes;
+  private final Metrics.Counter salvagedWrites;
+  private final ArrayDeque<String> directories;
+  private VersionVector discardedVector = VersionVector.EMPTY;
+
+  public TailSalvage(
+      Environment environment,
+      Disk disk,
+      EventLoop storeLoop,
+      Reconciler reconciler,
+      int stepBytes) {
+    this.mainLoop = environment.getMainLoop();
+    this.storeLoop = storeLoop;
+    this.disk = disk;
+    this.reconciler = reconciler;
+    this.replica = reconciler.getReplica();
+    this.stepBytes = stepBytes;
+    salvagedWrites =
+        environment
+            .getMetrics()
+            .getCounter("site_salvaged_writes", "Writes imported from a log that was set aside");
+    directories = new ArrayDeque<>(SiteRepair.listSalvageDirectories(disk));
+    if (!directories.isEmpty()) {
+      mainLoop.execute(this::requestLatestCsn);
+    }
+  }
+
+  /** Returns how many logs await their import. */
+  public int getPendingLogCount() {
+    return directories.size();
+  }
+
+  private void requestLatestCsn() {
+    new QueryClient(reconciler.getQueries())
+        .getRecord(
+            PROBE_CONTEXT,
+            PROBE_KEY,
+            View.LATEST,
+            Responders.create(
+                (result, _) -> waitForCsn(result.csn()),
+                _ -> mainLoop.schedule(POLL_MILLIS, this::requestLatestCsn)));
+  }
+
+  private void waitForCsn(long csn) {
+    if (reconciler.isReady() && replica.getCsn() >= csn) {
+      mainLoop.execute(this::importNextLog);
+    } else {
+      mainLoop.schedule(POLL_MILLIS, () -> waitForCsn(csn));
+    }
+  }
+
+  private void importNextLog() {
+    if (!directories.isEmpty()) {
+      try {
+        discardedVector = SiteStorage.readDiscardedVector(disk, directories.getFirst());
+      } catch (DamagedDataException e) {
+        LOG.warn("importing {} may repeat writes that a restore lost", directories.getFirst(), e);
+        discardedVector = VersionVector.EMPTY;
+      }
+      importEntries(new LogPrefixReader(disk, directories.getFirst()));
+    }
+  }
+
+  private void importEntries(LogPrefixReader reader) {
+    TentativeLog tail = replica.getTail();
+    reconciler.requestRound();
+    for (long bytes = 0; bytes < stepBytes && tail.getUnsyncedBytes() < MAX_UNSYNCED_BYTES; ) {
+      byte[] record = reader.readNext();
+      if (record == null) {
+        reader.close();
+        deleteWhenDurable(tail.getReceivedVector());
+        return;
+      }
+      Entry entry = TentativeLog.decodeEntry(record);
+      long writeCount = tail.getWriteCount();
+      if (!discardedVector.covers(entry.originId(), entry.timestamp())) {
+        replica.receiveEntries(List.of(entry));
+      }
+      salvagedWrites.add(tail.getWriteCount() - writeCount);
+      bytes += record.length;
+    }
+    mainLoop.schedule(STEP_INTERVAL_MILLIS, () -> importEntries(reader));
+  }
+
+  private void deleteWhenDurable(VersionVector imported) {
+    VersionVector uncommitted = replica.subtractCommitted(imported);
+    if (!replica.getTail().getDurableVector().dominates(uncommitted)) {
+      mainLoop.schedule(POLL_MILLIS, () -> deleteWhenDurable(imported));
+      return;
+    }
+    String directory = directories.getFirst();
+    storeLoop.execute(
+        () -> {
+          SiteRepair.deleteSalvageDirectory(disk, directory);
+          LOG.info("imported the readable writes of {}, and deleted it", directory);
+          mainLoop.execute(
+              () -> {
+                directories.removeFirst();
+                importNextLog();
+              });
+        });
+  }
+}

@@ -1,0 +1,222 @@
+package io.oxbow.site.replica;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.PartitionSet;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.SessionMarks;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.CommittedOrigins;
+import io.oxbow.replication.SetReader;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictRun;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.service.CommittedReads;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed state at one CSN, with the catalog and the committed vector that it contains. It is
+ * immutable, and is the base that tentative writes execute on.
+ */
+public final class CommittedPrefix implements RecordReader, AutoCloseable {
+  private final StateView state;
+  private final PartitionSet partitions;
+  private final SetRecords setRecords;
+  private final Catalog catalog;
+  private final CommittedOrigins origins;
+  private final RejectionIndex rejections;
+  private final Map<SessionKey, Long> verdictSequences = new HashMap<>();
+
+  /** Some of the runs that the last frames brought. */
+  private final Map<SessionKey, VerdictRun> recentRuns;
+
+  private CommittedPrefix(
+      StateView state,
+      PartitionSet partitions,
+      SetRecords setRecords,
+      Catalog catalog,
+      CommittedOrigins origins,
+      RejectionIndex rejections,
+      Map<SessionKey, VerdictRun> recentRuns) {
+    this.state = state;
+    this.partitions = partitions;
+    this.setRecords = setRecords;
+    this.catalog = catalog;
+    this.origins = origins;
+    this.rejections = rejections;
+    this.recentRuns = recentRuns;
+  }
+
+  /** Reads the catalog and the vector from {@code state}, of which it takes ownership. */
+  public static CommittedPrefix load(StateView state) {
+    List<String> partitions = state.getPosition().getPartitionsList();
+    String setPrefix = Catalog.getSetPartition("");
+    SetRecords setRecords =
+        new SetRecords(
+            partitions.stream()
+                .filter(partition -> partition.startsWith(setPrefix))
+                .map(partition -> partition.substring(setPrefix.length()))
+                .findFirst()
+                .orElse(""));
+    return new CommittedPrefix(
+        state,
+        new PartitionSet(partitions),
+        setRecords,
+        CommittedReads.loadCatalog(state),
+        new SetReader(state, setRecords).readRecentOrigins(),
+        new RejectionIndex(),
+        Map.of());
+  }
+
+  /** Returns the prefix of {@code nextState}, which is this one's state after {@code effects}. */
+  CommittedPrefix advance(
+      StateView nextState, List<Effect> effects, Map<SessionKey, VerdictRun> newRuns) {
+    CommittedOrigins nextOrigins = origins;
+    Catalog.Builder catalogBuilder = null;
+    for (Effect effect : effects) {
+      RecordKey key = effect.key();
+      byte[] value = effect.value();
+      if (Catalog.isSystemKey(key)) {
+        catalogBuilder = catalogBuilder == null ? catalog.toBuilder() : catalogBuilder;
+        catalogBuilder.applyRecord(key, effect.version(), value);
+      } else if (value != null && key.startsWith(setRecords.getOriginPrefix())) {
+        nextOrigins = nextOrigins.withRecord(effect);
+      }
+    }
+    return new CommittedPrefix(
+        nextState,
+        partitions,
+        setRecords,
+        catalogBuilder == null ? catalog : catalogBuilder.build(),
+        nextOrigins,
+        rejections,
+        newRuns);
+  }
+
+  public StateView getState() {
+    return state;
+  }
+
+  public long getCsn() {
+    return state.getPosition().getCsn();
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  public Position getPosition() {
+    return state.getPosition();
+  }
+
+  /** Returns the committed vector of the recent origins. */
+  public VersionVector getVector() {
+    return origins.vector();
+  }
+
+  /** Returns the committed vector of the recent origins and of those in {@code named}. */
+  VersionVector readVector(VersionVector named) {
+    VersionVector vector = origins.vector();
+    for (int index = 0; origins.isPruned() && index < named.size(); index++) {
+      vector =
+          vector.advance(named.getOriginIdAt(index), readTimestamp(named.getOriginIdAt(index)));
+    }
+    return vector;
+  }
+
+  /** Returns the last committed timestamp of any origin, or 0. */
+  long readTimestamp(long originId) {
+    long timestamp = origins.vector().getTimestamp(originId);
+    byte[] stored =
+        timestamp == 0 && origins.isPruned() ? read(setRecords.createOriginKey(originId)) : null;
+    return stored == null ? timestamp : SetRecords.decodeTimestamp(stored);
+  }
+
+  public SetRecords getSetRecords() {
+    return setRecords;
+  }
+
+  RejectionIndex getRejections() {
+    return rejections;
+  }
+
+  public SetReader getSetReader() {
+    return new SetReader(state, setRecords);
+  }
+
+  /** Returns whether this prefix holds a rejection of the write. Main loop only. */
+  boolean isRejected(SessionKey session, long sequence) {
+    if (!rejections.mayBeRejected(session, sequence)) {
+      return false;
+    }
+    // A seek past the session's last run skips every run that the store has gained since this
+    // prefix, so one for each write of a draining tail would take quadratic time.
+    if (verdictSequences.size() >= RejectionIndex.MAX_SESSION_COUNT) {
+      verdictSequences.clear();
+    }
+    if (sequence > verdictSequences.computeIfAbsent(session, getSetReader()::readLastSequence)) {
+      return false;
+    }
+    Verdict verdict = getSetReader().findVerdict(session, sequence);
+    return verdict != null && verdict.outcome() == Outcome.CONFLICT;
+  }
+
+  /** Returns the session's last sequence that this prefix shows as decided, through any site. */
+  long readVerdictSequence(SessionKey session) {
+    long sequence = getSetReader().readLastSequence(session);
+    for (String partition : partitions.getNames()) {
+      byte[] mark =
+          partition.startsWith("_") ? null : read(SessionMarks.createKey(partition, session));
+      if (mark != null) {
+        sequence = Math.max(sequence, SessionMarks.decodeSequence(mark));
+      }
+    }
+    return sequence;
+  }
+
+  /**
+   * Returns the session's verdicts after {@code afterSequence}; its last is {@code lastSequence}.
+   */
+  public List<Verdict> listVerdicts(
+      SessionKey session, long afterSequence, long lastSequence, int limit) {
+    VerdictRun run = recentRuns.get(session);
+    if (run != null
+        && run.firstSequence() == afterSequence + 1
+        && run.lastSequence() == lastSequence
+        && run.verdicts().size() <= limit) {
+      return run.verdicts();
+    }
+    return getSetReader().listConsecutiveVerdicts(session, afterSequence, limit);
+  }
+
+  public boolean holdsPartition(String partition) {
+    return partitions.contains(partition);
+  }
+
+  @Override
+  public boolean holdsPartition(RecordKey key) {
+    return partitions.containsPartitionOf(key);
+  }
+
+  @Override
+  public byte @Nullable [] read(RecordKey key) {
+    if (VirtualRecords.isVirtualKey(key)) {
+      return VirtualRecords.readCommittedValue(key, this);
+    }
+    Effect record = state.get(key);
+    return record == null ? null : record.value();
+  }
+
+  @Override
+  public void close() {
+    state.close();
+  }
+}

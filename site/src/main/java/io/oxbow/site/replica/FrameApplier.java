@@ -1,0 +1,314 @@
+package io.oxbow.site.replica;
+
+import com.google.protobuf.ByteString;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.DeviceBlocks;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.SessionMarks;
+import io.oxbow.replay.Rebase;
+import io.oxbow.replication.SetReader;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictRun;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.EffectChunks;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.Frame;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.site.log.CommitLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies durable frames to the committed store on the store loop, and queues the resulting
+ * prefixes until a rebase takes them. Frames wait in the log, not in memory, while the queue is
+ * full. Owned by the main loop.
+ */
+public final class FrameApplier {
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** About the size of one entry of a batch's {@code verdictSequences}. */
+  private static final long HEAP_BYTES_PER_SESSION = 160;
+
+  /** The verdicts that a prefix keeps decoded, for the streams that wait for them. */
+  private static final int MAX_RECENT_VERDICTS = 256;
+
+  /** Bounds the store's open snapshots while a rebase runs for long. */
+  private static final int MAX_QUEUED_BATCHES = 256;
+
+  /**
+   * A committed prefix, and what changed since the previous one.
+   *
+   * @param changes the keys that tentative writes may have read; null if they are not known
+   * @param verdictSequences each session's last new verdict; null after a snapshot
+   */
+  record Batch(
+      CommittedPrefix prefix,
+      @Nullable ChangeList changes,
+      @Nullable Map<SessionKey, Long> verdictSequences) {
+    long getHeapBytes() {
+      return (changes == null ? 0 : changes.getHeapBytes())
+          + (verdictSequences == null ? 0 : verdictSequences.size() * HEAP_BYTES_PER_SESSION);
+    }
+  }
+
+  private final CommittedStore store;
+  private final CommitLog commitLog;
+  private final Executor storeLoop;
+  private final EventLoop mainLoop;
+  private final long maxQueuedBytes;
+  private final Runnable onApplied;
+  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private CommittedPrefix latest;
+  private long queuedBytes;
+  private boolean applying;
+
+  /** Applies the frames that the store lost in a crash, before it returns. */
+  public FrameApplier(
+      CommittedStore store,
+      CommitLog commitLog,
+      Executor storeLoop,
+      EventLoop mainLoop,
+      long maxQueuedBytes,
+      Runnable onApplied) {
+    this.store = store;
+    this.commitLog = commitLog;
+    this.storeLoop = storeLoop;
+    this.mainLoop = mainLoop;
+    this.maxQueuedBytes = maxQueuedBytes;
+    this.onApplied = onApplied;
+    latest = CommittedPrefix.load(store.openView());
+    while (latest.getCsn() < commitLog.getDurableCsn()) {
+      try (CommittedPrefix previous = latest) {
+        latest = applyFrames(previous, readFrames()).prefix();
+      }
+    }
+  }
+
+  /** Returns the prefix that the store holds. It may be closed unless it is the first. */
+  public CommittedPrefix getLatestPrefix() {
+    return latest;
+  }
+
+  public boolean isIdle() {
+    return !applying && latest.getCsn() == commitLog.getCsn();
+  }
+
+  public boolean hasFullBatch() {
+    return commitLog.countBytesAfter(latest.getCsn()) >= MAX_BATCH_BYTES;
+  }
+
+  public boolean isApplying() {
+    return applying;
+  }
+
+  public boolean hasQueuedBatch() {
+    return !batches.isEmpty();
+  }
+
+  /** Returns whether there are durable frames to apply, and room for the result. */
+  public boolean canApplyFrames() {
+    return !applying && !isQueueFull() && latest.getCsn() < commitLog.getDurableCsn();
+  }
+
+  /** Starts to apply the next durable frames. {@link #canApplyFrames} must be true. */
+  public void applyNextFrames() {
+    applying = true;
+    CommittedPrefix previous = latest;
+    List<Frame> frames = readFrames();
+    storeLoop.execute(
+        () -> {
+          Batch batch = applyFrames(previous, frames);
+          mainLoop.execute(
+              () -> {
+                applying = false;
+                addBatch(batch);
+              });
+        });
+  }
+
+  /**
+   * Empties a full queue by forgetting what changed, at the price of reading every key of the tail.
+   * The queue may be waiting for a peer's disk while that peer waits for a snapshot of a later
+   * prefix.
+   */
+  public void collapseFullQueue() {
+    if (isQueueFull()) {
+      while (batches.size() > 1) {
+        batches.removeFirst().prefix().close();
+      }
+      queuedBytes = 0;
+      addSnapshot(batches.removeFirst().prefix(), null);
+    }
+  }
+
+  /** Queues the prefix of a snapshot that was installed while this was idle. */
+  public void addSnapshot(CommittedPrefix prefix, @Nullable ChangeList changes) {
+    addBatch(new Batch(prefix, changes, null));
+  }
+
+  /** Reads the changes of a snapshot from its {@code prefix}. It blocks on the store. */
+  public static ChangeList readChanges(CommittedPrefix prefix, List<RecordKey> changedKeys) {
+    ChangeList changes = new ChangeList();
+    for (RecordKey key : changedKeys) {
+      byte[] value = prefix.read(key);
+      if (isReadByWrites(key)) {
+        changes.addChange(new Rebase.Change(key, value));
+      } else if (value != null && key.startsWith(prefix.getSetRecords().getVerdictPrefix())) {
+        addRejections(
+            changes,
+            SetRecords.getKeySession(key),
+            VerdictRun.decode(SetRecords.getKeyNumber(key), value));
+      }
+    }
+    return changes;
+  }
+
+  private static boolean isReadByWrites(RecordKey key) {
+    return key.isInternal()
+        ? Catalog.isSystemKey(key) || DeviceBlocks.isBlocksKey(key)
+        : !SessionMarks.isMark(key);
+  }
+
+  private static void addRejections(ChangeList changes, SessionKey session, VerdictRun run) {
+    for (Verdict verdict : run.verdicts()) {
+      if (verdict.outcome() == Outcome.CONFLICT) {
+        changes.addChange(VirtualRecords.createRejectionChange(session, verdict.sequence()));
+      }
+    }
+  }
+
+  /** Removes the batches that may be published, and returns them as one; null if there are none. */
+  @Nullable Batch takeBatches(LongPredicate mayPublishCsn) {
+    if (batches.isEmpty()) {
+      return null;
+    }
+    CommittedPrefix prefix = null;
+    ChangeList changes = new ChangeList();
+    Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
+    boolean areChangesKnown = true;
+    boolean areVerdictsKnown = true;
+    while (!batches.isEmpty() && mayPublishCsn.test(batches.getFirst().prefix().getCsn())) {
+      Batch batch = batches.removeFirst();
+      queuedBytes -= batch.getHeapBytes();
+      if (prefix != null) {
+        prefix.close();
+      }
+      prefix = batch.prefix();
+      if (batch.changes() == null) {
+        areChangesKnown = false;
+      } else {
+        changes.addChanges(batch.changes());
+      }
+      if (batch.verdictSequences() == null) {
+        areVerdictsKnown = false;
+      } else {
+        batch
+            .verdictSequences()
+            .forEach((key, last) -> verdictSequences.merge(key, last, Math::max));
+      }
+    }
+    if (prefix == null) {
+      return null;
+    }
+    return new Batch(
+        prefix, areChangesKnown ? changes : null, areVerdictsKnown ? verdictSequences : null);
+  }
+
+  public boolean isQueueFull() {
+    return queuedBytes >= maxQueuedBytes || batches.size() >= MAX_QUEUED_BATCHES;
+  }
+
+  private void addBatch(Batch batch) {
+    latest = batch.prefix();
+    batches.add(batch);
+    queuedBytes += batch.getHeapBytes();
+    onApplied.run();
+  }
+
+  private List<Frame> readFrames() {
+    List<Frame> frames = new ArrayList<>();
+    long bytes = 0;
+    for (long csn = latest.getCsn(); csn < commitLog.getDurableCsn() && bytes < MAX_BATCH_BYTES; ) {
+      Frame frame = Objects.requireNonNull(commitLog.readFrameAfter(csn));
+      frames.add(frame);
+      bytes += frame.getSerializedSize();
+      csn = frame.getToCsn();
+    }
+    return frames;
+  }
+
+  /** Runs on the store loop. It uses only the immutable fields of {@code previous}. */
+  private Batch applyFrames(CommittedPrefix previous, List<Frame> frames) {
+    List<Effect> effects = decodeLastEffects(frames);
+    store.apply(
+        effects, previous.getPosition().toBuilder().setCsn(frames.getLast().getToCsn()).build());
+    StateView state = store.openView();
+    SetReader setReader = new SetReader(state, previous.getSetRecords());
+    ChangeList changes = new ChangeList();
+    Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
+    Map<SessionKey, VerdictRun> recentRuns = new HashMap<>();
+    int verdictCount = 0;
+    boolean hasSetDeletion = false;
+    for (Effect effect : effects) {
+      RecordKey key = effect.key();
+      byte[] value = effect.value();
+      if (isReadByWrites(key)) {
+        changes.addChange(new Rebase.Change(key, value));
+      } else if (value != null && key.startsWith(previous.getSetRecords().getVerdictPrefix())) {
+        SessionKey session = SetRecords.getKeySession(key);
+        VerdictRun run = VerdictRun.decode(SetRecords.getKeyNumber(key), value);
+        previous.getRejections().addRun(session, run, () -> setReader.readLastSequence(session));
+        verdictSequences.merge(session, run.lastSequence(), Math::max);
+        addRejections(changes, session, run);
+        verdictCount += run.verdicts().size();
+        recentRuns.put(session, run);
+      } else if (value != null && SessionMarks.isMark(key)) {
+        verdictSequences.merge(
+            SessionMarks.getSession(key), SessionMarks.decodeSequence(value), Math::max);
+      } else {
+        hasSetDeletion |= value == null;
+      }
+    }
+    if (verdictCount > MAX_RECENT_VERDICTS || hasSetDeletion) {
+      recentRuns = Map.of();
+    }
+    return new Batch(previous.advance(state, effects, recentRuns), changes, verdictSequences);
+  }
+
+  /**
+   * Returns the last effect of each record, in order of the records' first effects. Every effect on
+   * an internal partition stays, since the catalog and the verdicts follow their whole sequence.
+   */
+  private static List<Effect> decodeLastEffects(List<Frame> frames) {
+    List<Effect> effects = new ArrayList<>();
+    Map<RecordKey, Integer> indexesByKey = new HashMap<>();
+    for (Frame frame : frames) {
+      for (ByteString chunk : frame.getChunksList()) {
+        for (Effect effect : EffectChunks.decode(chunk)) {
+          Integer index =
+              effect.key().isInternal()
+                  ? null
+                  : indexesByKey.putIfAbsent(effect.key(), effects.size());
+          if (index == null) {
+            effects.add(effect);
+          } else {
+            effects.set(index, effect);
+          }
+        }
+      }
+    }
+    return effects;
+  }
+}

@@ -1,0 +1,167 @@
+package io.oxbow.site.replica;
+
+import static io.oxbow.replay.memory.PagedHeap.NULL;
+
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
+import io.oxbow.replay.memory.BumpAllocator;
+import io.oxbow.replay.memory.HashIndex;
+import io.oxbow.replay.memory.PageCache;
+import io.oxbow.replay.memory.PagedHeap;
+import io.oxbow.replay.memory.Treap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stamps of the tentative writes by session and sequence, in paged memory. A session has a
+ * <em>node</em> while it has tentative writes, and a <em>row</em> for each. Owned by the main loop.
+ */
+final class PendingWrites {
+  // Offsets in a node, after the header of its rows.
+  private static final int ROW_COUNT = Treap.HEADER_BYTES;
+  private static final int PREVIOUS_NODE = ROW_COUNT + 4;
+  private static final int NEXT_NODE = PREVIOUS_NODE + 4;
+  private static final int SAVED_STATE = NEXT_NODE + 4;
+  private static final int KEY_LENGTH = SAVED_STATE + Session.STATE_LONGS * Long.BYTES;
+  private static final int KEY = KEY_LENGTH + 4;
+
+  // Offsets in a row.
+  private static final int SEQUENCE = 0;
+  private static final int TIMESTAMP = 8;
+  private static final int ORIGIN_ID = 16;
+  private static final int INDEX = 24;
+  private static final int LINKS = 28;
+  private static final int ROW_BYTES = LINKS + Treap.LINK_BYTES;
+
+  private final PagedHeap heap;
+  private final BumpAllocator nodeAllocator;
+  private final BumpAllocator rowAllocator;
+  private final HashIndex nodesByKey;
+  private final Treap rows;
+  private int firstNode;
+  private int lastNode;
+  private int cursorNode;
+
+  PendingWrites(PageCache pages) {
+    heap = new PagedHeap(pages);
+    nodeAllocator = new BumpAllocator(heap);
+    rowAllocator = new BumpAllocator(heap);
+    nodesByKey = new HashIndex(pages);
+    rows = new Treap(heap, 0, LINKS);
+  }
+
+  /** Returns the session's node, or NULL. */
+  int findNode(SessionKey key) {
+    byte[] encoded = key.getEncoded();
+    return nodesByKey.find(
+        key.hashCode(),
+        node ->
+            heap.getInt(node, KEY_LENGTH) == encoded.length
+                && heap.matchesBytes(node, KEY, encoded));
+  }
+
+  int addNode(SessionKey key) {
+    byte[] encoded = key.getEncoded();
+    int node = nodeAllocator.allocate(KEY + encoded.length);
+    heap.clearBytes(node, KEY_LENGTH);
+    heap.putInt(node, KEY_LENGTH, encoded.length);
+    heap.putBytes(node, KEY, encoded, 0, encoded.length);
+    nodesByKey.insert(key.hashCode(), node);
+    linkNodes(lastNode, node);
+    lastNode = node;
+    return node;
+  }
+
+  /** Frees a node that has no rows. */
+  void freeNode(int node, SessionKey key) {
+    int next = heap.getInt(node, NEXT_NODE);
+    linkNodes(heap.getInt(node, PREVIOUS_NODE), next);
+    cursorNode = cursorNode == node ? next : cursorNode;
+    nodesByKey.remove(key.hashCode(), node);
+    heap.free(node);
+  }
+
+  /** Starts the one scan of all nodes. Nodes may be added and freed while it runs. */
+  void startScan() {
+    cursorNode = firstNode;
+  }
+
+  /** Returns the scan's next session, or null at its end. */
+  @Nullable SessionKey readNextKey() {
+    if (cursorNode == NULL) {
+      return null;
+    }
+    byte[] encoded = new byte[heap.getInt(cursorNode, KEY_LENGTH)];
+    heap.getBytes(cursorNode, KEY, encoded, 0, encoded.length);
+    cursorNode = heap.getInt(cursorNode, NEXT_NODE);
+    return SessionKey.wrap(encoded);
+  }
+
+  long loadState(int node, int index) {
+    return heap.getLong(node, SAVED_STATE + index * Long.BYTES);
+  }
+
+  void saveState(int node, int index, long value) {
+    heap.putLong(node, SAVED_STATE + index * Long.BYTES, value);
+  }
+
+  int getRowCount(int node) {
+    return node == NULL ? 0 : heap.getInt(node, ROW_COUNT);
+  }
+
+  int getFirstRow(int node) {
+    return node == NULL ? NULL : rows.getFirst(node);
+  }
+
+  int getNextRow(int row) {
+    return rows.getNext(row);
+  }
+
+  /** Returns the last row at or before {@code sequence}, or NULL. */
+  int findFloorRow(int node, long sequence) {
+    return node == NULL ? NULL : rows.findLast(node, row -> getSequence(row) <= sequence);
+  }
+
+  long getSequence(int row) {
+    return heap.getLong(row, SEQUENCE);
+  }
+
+  Stamp getStamp(int row) {
+    return new Stamp(
+        heap.getLong(row, TIMESTAMP), heap.getLong(row, ORIGIN_ID), heap.getInt(row, INDEX));
+  }
+
+  void putRow(int node, long sequence, Stamp stamp) {
+    int previous = findFloorRow(node, sequence);
+    int row = previous;
+    if (previous == NULL || getSequence(previous) != sequence) {
+      row = rowAllocator.allocate(ROW_BYTES);
+      heap.putLong(row, SEQUENCE, sequence);
+      rows.insertAfter(node, previous, row);
+      heap.putInt(node, ROW_COUNT, getRowCount(node) + 1);
+    }
+    heap.putLong(row, TIMESTAMP, stamp.timestamp());
+    heap.putLong(row, ORIGIN_ID, stamp.originId());
+    heap.putInt(row, INDEX, stamp.index());
+  }
+
+  void removeRowsThrough(int node, long sequence) {
+    for (int row; (row = getFirstRow(node)) != NULL && getSequence(row) <= sequence; ) {
+      rows.remove(node, row);
+      heap.free(row);
+      heap.putInt(node, ROW_COUNT, getRowCount(node) - 1);
+    }
+  }
+
+  private void linkNodes(int previous, int next) {
+    if (previous == NULL) {
+      firstNode = next;
+    } else {
+      heap.putInt(previous, NEXT_NODE, next);
+    }
+    if (next == NULL) {
+      lastNode = previous;
+    } else {
+      heap.putInt(next, PREVIOUS_NODE, previous);
+    }
+  }
+}

@@ -1,0 +1,487 @@
+package io.oxbow.site.replica;
+
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.Write;
+import io.oxbow.replay.Prediction;
+import io.oxbow.replay.Rebase;
+import io.oxbow.replay.TentativeView;
+import io.oxbow.replay.WriteRunner;
+import io.oxbow.replication.Entry;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.pacing.MergePolicy;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Bayou replica: a committed prefix, a tail of tentative writes, and the published view that they
+ * add up to. Owned by the main loop.
+ *
+ * <p>An entry that sorts after everything in the view is appended to it directly. Commits, and
+ * entries that sort earlier, enter through a rebase, which runs in steps beside the published view
+ * and then replaces the prefix, the verdicts and the overlay together.
+ */
+public final class Replica implements AutoCloseable {
+  /** Learns that the published view has grown. */
+  public interface Listener {
+    /** {@code sessions} got verdicts; null if any session may have. */
+    void onCommitsPublished(@Nullable Collection<SessionKey> sessions);
+
+    void onEntriesPublished();
+  }
+
+  /** What the running rebase will publish. */
+  private record Pass(FrameApplier.@Nullable Batch batch, VersionVector insertedVector) {}
+
+  private final long originId;
+  private final TentativeLog tail;
+  private final CommitLog commitLog;
+  private final FrameApplier applier;
+  private final SessionTable sessions;
+  private final TentativeRunner runner;
+  private final TentativeView view;
+  private final int maxInsertionCount;
+  private final Listener listener;
+
+  /** What the tail held at start-up, less what has committed, which a restore may lose again. */
+  private VersionVector recoveredVector;
+
+  /** Volatile, because any thread may ask for its catalog. */
+  private volatile CommittedPrefix prefix;
+
+  /** The uncommitted entries in the published view. */
+  private VersionVector publishedVector = VersionVector.EMPTY;
+
+  /** The last stamp given to the view. */
+  private Stamp lastStamp = new Stamp(0, 0, 0);
+
+  private long lastCommittedTimestamp;
+  private @Nullable Pass pass;
+  private final MergePolicy mergePolicy = new MergePolicy();
+  private boolean cleaning;
+
+  /**
+   * Whether the last rebase left its insertions to one of their own. A session cannot write while a
+   * rebase inserts its writes. Commits can keep a rebase of a long tail, and its cleanup, running
+   * for seconds, while insertions are usually near the tail's end.
+   */
+  private boolean insertionsDeferred;
+
+  /** The entry that the node is accepting, which never outlives a task of the loop. */
+  private final List<Write> openWrites = new ArrayList<>();
+
+  /** The parts that a replica coordinates. */
+  public record Parts(
+      TentativeLog tail,
+      CommitLog commitLog,
+      FrameApplier applier,
+      SessionTable sessions,
+      TentativeRunner runner,
+      TentativeView view) {}
+
+  public Replica(long originId, Parts parts, int maxInsertionCount, Listener listener) {
+    this.originId = originId;
+    this.tail = parts.tail();
+    this.commitLog = parts.commitLog();
+    this.applier = parts.applier();
+    this.sessions = parts.sessions();
+    this.runner = parts.runner();
+    this.view = parts.view();
+    this.maxInsertionCount = maxInsertionCount;
+    this.listener = listener;
+    recoveredVector = tail.getReceivedVector();
+    prefix = applier.getLatestPrefix();
+    lastCommittedTimestamp = prefix.getVector().getMaxTimestamp();
+  }
+
+  /** Returns whether frames that continue one position also continue the other. */
+  public static boolean isSameLineage(Position first, Position second) {
+    return first.getHistoryId() == second.getHistoryId()
+        && (first.getSubscriptionVersion() == second.getSubscriptionVersion()
+            // Release 0.1.0 gave each site of a replica set a version of its own.
+            || first.getPartitionsList().equals(second.getPartitionsList()));
+  }
+
+  public long getOriginId() {
+    return originId;
+  }
+
+  public TentativeLog getTail() {
+    return tail;
+  }
+
+  public CommitLog getCommitLog() {
+    return commitLog;
+  }
+
+  public TentativeView getView() {
+    return view;
+  }
+
+  public CommittedPrefix getPrefix() {
+    return prefix;
+  }
+
+  public Session getSession(SessionKey key) {
+    return sessions.getSession(key);
+  }
+
+  /** Returns the CSN for which some write of {@code session} waits, or 0. */
+  public long readAwaitedCsn(SessionKey session) {
+    return getCsn() < runner.getHighestAwaitedCsn()
+        ? VirtualRecords.readAwaitedCsn(view, session)
+        : 0;
+  }
+
+  /** Returns the same if the view defers the write with {@code sequence}, and otherwise 0. */
+  public long readAwaitedCsn(SessionKey session, long sequence) {
+    long csn = readAwaitedCsn(session);
+    Stamp stamp = csn == 0 ? null : getSession(session).findStamp(sequence);
+    Prediction prediction = stamp == null ? null : view.getPrediction(stamp);
+    return prediction != null && prediction.outcome() == Outcome.DEFERRED ? csn : 0;
+  }
+
+  /** Returns whether a first snapshot has been published. */
+  public boolean hasState() {
+    return prefix.getPosition().getHistoryId() != 0;
+  }
+
+  /** Returns whether the view has been rebuilt from the tail that was on the disk. */
+  public boolean isRecovered() {
+    return isPublished(recoveredVector);
+  }
+
+  public long getCsn() {
+    return prefix.getCsn();
+  }
+
+  /** Returns the committed vector of the recent origins. */
+  public VersionVector getCommittedVector() {
+    return prefix.getVector();
+  }
+
+  /** Returns the uncommitted elements of {@code vector}, however old their origins are. */
+  public VersionVector subtractCommitted(VersionVector vector) {
+    return vector.subtract(prefix.readVector(vector));
+  }
+
+  public VersionVector getPublishedVector() {
+    return publishedVector;
+  }
+
+  public PublishedView readPublishedView() {
+    List<Entry> entries = new ArrayList<>();
+    VersionVector cursor = getCommittedVector();
+    for (Entry entry; (entry = tail.readEntryAfter(cursor)) != null; ) {
+      if (publishedVector.covers(entry.originId(), entry.timestamp())) {
+        entries.add(entry);
+      }
+      cursor = cursor.advance(entry.originId(), entry.timestamp());
+    }
+    FrameApplier.Batch batch = pass == null ? null : pass.batch();
+    boolean isChangingCatalog =
+        batch != null && !batch.prefix().getCatalog().equals(prefix.getCatalog());
+    return new PublishedView(
+        prefix.getState(),
+        prefix,
+        entries,
+        new TentativeRunner(prefix.getCatalog()),
+        view,
+        isChangingCatalog);
+  }
+
+  /** Returns whether the published view includes every write that {@code vector} covers. */
+  public boolean isPublished(VersionVector vector) {
+    return publishedVector.dominates(subtractCommitted(vector));
+  }
+
+  /** Returns whether this replica holds the causal past of entries that build on {@code base}. */
+  public boolean canReceiveEntries(VersionVector base) {
+    return hasState() && tail.getReceivedVector().dominates(subtractCommitted(base));
+  }
+
+  /** Logs the entries that are new. {@link #step} brings them into the view. */
+  public void receiveEntries(List<Entry> entries) {
+
+    for (Entry entry : entries) {
+      if (tail.getReceivedVector().covers(entry.originId(), entry.timestamp())
+          || entry.timestamp() <= prefix.readTimestamp(entry.originId())) {
+        continue;
+      }
+      // Throws for a malformed write, which must not reach the log.
+      for (Write write : entry.decodeWrites()) {
+        if (write.getAwaitedCsn() > getCsn()) {
+          runner.watchCsn(write.getAwaitedCsn());
+        }
+      }
+      tail.appendEntry(entry);
+    }
+  }
+
+  public long getTotalCostSteps() {
+    return runner.getTotalCostSteps();
+  }
+
+  /** Runs {@code write} on the published view, and changes nothing. */
+  public Execution predictWrite(Write write) {
+    return view.predict(write);
+  }
+
+  /**
+   * Accepts the write that was just predicted, and returns how many the open entry holds. The
+   * caller closes the entry before it is full, and before the loop's task ends.
+   */
+  public int acceptWrite(Session session, Write write, Execution execution) {
+    long timestamp = Math.max(tail.getLastTimestamp(), lastCommittedTimestamp) + 1;
+    lastStamp = new Stamp(timestamp, originId, openWrites.size());
+    Write accepted = write.withPrediction(execution);
+    // As at the peers, a copy of a write that looks decided is only logged.
+    if (write.getSequence() > session.getVerdictSequence()) {
+      view.appendPredicted(lastStamp, accepted);
+      session.putStamp(write.getSequence(), lastStamp);
+    }
+    openWrites.add(accepted);
+    return openWrites.size();
+  }
+
+  /** Appends the accepted writes to the tail as one entry. */
+  public void closeEntry() {
+    if (!openWrites.isEmpty()) {
+      tail.appendEntry(Entry.fromWrites(originId, lastStamp.timestamp(), openWrites));
+      publishedVector = publishedVector.advance(originId, lastStamp.timestamp());
+      openWrites.clear();
+    }
+  }
+
+  /**
+   * Does about {@code stepBudget} steps of bringing received entries and commits into the view.
+   *
+   * @return whether there may be more to do
+   */
+  public boolean step(int stepBudget, LongPredicate mayPublishCsn) {
+    sessions.evictSessions();
+    if (pass == null
+        && insertionsDeferred
+        && !publishedVector.dominates(tail.getReceivedVector())) {
+      // The rebase would start by finishing the cleanup, with its sessions already blocked.
+      if (cleaning) {
+        var _ = appendReceivedEntries(stepBudget);
+        cleaning = !view.stepCleanup(stepBudget);
+        return true;
+      }
+      beginRebase(null);
+    }
+    // Commits go first, so that entries which they cover are not executed at all.
+    FrameApplier.Batch batch = pass == null ? applier.takeBatches(mayPublishCsn) : null;
+    if (batch != null) {
+      beginRebase(batch);
+    }
+    boolean appended = appendReceivedEntries(stepBudget);
+    if (pass == null) {
+      beginRebase(null);
+    }
+    if (pass != null) {
+      // The scans complete the rebase's removals, which the view reads only from its first step on.
+      if (sessions.stepScans(stepBudget) && view.stepRebase(stepBudget)) {
+        publishRebase(pass);
+      }
+      return true;
+    }
+    cleaning = cleaning && !view.stepCleanup(stepBudget);
+    return !sessions.stepScans(stepBudget) || appended || cleaning;
+  }
+
+  public void handleTick(long elapsedMillis) {
+    mergePolicy.handleTick(elapsedMillis);
+  }
+
+  /** Appends about {@code writeBudget} received writes to the view. Returns whether it had any. */
+  public boolean appendReceivedEntries(int writeBudget) {
+    // Entries that a rebase inserts may be in the causal past of the next one.
+    if (pass != null && !pass.insertedVector().isEmpty()) {
+      return false;
+    }
+    int writeCount = 0;
+    long endCostSteps = getTotalCostSteps() + WriteRunner.SLICE_COST_STEPS;
+    while (writeCount < writeBudget
+        && getTotalCostSteps() < endCostSteps
+        && !publishedVector.dominates(tail.getReceivedVector())) {
+      Entry entry = tail.readEntryAfter(publishedVector);
+      if (entry == null || entry.getStamp(0).compareTo(lastStamp) <= 0) {
+        break;
+      }
+      List<Write> writes = entry.decodeWrites();
+      if (pass != null && !writes.stream().allMatch(this::isSettled)) {
+        break;
+      }
+      for (int index = 0; index < writes.size(); index++) {
+        Write write = writes.get(index);
+        Session session = sessions.getSession(write.getSessionKey());
+        lastStamp = entry.getStamp(index);
+        if (write.getSequence() > session.getVerdictSequence()
+            && session.findStamp(write.getSequence()) == null) {
+          var _ = view.predict(write);
+          view.appendPredicted(lastStamp, write);
+          session.putStamp(write.getSequence(), lastStamp);
+        }
+      }
+      publishedVector = publishedVector.advance(entry.originId(), entry.timestamp());
+      writeCount += writes.size();
+    }
+    if (writeCount > 0) {
+      listener.onEntriesPublished();
+    }
+    return writeCount > 0;
+  }
+
+  private boolean isSettled(Write write) {
+    return sessions.getSession(write.getSessionKey()).isSettled(write.getSequence());
+  }
+
+  private void beginRebase(FrameApplier.@Nullable Batch batch) {
+    CommittedPrefix target = batch == null ? prefix : batch.prefix();
+    if (batch == null
+        && (publishedVector.dominates(tail.getReceivedVector()) || !checkInsertionDue())) {
+      return;
+    }
+    VersionVector committed = target.readVector(tail.getReceivedVector());
+    List<Stamp> removals = new ArrayList<>();
+    if (batch != null) {
+      sessions.beginRebase(target, batch.verdictSequences(), removals);
+      runner.beginRebase(target, batch.changes());
+    }
+    List<Rebase.Insertion> insertions = new ArrayList<>();
+    boolean defersInsertions = batch != null && tail.getWriteCount() > maxInsertionCount;
+    VersionVector insertedVector =
+        defersInsertions
+            ? VersionVector.EMPTY
+            : collectInsertions(committed, Long.MAX_VALUE, insertions, removals);
+    boolean insertsAwaitingWrite =
+        insertions.stream().anyMatch(each -> each.write().getAwaitedCsn() > target.getCsn());
+    if (batch != null || !insertedVector.isEmpty()) {
+      insertionsDeferred = defersInsertions;
+      pass = new Pass(batch, insertedVector);
+      view.beginRebase(
+          new Rebase(
+              target,
+              batch == null ? List.of() : batch.changes(),
+              // Another lineage may hold other partitions, which decides what is deferred.
+              /* isFullReplay= */ !isSameLineage(prefix.getPosition(), target.getPosition())
+                  || insertsAwaitingWrite,
+              committed,
+              removals,
+              insertions,
+              batch == null && !insertsAwaitingWrite && insertions.size() >= maxInsertionCount
+                  ? this::continueInsertions
+                  : null));
+    }
+  }
+
+  private boolean checkInsertionDue() {
+    Entry first =
+        tail.getWriteCount() > maxInsertionCount ? tail.readEntryAfter(publishedVector) : null;
+    if (first == null) {
+      return true;
+    }
+    VersionVector preceding = VersionVector.EMPTY;
+    for (int index = 0; index < publishedVector.size(); index++) {
+      preceding =
+          preceding.advance(
+              publishedVector.getOriginIdAt(index),
+              Math.min(publishedVector.getTimestampAt(index), first.timestamp()));
+    }
+    long receivedCount = tail.countWritesAfter(publishedVector);
+    return mergePolicy.checkInsertionDue(
+        receivedCount, tail.countWritesAfter(preceding) - receivedCount);
+  }
+
+  /** Extends the running rebase by the next received entries. */
+  private boolean continueInsertions(
+      Collection<Rebase.Insertion> insertions, Collection<Stamp> removals) {
+    VersionVector inserted = Objects.requireNonNull(pass).insertedVector();
+    pass =
+        new Pass(null, inserted.merge(collectInsertions(inserted, getCsn(), insertions, removals)));
+    return insertions.size() >= maxInsertionCount;
+  }
+
+  /**
+   * Collects the received entries that sort before the view's end, and returns their vector. It
+   * stops at an entry with a write that waits for a CSN above {@code maxAwaitedCsn}.
+   */
+  private VersionVector collectInsertions(
+      VersionVector excludedVector,
+      long maxAwaitedCsn,
+      Collection<Rebase.Insertion> insertions,
+      Collection<Stamp> removals) {
+    VersionVector cursor = tail.mergeHeldOrigins(publishedVector, excludedVector);
+    VersionVector insertedVector = VersionVector.EMPTY;
+    for (int writeCount = 0; writeCount < maxInsertionCount; ) {
+      Entry entry = tail.readEntryAfter(cursor);
+      if (entry == null || entry.getStamp(0).compareTo(lastStamp) > 0) {
+        break;
+      }
+      List<Write> writes = entry.decodeWrites();
+      if (runner.getHighestAwaitedCsn() > maxAwaitedCsn
+          && writes.stream().anyMatch(write -> write.getAwaitedCsn() > maxAwaitedCsn)) {
+        break;
+      }
+      for (int index = 0; index < writes.size(); index++) {
+        Write write = writes.get(index);
+        Stamp stamp = entry.getStamp(index);
+        Session session = sessions.getSession(write.getSessionKey());
+        Stamp otherCopy = session.findStamp(write.getSequence());
+        if (write.getSequence() <= session.getNextVerdictSequence()
+            || (otherCopy != null && otherCopy.compareTo(stamp) < 0)) {
+          continue;
+        }
+        if (otherCopy != null) {
+          removals.add(otherCopy);
+        }
+        session.markInserting();
+        session.putStamp(write.getSequence(), stamp);
+        insertions.add(new Rebase.Insertion(stamp, write));
+      }
+      cursor = cursor.advance(entry.originId(), entry.timestamp());
+      insertedVector = insertedVector.advance(entry.originId(), entry.timestamp());
+      writeCount += writes.size();
+    }
+    return insertedVector;
+  }
+
+  private void publishRebase(Pass finished) {
+    pass = null;
+    cleaning = true;
+    FrameApplier.Batch batch = finished.batch();
+    if (batch != null) {
+      prefix.close();
+      prefix = batch.prefix();
+      tail.removeCommitted(prefix.readVector(tail.getReceivedVector()));
+      recoveredVector = recoveredVector.subtract(prefix.getVector());
+      lastCommittedTimestamp =
+          Math.max(lastCommittedTimestamp, prefix.getVector().getMaxTimestamp());
+    }
+    publishedVector = subtractCommitted(publishedVector.merge(finished.insertedVector()));
+    sessions.finishRebase();
+    runner.finishRebase();
+    if (batch != null) {
+      listener.onCommitsPublished(
+          batch.verdictSequences() == null ? null : batch.verdictSequences().keySet());
+    }
+    listener.onEntriesPublished();
+  }
+
+  @Override
+  public void close() {
+    view.close();
+    prefix.close();
+  }
+}

@@ -1,0 +1,61 @@
+package io.oxbow.site.replica;
+
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.Seal;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.runtime.Clock;
+import io.oxbow.site.SiteIdentity;
+
+/** Logs this node's markers while its replica set's {@link Seal} needs them. Main loop only. */
+public final class SealMarkers {
+  private final Replica replica;
+  private final SiteIdentity identity;
+  private final Clock clock;
+  private final Caller caller;
+  private final SessionKey sessionKey;
+
+  /** The last catalog whose changes were all sealed, which spares a read at each tick. */
+  private Catalog sealedCatalog = Catalog.EMPTY;
+
+  public SealMarkers(Replica replica, SiteIdentity identity, Clock clock) {
+    this.replica = replica;
+    this.identity = identity;
+    this.clock = clock;
+    String principal = Catalog.NODE_PRINCIPAL_PREFIX + identity.nodeName();
+    String session = "seal." + Long.toHexString(replica.getOriginId());
+    caller = new Caller(principal, session, Role.SCANNER, identity.siteName());
+    sessionKey = SessionKey.of(principal, session);
+  }
+
+  /** The caller guarantees that every write on this node's disk is in the tail. */
+  public void logMarkerIfNeeded() {
+    CommittedPrefix prefix = replica.getPrefix();
+    Catalog catalog = prefix.getCatalog();
+    SiteRecord site = catalog.getSite(identity.siteName());
+    if (site == null || catalog.equals(sealedCatalog) || catalog.isRevoked(caller)) {
+      return;
+    }
+    Seal seal = Seal.readFrom(prefix, site.replicaSet());
+    if (catalog.getRequestedSealCsn(site.replicaSet()) <= seal.sealedCsn()) {
+      sealedCatalog = catalog;
+    }
+    if (!seal.needsMarker(catalog, site.replicaSet(), identity.nodeName())) {
+      return;
+    }
+    Session session = replica.getSession(sessionKey);
+    long sequence = session.getLastSequence() + 1;
+    if (session.getPendingCount() == 0 && session.isSettled(sequence)) {
+      WriteRequest request =
+          seal.createMarker(sessionKey.getSession(), sequence, identity.nodeName())
+              .withCsns(prefix.getCsn(), 0);
+      Write marker = Write.create(request, caller, site.name(), clock.getWallClockMillis());
+      replica.acceptWrite(session, marker, replica.predictWrite(marker));
+      replica.closeEntry();
+    }
+  }
+}

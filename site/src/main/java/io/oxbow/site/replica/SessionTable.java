@@ -1,0 +1,150 @@
+package io.oxbow.site.replica;
+
+import static io.oxbow.replay.memory.PagedHeap.NULL;
+
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
+import io.oxbow.replay.memory.PageCache;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions at a site node, whose verdicts advance together with the published view. Only a
+ * bounded cache of them is on the heap; {@link PendingWrites} or the committed prefix has the rest.
+ * Owned by the main loop.
+ *
+ * <p>A rebase may concern millions of sessions, so its start and its publication each only begin a
+ * new <em>epoch</em>. A session catches up with the epoch when it is next used, and scans in
+ * bounded steps use those that nothing else does.
+ */
+public final class SessionTable {
+  /** The running rebase; see {@link #beginRebase}. */
+  private record Target(
+      CommittedPrefix prefix,
+      @Nullable Map<SessionKey, Long> verdictSequences,
+      List<Stamp> supersededStamps) {}
+
+  private final int maxCachedCount;
+  private final PendingWrites pending;
+
+  /** Oldest first. */
+  private final SequencedMap<SessionKey, Session> cachedSessions = new LinkedHashMap<>();
+
+  private final ArrayDeque<Iterator<SessionKey>> keyScans = new ArrayDeque<>();
+  private CommittedPrefix published;
+  private @Nullable Target target;
+  private long epoch = 1;
+
+  public SessionTable(CommittedPrefix published, PageCache pages, int maxCachedCount) {
+    this.published = published;
+    this.maxCachedCount = maxCachedCount;
+    pending = new PendingWrites(pages);
+  }
+
+  /** Returns the session, which stays valid until the replica's next step. */
+  Session getSession(SessionKey key) {
+    Session session = findSession(key);
+    if (session == null) {
+      session = new Session(key, pending, published.readVerdictSequence(key));
+      cachedSessions.put(key, session);
+    }
+    refreshSession(session);
+    return session;
+  }
+
+  /**
+   * Starts a rebase onto {@code next}.
+   *
+   * @param verdictSequences the sessions whose verdicts advance; null if any may have changed
+   * @param supersededStamps receives the stamps of writes that committed as another copy. It has
+   *     all of them once {@link #stepScans} returns true.
+   */
+  void beginRebase(
+      CommittedPrefix next,
+      @Nullable Map<SessionKey, Long> verdictSequences,
+      List<Stamp> supersededStamps) {
+    target = new Target(next, verdictSequences, supersededStamps);
+    epoch++;
+    startScan(target);
+  }
+
+  void finishRebase() {
+    epoch++;
+    if (target != null) {
+      published = target.prefix();
+      startScan(target);
+      target = null;
+    }
+  }
+
+  /** Refreshes up to {@code sessionBudget} sessions, and returns whether none is left. */
+  boolean stepScans(int sessionBudget) {
+    for (int count = 0; count < sessionBudget; count++) {
+      SessionKey key = readNextKey();
+      if (key == null) {
+        return true;
+      }
+      Session session = findSession(key);
+      if (session != null) {
+        refreshSession(session);
+      }
+    }
+    return false;
+  }
+
+  void evictSessions() {
+    while (cachedSessions.size() > maxCachedCount) {
+      cachedSessions.pollFirstEntry().getValue().saveState();
+    }
+  }
+
+  private void startScan(Target rebase) {
+    Map<SessionKey, Long> verdictSequences = rebase.verdictSequences();
+    if (verdictSequences != null) {
+      keyScans.add(verdictSequences.keySet().iterator());
+    } else {
+      keyScans.add(List.copyOf(cachedSessions.keySet()).iterator());
+      pending.startScan();
+    }
+  }
+
+  private @Nullable SessionKey readNextKey() {
+    while (!keyScans.isEmpty() && !keyScans.getFirst().hasNext()) {
+      keyScans.removeFirst();
+    }
+    return keyScans.isEmpty() ? pending.readNextKey() : keyScans.getFirst().next();
+  }
+
+  /** Returns a session that is cached or has tentative writes, possibly of an earlier epoch. */
+  private @Nullable Session findSession(SessionKey key) {
+    Session session = cachedSessions.get(key);
+    int node = session == null ? pending.findNode(key) : NULL;
+    if (node != NULL) {
+      session = Session.load(key, pending, node);
+      cachedSessions.put(key, session);
+    }
+    return session;
+  }
+
+  private void refreshSession(Session session) {
+    if (session.getEpoch() == epoch) {
+      return;
+    }
+    session.enterEpoch(epoch);
+    if (target != null) {
+      Map<SessionKey, Long> verdictSequences = target.verdictSequences();
+      long sequence =
+          verdictSequences == null
+              ? target.prefix().readVerdictSequence(session.getKey())
+              : Math.max(
+                  session.getVerdictSequence(),
+                  verdictSequences.getOrDefault(session.getKey(), 0L));
+      session.expectVerdicts(sequence, target.prefix().getVector(), target.supersededStamps());
+    }
+  }
+}

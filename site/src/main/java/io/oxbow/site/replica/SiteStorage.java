@@ -1,0 +1,186 @@
+package io.oxbow.site.replica;
+
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.Vectors;
+import io.oxbow.replication.snapshot.SnapshotReceiver;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.LogTruncator;
+import io.oxbow.site.log.TailStart;
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.KeyValueStore;
+import io.oxbow.storage.SegmentLog;
+import io.oxbow.storage.SegmentLogOptions;
+import io.oxbow.storage.StoreOptions;
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A site node's files, and the upkeep that bounds their size. Owned by the main loop. */
+public final class SiteStorage implements AutoCloseable {
+  public static final String STORE_NAME = "state";
+  public static final String TAIL_DIRECTORY = "tentative-log";
+  public static final String COMMIT_LOG_DIRECTORY = "commit-log";
+
+  private static final String DISCARDED_VECTOR_FILE = "/discarded-vector";
+  private static final int DISCARDED_VECTOR_FORMAT_VERSION = 1;
+  private static final long MAX_SEGMENT_BYTES = 8 << 20;
+  private static final long MIN_SEGMENT_BYTES = 4 << 10;
+  private static final int SWEEP_KEYS_PER_CALL = 2000;
+
+  /**
+   * Tombstones outlast the log by this many calls, so that peers get incremental snapshots, or by
+   * log.retention_millis if that is shorter.
+   */
+  private static final int MAX_TOMBSTONE_DELAY_CALLS = 600;
+
+  private final Disk disk;
+  private final SiteSettings settings;
+  private final CommittedStore store;
+  private final SegmentLog tailSegments;
+  private final SegmentLog commitSegments;
+  private final AtomicBoolean maintaining = new AtomicBoolean();
+  private volatile long freeBytes;
+  private VersionVector discardedVector;
+  private long callCount;
+  private long maintenanceCount;
+  private long nextSweepCsn;
+  private long sweepCsn;
+
+  public SiteStorage(Disk disk, SiteSettings settings) {
+    this.disk = disk;
+    this.settings = settings;
+    SegmentLogOptions options =
+        SegmentLogOptions.withSegmentBytes(
+            Math.clamp(settings.logRetentionBytes() / 4, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
+    // A repair deletes the files in this process, so a failure must leave none of them open.
+    ArrayDeque<Runnable> closers = new ArrayDeque<>();
+    try {
+      KeyValueStore keyValueStore = disk.openStore(STORE_NAME, StoreOptions.forSiteNode());
+      closers.push(keyValueStore::close);
+      store = new CommittedStore(keyValueStore);
+      SnapshotReceiver.recoverInstallation(disk, store);
+      if (TailStart.hasLostSegment(disk)) {
+        throw new DamagedDataException("the oldest segment of " + TAIL_DIRECTORY + " is missing");
+      }
+      tailSegments = SegmentLog.open(disk, TAIL_DIRECTORY, options);
+      closers.push(tailSegments::close);
+      TailStart.recordPosition(disk, tailSegments.getStartPosition());
+      discardedVector = readDiscardedVector(disk, TAIL_DIRECTORY);
+      commitSegments = SegmentLog.open(disk, COMMIT_LOG_DIRECTORY, options);
+    } catch (DamagedDataException e) {
+      closers.forEach(Runnable::run);
+      throw e;
+    }
+    freeBytes = disk.getFreeBytes();
+  }
+
+  public CommittedStore getStore() {
+    return store;
+  }
+
+  public SegmentLog getTailSegments() {
+    return tailSegments;
+  }
+
+  public SegmentLog getCommitSegments() {
+    return commitSegments;
+  }
+
+  /** Reads what {@link #discardEntries} stored beside the tentative log in {@code directory}. */
+  public static VersionVector readDiscardedVector(Disk disk, String directory) {
+    byte[] stored =
+        disk.readSmallFile(directory + DISCARDED_VECTOR_FILE, DISCARDED_VECTOR_FORMAT_VERSION);
+    return stored == null ? VersionVector.EMPTY : Vectors.readVector(new ByteReader(stored));
+  }
+
+  /** Returns the vector of the entries that committed in a history which this node has left. */
+  public VersionVector getDiscardedVector() {
+    return discardedVector;
+  }
+
+  /**
+   * Durably marks the entries of {@code committed} as no longer tentative. Call it before a
+   * snapshot of another history is installed: that lowers the committed vector, and a restart would
+   * upload the committed entries that the tentative log has not truncated yet.
+   */
+  public void discardEntries(VersionVector committed) {
+    if (!discardedVector.dominates(committed)) {
+      discardedVector = discardedVector.merge(committed);
+      ByteWriter output = new ByteWriter(64);
+      Vectors.writeVector(output, discardedVector);
+      disk.replaceSmallFile(
+          TAIL_DIRECTORY + DISCARDED_VECTOR_FILE,
+          DISCARDED_VECTOR_FORMAT_VERSION,
+          output.toByteArray());
+    }
+  }
+
+  public long getFreeBytes() {
+    return freeBytes;
+  }
+
+  /** Returns how many tasks {@link #maintain} has given to the store's loop. */
+  long getMaintenanceCount() {
+    return maintenanceCount;
+  }
+
+  boolean isMaintenanceRunning() {
+    return maintaining.get();
+  }
+
+  /** Truncates the logs and sweeps tombstones, on {@code storeLoop}. Call it once a second. */
+  public void maintain(Replica replica, boolean receivingSnapshot, EventLoop storeLoop) {
+    int delayCalls = Math.clamp(settings.logRetentionMillis() / 1000, 1, MAX_TOMBSTONE_DELAY_CALLS);
+    if (++callCount % delayCalls == 0) {
+      sweepCsn = nextSweepCsn;
+      nextSweepCsn = replica.getCommitLog().getStartCsn();
+    }
+    if (!maintaining.compareAndSet(false, true)) {
+      return;
+    }
+    maintenanceCount++;
+    CommitLog commitLog = replica.getCommitLog();
+    long expiredCsn =
+        Math.min(
+            replica.getCsn(),
+            commitLog.findExpiredCsn(settings.logRetentionBytes(), settings.logRetentionMillis()));
+    // The frames are the store's write-ahead log, so they stay until the store has flushed them.
+    long durableCsn = store.getDurablePosition().getCsn();
+    boolean flushNeeded = expiredCsn > durableCsn && !receivingSnapshot;
+    long logStartCsn = commitLog.getStartCsn();
+    long maxSweptVersion = receivingSnapshot ? 0 : Math.min(sweepCsn, logStartCsn);
+    LogTruncator truncator =
+        new LogTruncator(
+            disk,
+            storeLoop,
+            tailSegments,
+            commitLog.getPosition().getHistoryId(),
+            Math.min(replica.getCsn(), commitLog.getDurableCsn()));
+    commitLog.truncateThrough(Math.min(expiredCsn, durableCsn), truncator);
+    replica.getTail().truncate(truncator);
+    storeLoop.execute(
+        () -> {
+          if (flushNeeded) {
+            store.flush();
+          }
+          if (maxSweptVersion > 0) {
+            var _ = store.sweepTombstones(maxSweptVersion, SWEEP_KEYS_PER_CALL);
+          }
+          store.sweepReplacedBodies(logStartCsn, SWEEP_KEYS_PER_CALL);
+          freeBytes = disk.getFreeBytes();
+          maintaining.set(false);
+        });
+  }
+
+  @Override
+  public void close() {
+    tailSegments.close();
+    commitSegments.close();
+    store.close();
+  }
+}

@@ -1,0 +1,168 @@
+package io.oxbow.site.replica;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
+import io.oxbow.replay.WriteRunner;
+import io.oxbow.replication.Dependencies;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes tentative writes, with the rules that relate a write to its session: {@code requires},
+ * and deferral. It expresses them through {@link VirtualRecords}. Owned by the main loop.
+ */
+public final class TentativeRunner implements WriteRunner {
+  private final WriteExecutor executor = WriteExecutor.createForSite();
+
+  /** The CSNs that deferred writes wait for. The writes of one session share theirs. */
+  private final NavigableSet<Long> awaitedCsns = new TreeSet<>();
+
+  private long highestAwaitedCsn;
+  private Catalog catalog;
+
+  // The target and the known changes of the running rebase.
+  private long targetCsn;
+  private @Nullable ChangeList targetChanges;
+
+  public TentativeRunner(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /**
+   * Switches to the catalog of {@code target}, which serves both views since procedure versions are
+   * immutable. Adds the awaited CSNs that it reaches to {@code changes}, if those are known.
+   */
+  void beginRebase(CommittedPrefix target, @Nullable ChangeList changes) {
+    catalog = target.getCatalog();
+    targetCsn = target.getCsn();
+    targetChanges = changes;
+    awaitedCsns.headSet(targetCsn, true).forEach(this::watchCsn);
+  }
+
+  void finishRebase() {
+    targetChanges = null;
+    awaitedCsns.headSet(targetCsn, true).clear();
+  }
+
+  /** Returns a CSN from which on no view has a write that waits. */
+  long getHighestAwaitedCsn() {
+    return highestAwaitedCsn;
+  }
+
+  /** Makes the rebase that reaches {@code csn} replay the writes that wait for it. */
+  void watchCsn(long csn) {
+    highestAwaitedCsn = Math.max(highestAwaitedCsn, csn);
+    awaitedCsns.add(csn);
+    if (csn <= targetCsn && targetChanges != null) {
+      targetChanges.addChange(VirtualRecords.createCsnChange(csn));
+    }
+  }
+
+  @Override
+  public long getTotalCostSteps() {
+    return executor.getTotalCostSteps();
+  }
+
+  @Override
+  public Execution run(Write write, RecordReader reader) {
+    long awaitedCsn = write.getAwaitedCsn();
+    Execution execution;
+    if (awaitedCsn != 0 && reader.read(VirtualRecords.createCsnKey(awaitedCsn)) == null) {
+      watchCsn(awaitedCsn);
+      long firstSequence =
+          Math.min(
+              write.getSequence(),
+              VirtualRecords.readFirstAwaitingSequence(reader, write.getSessionKey()));
+      execution =
+          Execution.DEFERRED.withEffectIfAbsent(
+              VirtualRecords.createAwaitingKey(write.getSessionKey()),
+              VirtualRecords.encodeWait(awaitedCsn, firstSequence));
+    } else if (followsAwaitingWrite(write, reader)) {
+      execution = Execution.DEFERRED;
+    } else {
+      execution = recordOutcome(write, execute(write, reader));
+    }
+    WriteLink link = write.getLink();
+    WriteId previous = link == null ? null : link.previous();
+    return previous == null
+        ? execution
+        : inheritDeferral(execution, write.getSessionKey(), previous, reader);
+  }
+
+  /**
+   * A write's accepting node may have run a predecessor of which this view has a copy that waits.
+   * The records are read only while some write waits, so inserting such a write needs a full
+   * replay.
+   */
+  private boolean followsAwaitingWrite(Write write, RecordReader reader) {
+    // The accepting node exempts a write by naming a CSN that it has already reached.
+    if (awaitedCsns.isEmpty()
+        || (write.getAwaitedCsn() != 0 && write.getAwaitedCsn() <= write.getAcceptedCsn())) {
+      return false;
+    }
+    SessionKey session = write.getSessionKey();
+    WriteLink link = write.getLink();
+    WriteId previous = link == null ? null : link.previous();
+    return write.getSequence()
+        > VirtualRecords.readFirstAwaitingSequence(
+            reader, previous == null ? session : session.withSession(previous.session()));
+  }
+
+  private Execution execute(Write write, RecordReader reader) {
+    // Its client was told that it has no local effect, and every node of the site agrees.
+    if (write.getPredictedOutcome() == Outcome.DEFERRED && write.getAwaitedCsn() == 0) {
+      return Execution.DEFERRED;
+    }
+    for (long required : write.getRequires()) {
+      if (reader.read(VirtualRecords.createRejectionKey(write.getSessionKey(), required)) != null) {
+        return Dependencies.createRejection(null, required);
+      }
+    }
+    for (WriteId id : write.getRequiredIds()) {
+      SessionKey session = write.getSessionKey().withSession(id.session());
+      if (reader.read(VirtualRecords.createRejectionKey(session, id.sequence())) != null) {
+        return Dependencies.createRejection(id.session(), id.sequence());
+      }
+    }
+    return executor.execute(catalog, write, reader);
+  }
+
+  private static Execution recordOutcome(Write write, Execution execution) {
+    return switch (execution.getOutcome()) {
+      case APPLIED, MERGED -> execution;
+      case DEFERRED ->
+          execution.withEffectIfAbsent(
+              VirtualRecords.createDeferredKey(write.getSessionKey()), VirtualRecords.PRESENT);
+      // Such a client would take a conflict for binding, and the commit group does not.
+      case CONFLICT ->
+          write.isRejectOnPredictedConflict() && write.getPredictedOutcome() == Outcome.DEFERRED
+              ? Execution.DEFERRED
+              : execution.withEffectIfAbsent(
+                  VirtualRecords.createRejectionKey(write.getSessionKey(), write.getSequence()),
+                  VirtualRecords.PRESENT);
+    };
+  }
+
+  /** Makes the writes that the view lacks from the previous session count for {@code session}. */
+  private static Execution inheritDeferral(
+      Execution execution, SessionKey session, WriteId previous, RecordReader reader) {
+    SessionKey previousSession = session.withSession(previous.session());
+    byte[] deferred = reader.read(VirtualRecords.createDeferredKey(previousSession));
+    byte[] awaited = reader.read(VirtualRecords.createAwaitingKey(previousSession));
+    Execution result = execution;
+    if (deferred != null) {
+      result = result.withEffectIfAbsent(VirtualRecords.createDeferredKey(session), deferred);
+    }
+    return awaited == null
+        ? result
+        : result.withEffectIfAbsent(VirtualRecords.createAwaitingKey(session), awaited);
+  }
+}

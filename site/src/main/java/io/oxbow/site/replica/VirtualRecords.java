@@ -1,0 +1,116 @@
+package io.oxbow.site.replica;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.replay.Rebase;
+import io.oxbow.replay.TentativeValue;
+import io.oxbow.replay.TentativeView;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Facts about sessions, as records that exist only in the tentative view. Replay then tracks them
+ * like any other key, and publishes them atomically with the view.
+ *
+ * <ul>
+ *   <li>{@code 'r' session sequence}: the write is rejected, by prediction or by verdict.
+ *   <li>{@code 'd' session}: a write of the session has no local effect until its verdict.
+ *   <li>{@code 'a' session}: writes of the session wait. The value is their CSN and their first
+ *       sequence.
+ *   <li>{@code 'c' csn}: the committed prefix has reached the CSN.
+ * </ul>
+ */
+public final class VirtualRecords {
+  static final byte[] PRESENT = {1};
+
+  private static final RecordKey PREFIX = RecordKey.of("_virtual", "");
+  private static final int REJECTED = 'r';
+  private static final int DEFERRED = 'd';
+  private static final int AWAITING = 'a';
+  private static final int CSN = 'c';
+
+  private VirtualRecords() {}
+
+  static boolean isVirtualKey(RecordKey key) {
+    return key.isInternal() && key.startsWith(PREFIX);
+  }
+
+  /** Returns the value that a virtual record has in {@code prefix}. */
+  static byte @Nullable [] readCommittedValue(RecordKey key, CommittedPrefix prefix) {
+    ByteReader input = new ByteReader(key.getKeyBytes());
+    boolean isPresent =
+        switch (input.readByte()) {
+          case REJECTED ->
+              prefix.isRejected(SessionKey.wrap(input.readBytes()), input.readVarint());
+          case CSN -> input.readVarint() <= prefix.getCsn();
+          default -> false;
+        };
+    return isPresent ? PRESENT : null;
+  }
+
+  public static boolean hasDeferredWrite(TentativeView view, SessionKey session) {
+    return view.get(createDeferredKey(session)) != null;
+  }
+
+  /** Returns the CSN for which a write of {@code session} waits, or 0. */
+  static long readAwaitedCsn(TentativeView view, SessionKey session) {
+    TentativeValue record = view.get(createAwaitingKey(session));
+    byte[] value = record == null ? null : record.value();
+    return value == null ? 0 : new ByteReader(value).readVarint();
+  }
+
+  static byte[] encodeWait(long csn, long firstSequence) {
+    ByteWriter output = new ByteWriter(20);
+    output.writeVarint(csn);
+    output.writeVarint(firstSequence);
+    return output.toByteArray();
+  }
+
+  /** Returns the first sequence of {@code session} that waits, or {@link Long#MAX_VALUE}. */
+  static long readFirstAwaitingSequence(RecordReader reader, SessionKey session) {
+    byte[] value = reader.read(createAwaitingKey(session));
+    if (value == null) {
+      return Long.MAX_VALUE;
+    }
+    ByteReader input = new ByteReader(value);
+    var _ = input.readVarint();
+    return input.readVarint();
+  }
+
+  static Rebase.Change createRejectionChange(SessionKey session, long sequence) {
+    return new Rebase.Change(createRejectionKey(session, sequence), PRESENT);
+  }
+
+  static Rebase.Change createCsnChange(long csn) {
+    return new Rebase.Change(createCsnKey(csn), PRESENT);
+  }
+
+  static RecordKey createRejectionKey(SessionKey session, long sequence) {
+    return createKey(REJECTED, session, sequence);
+  }
+
+  static RecordKey createDeferredKey(SessionKey session) {
+    return createKey(DEFERRED, session, 0);
+  }
+
+  static RecordKey createAwaitingKey(SessionKey session) {
+    return createKey(AWAITING, session, 0);
+  }
+
+  static RecordKey createCsnKey(long csn) {
+    return createKey(CSN, null, csn);
+  }
+
+  private static RecordKey createKey(int kind, @Nullable SessionKey session, long number) {
+    ByteWriter output = new ByteWriter(96);
+    output.writeRaw(PREFIX.getEncoded());
+    output.writeByte(kind);
+    if (session != null) {
+      output.writeBytes(session.getEncoded());
+    }
+    output.writeVarint(number);
+    return RecordKey.wrap(output.toByteArray());
+  }
+}

@@ -1,0 +1,152 @@
+package io.oxbow.site.request;
+
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.Write;
+import io.oxbow.replay.WriteRunner;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.site.pacing.CostPacing;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.Session;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Accepts the requests that arrive in one turn of the loop together, so that their writes share
+ * entries. The log, the peers and the commit group each have a fixed cost per entry. It adds no
+ * timer, and the server's limit on requests in flight bounds it.
+ *
+ * <p>Requests of more than one entry take the loop one after another, for one entry in each turn,
+ * so however many there are, a small request waits for at most one entry. An entry also ends after
+ * a slice of evaluator steps, and its request then goes behind those of other sessions. Calls of a
+ * procedure that was costly the last time are treated like large requests from the start. Owned by
+ * the main loop.
+ */
+public final class AcceptanceQueue {
+  private static final int MAX_ENTRY_BYTES = 64 << 10;
+
+  /**
+   * The turns for which large requests yield to one rebase. It has to visit every write that is
+   * appended while it runs, so it costs less if it ends first.
+   */
+  private static final int MAX_YIELDED_TURNS = 256;
+
+  private static final long MIN_COSTLY_STEPS = WriteRunner.SLICE_COST_STEPS / 10;
+
+  private final Replica replica;
+  private final EventLoop mainLoop;
+  private final Runnable onEntryClosed;
+  private List<WriteAcceptance> requests = new ArrayList<>();
+  private final ArrayDeque<WriteAcceptance> largeRequests = new ArrayDeque<>();
+
+  /** The names of the procedures whose last call was costly; null stands for inline writes. */
+  private final Set<@Nullable String> costlyProcedures = new HashSet<>();
+
+  private int entryBytes;
+  private int yieldedTurnCount;
+
+  public AcceptanceQueue(Replica replica, EventLoop mainLoop, Runnable onEntryClosed) {
+    this.replica = replica;
+    this.mainLoop = mainLoop;
+    this.onEntryClosed = onEntryClosed;
+  }
+
+  public void addRequest(WriteAcceptance request) {
+    if (request.getRemainingWriteCount() > Stamp.MAX_ENTRY_WRITES) {
+      addLargeRequest(request);
+      return;
+    }
+    if (requests.isEmpty()) {
+      mainLoop.execute(this::acceptRequests);
+    }
+    requests.add(request);
+  }
+
+  /** Appends the write that was just predicted. Returns whether it filled and closed the entry. */
+  boolean appendWrite(Session session, Write write, Execution execution) {
+    entryBytes += write.getLength();
+    boolean isFull =
+        replica.acceptWrite(session, write, execution) == Stamp.MAX_ENTRY_WRITES
+            || entryBytes >= MAX_ENTRY_BYTES;
+    if (isFull) {
+      closeEntry();
+    }
+    return isFull;
+  }
+
+  boolean isCostly(@Nullable String procedure) {
+    return !costlyProcedures.isEmpty() && costlyProcedures.contains(procedure);
+  }
+
+  void recordCost(@Nullable String procedure, long costSteps) {
+    if (costSteps >= MIN_COSTLY_STEPS) {
+      costlyProcedures.add(procedure);
+    } else if (costSteps > 0 && isCostly(procedure)) {
+      costlyProcedures.remove(procedure);
+    }
+  }
+
+  void closeEntry() {
+    if (entryBytes > 0) {
+      replica.closeEntry();
+      entryBytes = 0;
+      onEntryClosed.run();
+    }
+  }
+
+  private void acceptRequests() {
+    List<WriteAcceptance> current = requests;
+    requests = new ArrayList<>();
+    current.forEach(request -> request.acceptNextWrites(/* isOwnTurn= */ false));
+    // A reply's token and its wait for durability name the closed entries only.
+    closeEntry();
+    for (WriteAcceptance request : current) {
+      if (!request.replyOrWait()) {
+        addLargeRequest(request);
+      }
+    }
+  }
+
+  private void addLargeRequest(WriteAcceptance request) {
+    if (largeRequests.isEmpty()) {
+      mainLoop.schedule(0, this::advanceLargeRequest);
+    }
+    largeRequests.add(request);
+  }
+
+  private void advanceLargeRequest() {
+    long costSteps = 0;
+    if (replica.getView().isRebasing() && yieldedTurnCount < MAX_YIELDED_TURNS) {
+      yieldedTurnCount++;
+    } else {
+      if (!replica.getView().isRebasing()) {
+        yieldedTurnCount = 0;
+      }
+      WriteAcceptance request = largeRequests.getFirst();
+      costSteps = request.acceptNextWrites(/* isOwnTurn= */ true);
+      closeEntry();
+      if (request.replyOrWait()) {
+        largeRequests.removeFirst();
+      } else if (costSteps >= WriteRunner.SLICE_COST_STEPS) {
+        moveSessionToEnd(request.getNextSessionKey());
+      }
+    }
+    if (!largeRequests.isEmpty()) {
+      mainLoop.schedule(CostPacing.computePauseMillis(costSteps), this::advanceLargeRequest);
+    }
+  }
+
+  private void moveSessionToEnd(SessionKey session) {
+    List<WriteAcceptance> moved =
+        largeRequests.stream()
+            .filter(request -> request.getNextSessionKey().equals(session))
+            .toList();
+    largeRequests.removeAll(moved);
+    largeRequests.addAll(moved);
+  }
+}

@@ -1,0 +1,50 @@
+package io.oxbow.site.request;
+
+import io.oxbow.engine.DeviceBlocks;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.replay.TentativeValue;
+import io.oxbow.site.replica.CommittedPrefix;
+import io.oxbow.site.replica.Replica;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads this site's {@link DeviceBlocks} from the published view. Every request does that, so the
+ * store is read once for each committed prefix. Owned by the main loop.
+ */
+public final class DeviceBlockReads {
+  private final Replica replica;
+  private final String siteName;
+
+  private @Nullable CommittedPrefix prefix;
+
+  /** Null while the site is not registered. */
+  private @Nullable RecordKey key;
+
+  private byte @Nullable [] committedValue;
+  private byte @Nullable [] decodedValue;
+  private DeviceBlocks blocks = DeviceBlocks.NONE;
+
+  public DeviceBlockReads(Replica replica, String siteName) {
+    this.replica = replica;
+    this.siteName = siteName;
+  }
+
+  public DeviceBlocks readBlocks() {
+    CommittedPrefix current = replica.getPrefix();
+    if (!current.equals(prefix)) {
+      prefix = current;
+      SiteRecord site = current.getCatalog().getSite(siteName);
+      key = site == null ? null : DeviceBlocks.createKey(site);
+      committedValue = key == null ? null : current.read(key);
+    }
+    TentativeValue tentative = key == null ? null : replica.getView().get(key);
+    byte[] value = tentative == null ? committedValue : tentative.value();
+    if (!Arrays.equals(value, decodedValue)) {
+      blocks = DeviceBlocks.decode(value);
+    }
+    decodedValue = value;
+    return blocks;
+  }
+}

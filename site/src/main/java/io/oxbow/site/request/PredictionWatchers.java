@@ -1,0 +1,67 @@
+package io.oxbow.site.request;
+
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.Write;
+import io.oxbow.replay.Prediction;
+import io.oxbow.replay.PredictionListener;
+import io.oxbow.service.NodeService;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.site.peer.Durability;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Tells verdict streams about changed predictions. Owned by the main loop. */
+public final class PredictionWatchers implements PredictionListener {
+  private final Map<SessionKey, List<Consumer<WriteStatus>>> listeners = new HashMap<>();
+
+  /** Set after construction, because it depends on the view that this listens to. */
+  private @Nullable Durability durability;
+
+  public void setDurability(Durability durability) {
+    this.durability = durability;
+  }
+
+  public NodeService.Registration addListener(SessionKey session, Consumer<WriteStatus> listener) {
+    listeners.computeIfAbsent(session, _ -> new ArrayList<>(1)).add(listener);
+    return () ->
+        listeners.computeIfPresent(
+            session,
+            (_, remaining) -> {
+              remaining.remove(listener);
+              return remaining.isEmpty() ? null : remaining;
+            });
+  }
+
+  @Override
+  public void onPredictionChanged(Stamp stamp, Write write, Prediction prediction) {
+    SessionKey session = write.getSessionKey();
+    if (durability == null || !listeners.containsKey(session)) {
+      return;
+    }
+    durability.awaitPublishedView(
+        /* includeTentative= */ true,
+        level -> {
+          if (level != Durability.Level.PENDING) {
+            WriteStatus status =
+                new WriteStatus(
+                    session.getSession(),
+                    write.getSequence(),
+                    0,
+                    prediction.outcome(),
+                    prediction.outcome() == Outcome.CONFLICT
+                        ? prediction.reason()
+                        : prediction.result(),
+                    write.getContentHash(),
+                    level == Durability.Level.SINGLE_DISK);
+            List.copyOf(listeners.getOrDefault(session, List.of()))
+                .forEach(listener -> listener.accept(status));
+          }
+        });
+  }
+}

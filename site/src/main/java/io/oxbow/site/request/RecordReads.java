@@ -1,0 +1,185 @@
+package io.oxbow.site.request;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replay.TentativeValue;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.service.CommittedReads;
+import io.oxbow.service.RecordPage;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.ScanRequest;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.View;
+import io.oxbow.site.replica.Replica;
+import java.util.Iterator;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves reads of records under the session guarantees. Owned by the main loop. */
+public final class RecordReads {
+  /** With an uplink, what the token names is bound to arrive, so a longer wait pays. */
+  private static final int CONNECTED_WAIT_FACTOR = 8;
+
+  private final RequestSupport support;
+  private final Replica replica;
+
+  public RecordReads(RequestSupport support) {
+    this.support = support;
+    this.replica = support.replica();
+  }
+
+  public void getRecord(
+      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+    serveRead(
+        context,
+        key.getPartition(),
+        view,
+        () -> readRecord(key, view),
+        () -> support.commitGroup().getRecord(context, key, view, responder),
+        responder);
+  }
+
+  public void scanRecords(
+      RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
+    serveRead(
+        context,
+        request.partition(),
+        request.view(),
+        () ->
+            request.view() == View.TENTATIVE
+                ? CommittedReads.scanRecords(
+                    replica.getPrefix().getState(),
+                    request,
+                    this::openOverlay,
+                    this::readTentativeRow)
+                : CommittedReads.scanRecords(replica.getPrefix().getState(), request),
+        () -> support.commitGroup().scanRecords(context, request, responder),
+        responder);
+  }
+
+  public void resolveToken(RequestContext context, Responder<Long> responder) {
+    new GuardedRead<>(context, false, responder, () -> replica.getCsn())
+        .start(() -> true, () -> {});
+  }
+
+  private <T> void serveRead(
+      RequestContext context,
+      String partition,
+      View view,
+      Supplier<T> readLocally,
+      Runnable readRemotely,
+      Responder<T> responder) {
+    String site = support.identity().siteName();
+    if (!CommittedReads.canRead(replica.getPrefix().getCatalog(), site, partition)) {
+      responder.refuse(Refusal.createReadForbidden(site, partition));
+    } else if (view == View.LATEST || !replica.getPrefix().holdsPartition(partition)) {
+      readRemotely.run();
+    } else {
+      new GuardedRead<>(context, view == View.TENTATIVE, responder, readLocally)
+          .start(() -> replica.getPrefix().holdsPartition(partition), readRemotely);
+    }
+  }
+
+  private RecordResult readRecord(RecordKey key, View view) {
+    TentativeValue tentative = view == View.TENTATIVE ? replica.getView().get(key) : null;
+    if (tentative == null) {
+      return CommittedReads.getRecord(replica.getPrefix().getState(), key);
+    }
+    RecordResult committed = CommittedReads.getRow(replica.getPrefix().getState(), key);
+    return CommittedReads.completeRecord(
+        this::readTentativeRow,
+        new RecordResult(key, tentative.value(), committed.version(), true, committed.csn()));
+  }
+
+  private byte @Nullable [] readTentativeRow(RecordKey key) {
+    TentativeValue tentative = replica.getView().get(key);
+    return tentative == null ? replica.getPrefix().getState().readValue(key) : tentative.value();
+  }
+
+  private Iterator<Effect> openOverlay(RecordKey from) {
+    Iterator<TentativeValue> values = replica.getView().scan(from);
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return values.hasNext();
+      }
+
+      @Override
+      public Effect next() {
+        TentativeValue value = values.next();
+        return new Effect(value.key(), 0, value.value());
+      }
+    };
+  }
+
+  /** A read that waits until the view covers its token. */
+  private final class GuardedRead<T> {
+    private final RequestContext context;
+    private final boolean tentative;
+    private final Responder<T> responder;
+    private final Supplier<T> read;
+
+    /** The request's token, or its equivalent once the commit group has resolved it. */
+    private SessionToken token;
+
+    private boolean answered;
+
+    GuardedRead(
+        RequestContext context, boolean tentative, Responder<T> responder, Supplier<T> read) {
+      this.context = context;
+      this.tentative = tentative;
+      this.responder = responder;
+      this.read = read;
+      this.token = context.token();
+    }
+
+    /** {@code isHeld} is checked again, because a snapshot may drop the partition meanwhile. */
+    void start(BooleanSupplier isHeld, Runnable readRemotely) {
+      long waitMillis = support.settings().siteSessionWaitMillis();
+      boolean connected = support.queries().isAvailable();
+      support
+          .waiters()
+          .awaitView(
+              connected ? CONNECTED_WAIT_FACTOR * waitMillis : waitMillis,
+              () -> {
+                answered = support.guarantees().isCovered(token, tentative);
+                if (answered && isHeld.getAsBoolean()) {
+                  SessionToken issued = support.guarantees().issueReadToken(token, tentative);
+                  support.respondWhenDurable(read.get(), issued, tentative, responder);
+                } else if (answered) {
+                  readRemotely.run();
+                }
+                return answered;
+              },
+              () -> {
+                answered = true;
+                responder.refuse(Refusal.createSessionAhead());
+              });
+      if (!answered && connected) {
+        EventLoop loop = support.environment().getMainLoop();
+        loop.schedule(waitMillis / 2, this::resolveRemotely);
+      }
+    }
+
+    /** Asks which CSN covers the token, which may name writes of another site. */
+    private void resolveRemotely() {
+      if (answered) {
+        return;
+      }
+      support
+          .commitGroup()
+          .resolveToken(
+              context,
+              Responders.create(
+                  (csn, _) -> {
+                    token = context.token().resolveAt(csn);
+                    support.waiters().onEntriesPublished();
+                  },
+                  _ -> {}));
+    }
+  }
+}

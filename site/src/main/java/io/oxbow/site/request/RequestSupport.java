@@ -1,0 +1,46 @@
+package io.oxbow.site.request;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.runtime.Environment;
+import io.oxbow.service.ReadService;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.Responder;
+import io.oxbow.service.SessionToken;
+import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.site.peer.Durability;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.uplink.CommitQueries;
+
+/**
+ * What the request handlers of a site node share.
+ *
+ * @param commitGroup the reads of the commit group, through {@code queries}
+ */
+public record RequestSupport(
+    Environment environment,
+    SiteIdentity identity,
+    SiteSettings settings,
+    Replica replica,
+    Durability durability,
+    RequestWaiters waiters,
+    SessionGuarantees guarantees,
+    WriteLookup lookup,
+    CommitQueries queries,
+    ReadService commitGroup) {
+
+  /** Responds with what was just read from the published view, once that may be exposed. */
+  <T> void respondWhenDurable(
+      T value, SessionToken token, boolean tentative, Responder<T> responder) {
+    durability.awaitPublishedView(
+        tentative,
+        level -> {
+          if (level == Durability.Level.PENDING) {
+            responder.refuse(
+                new Refusal(ErrorCode.OVERLOADED, "a second disk has not confirmed the view"));
+          } else {
+            responder.respond(value, token);
+          }
+        });
+  }
+}

@@ -1,0 +1,140 @@
+package io.oxbow.site.request;
+
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.SessionToken.Mark;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.Session;
+import io.oxbow.site.replica.VirtualRecords;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/** Compares session tokens with the published view, and issues new ones. Owned by the main loop. */
+public final class SessionGuarantees {
+  private final Replica replica;
+
+  public SessionGuarantees(Replica replica) {
+    this.replica = replica;
+  }
+
+  /** Returns whether the tentative view, or else the committed one, covers {@code token}. */
+  boolean isCovered(SessionToken token, boolean tentative) {
+
+    if (replica.getCsn() < token.csn()
+        || !replica.subtractCommitted(token.commitVector()).isEmpty()
+        || !(tentative
+            ? replica.isPublished(token.readVector())
+            : replica.subtractCommitted(token.readVector()).isEmpty())) {
+      return false;
+    }
+    for (Mark mark : token.marks()) {
+      // A deferred write may be one whose reply was lost, and the view may hold its successors.
+      if (tentative && mark.writtenSequence() > 0 && hasDeferredWrite(mark)) {
+        return false;
+      }
+      if (!mark.isCommitted()) {
+        Session session = replica.getSession(mark.session());
+        if (tentative
+            ? !session.isPublished(mark.writtenSequence())
+            : session.getVerdictSequence() < mark.writtenSequence()) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** Returns the token after a read of the published view, without what has committed since. */
+  SessionToken issueReadToken(SessionToken token, boolean tentative) {
+
+    VersionVector readVector = replica.subtractCommitted(token.readVector());
+    List<Mark> marks = new ArrayList<>(token.marks().size());
+    for (Mark mark : token.marks()) {
+      marks.add(
+          mark.isCommitted()
+              ? mark
+              : new Mark(
+                  mark.session(),
+                  mark.writtenSequence(),
+                  Math.max(
+                      mark.verdictSequence(),
+                      replica.getSession(mark.session()).getVerdictSequence())));
+    }
+    return new SessionToken(
+        Math.max(token.csn(), replica.getCsn()),
+        tentative ? readVector.merge(replica.getPublishedVector()) : readVector,
+        replica.subtractCommitted(token.commitVector()),
+        marks);
+  }
+
+  /** Returns the token after the client has learnt how far the verdicts of {@code key} reach. */
+  SessionToken issueVerdictToken(SessionToken token, SessionKey key) {
+    long verdictSequence = replica.getSession(key).getVerdictSequence();
+    SessionToken refreshed = issueReadToken(token, /* tentative= */ false);
+    return verdictSequence == 0 ? refreshed : refreshed.withMark(new Mark(key, 0, verdictSequence));
+  }
+
+  /** Returns the token after the writes that {@code written} names, which are in the view. */
+  SessionToken issueWriteToken(SessionToken token, Collection<Mark> written) {
+    SessionToken issued = token;
+    if (written.size() > SessionToken.MAX_MARKS) {
+      for (Mark mark : written) {
+        issued = replaceByVector(issued, mark);
+      }
+      return issueReadToken(issued, /* tentative= */ false);
+    }
+    for (Mark mark : written) {
+      issued = issued.withMark(mark);
+    }
+    issued = issueReadToken(issued, /* tentative= */ false);
+    for (int index = 0; index < issued.marks().size() - written.size(); index++) {
+      Mark oldest = issued.marks().get(index);
+      if (issued.marks().size() > SessionToken.MAX_MARKS && isHeld(oldest)) {
+        issued = replaceByVector(issued, oldest);
+        index--;
+      }
+    }
+    return issued;
+  }
+
+  /** Returns a token that no view covers until the published tail has committed. */
+  SessionToken requireCommitOfView(SessionToken token) {
+    return new SessionToken(
+        token.csn(),
+        token.readVector(),
+        token.commitVector().merge(replica.getPublishedVector()),
+        token.marks());
+  }
+
+  /**
+   * The view's copy of a write may wait for a CSN beyond this token's, if another token sent it.
+   */
+  private boolean hasDeferredWrite(Mark mark) {
+    return VirtualRecords.hasDeferredWrite(replica.getView(), mark.session())
+        || replica.readAwaitedCsn(mark.session(), mark.writtenSequence()) != 0;
+  }
+
+  private boolean isHeld(Mark mark) {
+    Session session = replica.getSession(mark.session());
+    return mark.isCommitted()
+        || (!session.isInserting() && session.findStamp(mark.writtenSequence()) != null);
+  }
+
+  /** Covers the writes of {@code mark} by the view's vector, which keeps the token small. */
+  private SessionToken replaceByVector(SessionToken token, Mark mark) {
+    VersionVector published = replica.getPublishedVector();
+    boolean deferred = hasDeferredWrite(mark);
+    List<Mark> marks = new ArrayList<>(token.marks());
+    marks.removeIf(
+        other ->
+            other.session().equals(mark.session())
+                && other.writtenSequence() <= mark.writtenSequence());
+    return new SessionToken(
+        token.csn(),
+        token.readVector().merge(published),
+        deferred ? token.commitVector().merge(published) : token.commitVector(),
+        marks);
+  }
+}

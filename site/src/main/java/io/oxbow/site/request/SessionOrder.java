@@ -1,0 +1,133 @@
+package io.oxbow.site.request;
+
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.Session;
+import io.oxbow.site.replica.VirtualRecords;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Relates the writes of one request to their predecessors: whether a write may enter the log, and
+ * whether the published view can predict it. Owned by the main loop.
+ */
+final class SessionOrder {
+  private final Replica replica;
+  private final RequestContext context;
+  private final Map<String, SessionKey> sessionKeys = new HashMap<>();
+
+  SessionOrder(Replica replica, RequestContext context) {
+    this.replica = replica;
+    this.context = context;
+  }
+
+  Session getSession(String name) {
+    return replica.getSession(
+        sessionKeys.computeIfAbsent(name, _ -> SessionKey.of(context.caller().principal(), name)));
+  }
+
+  boolean isBehindToken() {
+    return replica.getCsn() < context.token().csn();
+  }
+
+  /** Returns false while a rebase changes what the view says of the write or its predecessor. */
+  boolean isSettled(Session session, WriteRequest request) {
+    WriteId previous = findLinkedWrite(request);
+    return session.isSettled(request.sequence())
+        && (previous == null || getSession(previous.session()).isSettled(previous.sequence()));
+  }
+
+  /** Returns whether the predecessor, if there is one, has committed or is in the tail. */
+  boolean holdsPredecessor(Session session, WriteRequest request) {
+    if (request.link() == null) {
+      return request.sequence() <= session.getLastSequence() + 1;
+    }
+    WriteId previous = findLinkedWrite(request);
+    return previous == null || getSession(previous.session()).holdsWrite(previous.sequence());
+  }
+
+  /** Refuses a write that could commit before its predecessor. */
+  @Nullable Refusal checkPredecessor(Session session, WriteRequest request) {
+    if (holdsPredecessor(session, request) || context.showsPredecessorVerdict(request)) {
+      return null;
+    }
+    WriteId previous = findLinkedWrite(request);
+    long lastSequence =
+        Math.max(session.getLastSequence(), context.token().getVerdictSequence(session.getKey()));
+    return previous == null
+        ? Refusal.createSequenceGap(request.sequence(), lastSequence + 1)
+        : Refusal.createLinkGap(previous);
+  }
+
+  /**
+   * Returns the CSN before which a view would show the write without its predecessors, or 0. A
+   * client that has dropped its read guarantees gets predictions again.
+   */
+  long getAwaitedCsn(Session session, WriteRequest request) {
+    if (request.sequence() <= session.getLastSequence()) {
+      // No view ever runs a write that its session has overtaken.
+      return 0;
+    }
+    if (!holdsPredecessor(session, request)) {
+      return context.token().csn();
+    }
+    long inheritedCsn = getInheritedCsn(session, request);
+    // A peer has what committed through this replica set before the write, but maybe nothing else.
+    // A CSN that is already reached also lets the write run behind an earlier one that waits.
+    return inheritedCsn == 0
+            && (isPredecessorFromAnotherSet(session, request)
+                || getPredecessorsAwaitedCsn(session, request) != 0)
+        ? replica.getCsn()
+        : inheritedCsn;
+  }
+
+  /** Returns the CSN for which any predecessor in the tail waits, or 0. */
+  long getPredecessorsAwaitedCsn(Session session, WriteRequest request) {
+    return replica.readAwaitedCsn(getPredecessorSession(session, request));
+  }
+
+  /** Returns whether the view lacks the effects of a predecessor that is in the tail. */
+  boolean hasDeferredPredecessor(Session session, WriteRequest request) {
+    return getPredecessorsAwaitedCsn(session, request) != 0
+        || VirtualRecords.hasDeferredWrite(
+            replica.getView(), getPredecessorSession(session, request));
+  }
+
+  private long getInheritedCsn(Session session, WriteRequest request) {
+    WriteId predecessor = request.getPredecessor();
+    SessionKey key = getPredecessorSession(session, request);
+    long csn = predecessor == null ? 0 : replica.readAwaitedCsn(key, predecessor.sequence());
+    SessionToken.Mark mark = csn == 0 ? null : context.token().findMark(key);
+    boolean hasDroppedGuarantees = mark != null && mark.writtenSequence() == 0 && !isBehindToken();
+    return hasDroppedGuarantees ? 0 : csn;
+  }
+
+  private boolean isPredecessorFromAnotherSet(Session session, WriteRequest request) {
+    WriteId predecessor = request.getPredecessor();
+    if (predecessor == null) {
+      return false;
+    }
+    Session owner = request.link() == null ? session : getSession(predecessor.session());
+    return predecessor.sequence() <= owner.getVerdictSequence()
+        && predecessor.sequence() != owner.getLastLoggedSequence()
+        && replica.getPrefix().getSetReader().readLastSequence(owner.getKey())
+            < predecessor.sequence();
+  }
+
+  private static SessionKey getPredecessorSession(Session session, WriteRequest request) {
+    WriteId previous = findLinkedWrite(request);
+    return previous == null ? session.getKey() : session.getKey().withSession(previous.session());
+  }
+
+  private static @Nullable WriteId findLinkedWrite(WriteRequest request) {
+    WriteLink link = request.link();
+    return link == null ? null : link.previous();
+  }
+}

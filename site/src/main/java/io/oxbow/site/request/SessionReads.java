@@ -1,0 +1,334 @@
+package io.oxbow.site.request;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.WriteId;
+import io.oxbow.replication.Verdict;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.SessionStatus;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Answers questions about a session's writes. A site holds the verdicts of the writes that it
+ * uploaded, and asks the commit group about those of a scanner from another site. Owned by the main
+ * loop.
+ */
+public final class SessionReads {
+  private final RequestSupport support;
+  private final Replica replica;
+
+  public SessionReads(RequestSupport support) {
+    this.support = support;
+    this.replica = support.replica();
+  }
+
+  public void getWrite(
+      RequestContext context,
+      SessionKey key,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    // A write that was acknowledged elsewhere in the site is on its way here.
+    boolean hasSeenVerdict = sequence <= context.token().getVerdictSequence(key);
+    boolean expected =
+        hasSeenVerdict || getWrittenSequence(context, key) >= sequence || waitMillis > 0;
+    Runnable lookUp =
+        hasSeenVerdict
+            ? () -> respondWithWrite(context, key, sequence, waitMillis, responder)
+            : () -> awaitVerdict(context, key, sequence, waitMillis, responder);
+    support
+        .waiters()
+        .awaitView(
+            expected || replica.getSession(key).isInserting()
+                ? support.settings().siteSessionWaitMillis()
+                : 0,
+            () -> {
+              Session session = replica.getSession(key);
+              boolean known =
+                  hasSeenVerdict
+                      ? sequence <= session.getVerdictSequence()
+                          || replica.getCsn() >= context.token().csn()
+                      : sequence <= session.getLastSequence() && !session.isInserting();
+              if (known) {
+                lookUp.run();
+              }
+              return known;
+            },
+            lookUp);
+  }
+
+  public void getSession(
+      RequestContext context, SessionKey key, Responder<SessionStatus> responder) {
+    Runnable respondLocally =
+        () ->
+            support.respondWhenDurable(
+                describeSession(replica.getSession(key), context.token()),
+                support.guarantees().issueVerdictToken(context.token(), key),
+                /* tentative= */ true,
+                responder);
+    if (replica.getSession(key).getPendingCount() > 0) {
+      respondLocally.run();
+      return;
+    }
+    // The session may have gone on at another site.
+    support
+        .commitGroup()
+        .getSession(
+            withoutToken(context),
+            key.getSession(),
+            Responders.create(
+                (remote, remoteToken) -> {
+                  long sequence = remote.verdictSequence();
+                  if (sequence <= replica.getSession(key).getLastSequence()) {
+                    respondLocally.run();
+                  } else {
+                    responder.respond(remote, coverRemote(context, remoteToken, key, sequence));
+                  }
+                },
+                _ -> respondLocally.run()));
+  }
+
+  public void listVerdicts(
+      RequestContext context,
+      SessionKey key,
+      long afterSequence,
+      int limit,
+      long waitMillis,
+      Responder<List<WriteStatus>> responder) {
+    long deadlineMillis = getNowMillis() + waitMillis;
+    Runnable respondEmpty = () -> responder.respond(List.of(), context.token());
+    BiConsumer<LongConsumer, Consumer<Refusal>> listRemotely =
+        (onEmpty, onRefusal) ->
+            support
+                .commitGroup()
+                .listVerdicts(
+                    withoutToken(context),
+                    key.getSession(),
+                    afterSequence,
+                    limit,
+                    0,
+                    Responders.create(
+                        (statuses, remoteToken) -> {
+                          if (statuses.isEmpty()) {
+                            onEmpty.accept(remoteToken.csn());
+                          } else {
+                            responder.respond(
+                                statuses,
+                                coverRemote(
+                                    context, remoteToken, key, statuses.getLast().sequence()));
+                          }
+                        },
+                        onRefusal));
+    // The session may have gone on at another site. Waiting here is pointless if the token says so.
+    // A stream whose token says otherwise spares the commit group a query for each idle interval.
+    boolean mayBeElsewhere =
+        replica.getSession(key).getLastSequence() <= afterSequence
+            && support.queries().isAvailable();
+    boolean elsewhere = mayBeElsewhere && getWrittenSequence(context, key) > afterSequence;
+    // A client that has verdicts which this site lacks must not be told that there are no more.
+    boolean mustAsk =
+        elsewhere || (waitMillis <= 0 && replica.getSession(key).getLastSequence() < afterSequence);
+    boolean askCommitGroup =
+        mustAsk || (mayBeElsewhere && (waitMillis <= 0 || context.token().findMark(key) == null));
+    support
+        .waiters()
+        .awaitVerdicts(
+            key,
+            elsewhere
+                ? Math.min(waitMillis, support.settings().siteSessionWaitMillis())
+                : waitMillis,
+            () -> {
+              long verdictSequence = replica.getSession(key).getVerdictSequence();
+              if (verdictSequence <= afterSequence) {
+                return false;
+              }
+              List<Verdict> verdicts =
+                  replica.getPrefix().listVerdicts(key, afterSequence, verdictSequence, limit);
+              if (verdicts.isEmpty()) {
+                long csn = replica.getCsn();
+                listRemotely.accept(
+                    remoteCsn -> {
+                      // All have expired, unless the member lags. An immediate empty page would
+                      // make a verdict stream spin, so the request waits for the next verdict.
+                      if (remoteCsn >= csn) {
+                        long remainingMillis = deadlineMillis - getNowMillis();
+                        listVerdicts(
+                            context, key, verdictSequence, limit, remainingMillis, responder);
+                      } else {
+                        respondEmpty.run();
+                      }
+                    },
+                    responder::refuse);
+              } else {
+                String name = key.getSession();
+                responder.respond(
+                    verdicts.stream()
+                        .map(verdict -> WriteStatus.fromVerdict(name, verdict))
+                        .toList(),
+                    support.guarantees().issueVerdictToken(context.token(), key));
+              }
+              return true;
+            },
+            () -> {
+              if (askCommitGroup) {
+                // Without evidence of a verdict, an unreachable group must not fail the request.
+                listRemotely.accept(
+                    _ -> respondEmpty.run(), mustAsk ? responder::refuse : _ -> respondEmpty.run());
+              } else {
+                respondEmpty.run();
+              }
+            });
+  }
+
+  private long getNowMillis() {
+    return support.environment().getClock().getMonotonicMillis();
+  }
+
+  private void awaitVerdict(
+      RequestContext context,
+      SessionKey key,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    Runnable respond = () -> respondWithWrite(context, key, sequence, waitMillis, responder);
+    support
+        .waiters()
+        .awaitVerdicts(
+            key,
+            waitMillis,
+            () -> {
+              boolean pending = replica.getSession(key).findStamp(sequence) != null;
+              if (!pending) {
+                respond.run();
+              }
+              return !pending;
+            },
+            respond);
+  }
+
+  private void respondWithWrite(
+      RequestContext context,
+      SessionKey key,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    Session session = replica.getSession(key);
+    // A client that has seen the verdict must never be told that the write is tentative.
+    boolean isStale =
+        sequence > session.getVerdictSequence()
+            && sequence <= context.token().getVerdictSequence(key);
+    WriteResult result = isStale ? null : support.lookup().findWrite(session, sequence);
+    switch (result) {
+      case Refusal refusal -> responder.refuse(refusal);
+      case WriteStatus status -> {
+        SessionToken token = support.guarantees().issueVerdictToken(context.token(), key);
+        if (status.isTentative()) {
+          // The durability in the status is current only after the wait.
+          support.respondWhenDurable(
+              status,
+              token,
+              /* tentative= */ true,
+              Responders.create(
+                  (held, issued) -> {
+                    WriteStatus current =
+                        support.lookup().findPrediction(replica.getSession(key), sequence);
+                    responder.respond(
+                        held.withSingleDisk(
+                            held.singleDisk() && current != null && current.singleDisk()),
+                        issued);
+                  },
+                  responder::refuse));
+        } else {
+          responder.respond(status, token);
+        }
+      }
+      case null -> {
+        if (session.findStamp(sequence) != null && session.isInserting()) {
+          responder.refuse(Refusal.createSessionAhead());
+        } else {
+          lookUpRemotely(context, key, sequence, waitMillis, responder);
+        }
+      }
+    }
+  }
+
+  private void lookUpRemotely(
+      RequestContext context,
+      SessionKey key,
+      long sequence,
+      long waitMillis,
+      Responder<WriteStatus> responder) {
+    long decidedSequence =
+        Math.max(
+            replica.getSession(key).getVerdictSequence(), context.token().getVerdictSequence(key));
+    WriteId id = new WriteId(key.getSession(), sequence);
+    RemoteVerdicts remote = new RemoteVerdicts(support, context);
+    remote.fetchResults(
+        Set.of(id),
+        waitMillis,
+        () -> {
+          switch (Objects.requireNonNull(remote.findResult(id))) {
+            case WriteStatus verdict ->
+                responder.respond(
+                    verdict,
+                    coverRemote(context, SessionToken.fromCsn(verdict.csn()), key, sequence));
+            case Refusal refusal
+                when sequence <= decidedSequence || refusal.code() == ErrorCode.EXPIRED ->
+                responder.refuse(refusal);
+            // The client then sends the write again, which is safe.
+            case Refusal _ -> responder.refuse(Refusal.createWriteNotFound(sequence));
+          }
+        });
+  }
+
+  /** Describes the session without the tentative writes whose verdicts {@code token} shows. */
+  private SessionStatus describeSession(Session session, SessionToken token) {
+    long verdictSequence =
+        Math.max(session.getVerdictSequence(), token.getVerdictSequence(session.getKey()));
+    List<WriteStatus> pending = new ArrayList<>();
+    int firstIndex = session.countPendingThrough(verdictSequence);
+    int pendingCount = session.getPendingCount() - firstIndex;
+    List<Long> sequences = session.listPendingSequences(firstIndex + SessionStatus.MAX_PENDING);
+    for (long sequence : sequences.subList(firstIndex, sequences.size())) {
+      WriteStatus status = support.lookup().findPrediction(session, sequence);
+      if (status != null) {
+        pending.add(status);
+      }
+    }
+    return new SessionStatus(
+        Math.max(session.getLastSequence(), verdictSequence) + 1,
+        verdictSequence,
+        pendingCount,
+        pending);
+  }
+
+  private static long getWrittenSequence(RequestContext context, SessionKey key) {
+    SessionToken.Mark mark = context.token().findMark(key);
+    return mark == null ? 0 : mark.writtenSequence();
+  }
+
+  private static RequestContext withoutToken(RequestContext context) {
+    return new RequestContext(context.caller(), SessionToken.EMPTY);
+  }
+
+  private static SessionToken coverRemote(
+      RequestContext context, SessionToken remoteToken, SessionKey key, long verdictSequence) {
+    return context
+        .token()
+        .advanceCsn(remoteToken.csn())
+        .withMark(new SessionToken.Mark(key, 0, verdictSequence));
+  }
+}

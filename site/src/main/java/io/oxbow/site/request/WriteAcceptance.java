@@ -1,0 +1,340 @@
+package io.oxbow.site.request;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.WriteValidator;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replay.WriteRunner;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.Session;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the writes of one request into the replica, in order. It yields the loop after each entry,
+ * and waits briefly where a write needs something that is probably on its way from a peer. Owned by
+ * the main loop.
+ */
+public final class WriteAcceptance {
+  /** How long a write waits for a rebase that concerns its session. */
+  private static final long REBASE_WAIT_MILLIS = 5000;
+
+  private enum Wait {
+    NONE,
+    /** A rebase that changes the write's session. */
+    REBASE,
+    /** Writes or commits that the client knows of, and this node's view lacks. */
+    VIEW,
+    /** The commit group's answer about a write that looks decided. */
+    REMOTE_VERDICT
+  }
+
+  private final RequestSupport support;
+  private final Replica replica;
+  private final WriteValidator validator;
+  private final RequestContext context;
+  private final List<WriteSubmission> submissions;
+  private final AcceptanceQueue queue;
+  private final WriteReply reply;
+  private final SessionOrder order;
+  private final RemoteVerdicts remoteVerdicts;
+  private boolean entryFull;
+
+  /** What the next write waits for. */
+  private Wait nextWait = Wait.NONE;
+
+  /** Whether the request has used up its wait for missing writes. */
+  private boolean waited;
+
+  /** Whether a binding conflict was predicted on a view that does not cover the token. */
+  private boolean hasUncoveredConflict;
+
+  public WriteAcceptance(
+      RequestSupport support,
+      WriteValidator validator,
+      RequestContext context,
+      List<WriteSubmission> submissions,
+      AcceptanceQueue queue,
+      WriteReply reply) {
+    this.support = support;
+    this.replica = support.replica();
+    this.validator = validator;
+    this.context = context;
+    this.submissions = submissions;
+    this.queue = queue;
+    this.reply = reply;
+    order = new SessionOrder(replica, context);
+    remoteVerdicts = new RemoteVerdicts(support, context);
+  }
+
+  /**
+   * Accepts writes until an entry is full, a write must wait, or they have cost a slice. Only the
+   * queue calls it.
+   *
+   * @param isOwnTurn whether no other request waits in this turn, so that costly procedures may run
+   * @return the cost in evaluator steps
+   */
+  long acceptNextWrites(boolean isOwnTurn) {
+    long costSteps = 0;
+    nextWait = Wait.NONE;
+    entryFull = false;
+    while (nextWait == Wait.NONE
+        && !entryFull
+        && costSteps < WriteRunner.SLICE_COST_STEPS
+        && reply.getResultCount() < submissions.size()) {
+      WriteSubmission submission = submissions.get(reply.getResultCount());
+      String procedure = submission.request().procedure();
+      if (!isOwnTurn && queue.isCostly(procedure)) {
+        break;
+      }
+      Session session = getSession(submission);
+      if (reply.isRefused(session.getKey(), submission.request().link())) {
+        reply.addResult(session.getKey(), submission, Refusal.createPredecessorRefused());
+      } else {
+        nextWait = findWait(session, submission);
+        if (nextWait == Wait.NONE) {
+          long startSteps = getTotalCostSteps();
+          acceptWrite(session, submission);
+          long writeSteps = getTotalCostSteps() - startSteps;
+          queue.recordCost(procedure, writeSteps);
+          costSteps += writeSteps;
+        }
+      }
+    }
+    return costSteps;
+  }
+
+  SessionKey getNextSessionKey() {
+    return SessionKey.of(
+        context.caller().principal(), submissions.get(reply.getResultCount()).request().session());
+  }
+
+  private long getTotalCostSteps() {
+    return validator.getTotalCostSteps() + replica.getTotalCostSteps();
+  }
+
+  int getRemainingWriteCount() {
+    return submissions.size() - reply.getResultCount();
+  }
+
+  /**
+   * Arranges for the reply, or for a blocked write, once the accepted ones are in the log.
+   *
+   * @return false if the request only needs another entry, which is up to the queue
+   */
+  boolean replyOrWait() {
+    if (getRemainingWriteCount() == 0) {
+      reply.send();
+    } else if (nextWait == Wait.REMOTE_VERDICT) {
+      fetchRemoteVerdicts();
+    } else if (nextWait != Wait.NONE) {
+      awaitUnblocking(submissions.get(reply.getResultCount()));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private void resumeLater() {
+    support.environment().getMainLoop().schedule(0, () -> queue.addRequest(this));
+  }
+
+  private void awaitUnblocking(WriteSubmission submission) {
+    boolean rebasing = nextWait == Wait.REBASE;
+    support
+        .waiters()
+        .awaitView(
+            rebasing ? REBASE_WAIT_MILLIS : support.settings().siteSessionWaitMillis(),
+            () -> {
+              boolean unblocked = findWait(getSession(submission), submission) == Wait.NONE;
+              if (unblocked) {
+                resumeLater();
+              }
+              return unblocked;
+            },
+            () -> {
+              waited = true;
+              if (rebasing) {
+                reply.addResult(
+                    getSession(submission).getKey(),
+                    submission,
+                    new Refusal(ErrorCode.OVERLOADED, "the session's writes are being replayed"));
+              }
+              queue.addRequest(this);
+            });
+  }
+
+  /** Looks up the next write, and with it the later ones that look decided. */
+  private void fetchRemoteVerdicts() {
+    Set<WriteId> ids = new LinkedHashSet<>();
+    for (WriteSubmission submission :
+        submissions.subList(reply.getResultCount(), submissions.size())) {
+      if (ids.isEmpty()
+          || support
+              .lookup()
+              .isVerdictRemote(
+                  getSession(submission), submission.request().sequence(), context.token())) {
+        ids.add(submission.request().getId());
+      }
+    }
+    remoteVerdicts.fetchResults(ids, 0, () -> queue.addRequest(this));
+  }
+
+  private Session getSession(WriteSubmission submission) {
+    return order.getSession(submission.request().session());
+  }
+
+  private Wait findWait(Session session, WriteSubmission submission) {
+    WriteRequest request = submission.request();
+    if (!order.isSettled(session, request)) {
+      return Wait.REBASE;
+    }
+    if (waited) {
+      return Wait.NONE;
+    }
+    boolean lacksToken =
+        (submission.writesFollowReads() || hasUncoveredConflict) && !isTokenCovered();
+    boolean lacksPredecessor =
+        !order.holdsPredecessor(session, request)
+            && (order.isBehindToken() || !context.showsPredecessorVerdict(request));
+    boolean lacksVerdict =
+        order.isBehindToken()
+            && request.sequence() > session.getVerdictSequence()
+            && request.sequence() <= context.token().getVerdictSequence(session.getKey());
+    return lacksToken || lacksPredecessor || lacksVerdict ? Wait.VIEW : Wait.NONE;
+  }
+
+  private boolean isTokenCovered() {
+    return support.guarantees().isCovered(context.token(), /* tentative= */ true);
+  }
+
+  private void acceptWrite(Session session, WriteSubmission submission) {
+    long sequence = submission.request().sequence();
+    boolean hasSeenVerdict = sequence <= context.token().getVerdictSequence(session.getKey());
+    if ((hasSeenVerdict || sequence <= session.getLastSequence())
+        && handleRetry(session, submission, hasSeenVerdict)) {
+      return;
+    }
+    Refusal refusal = checkPreconditions(session, submission);
+    if (refusal != null) {
+      reply.addResult(session.getKey(), submission, refusal);
+      return;
+    }
+    try {
+      executeWrite(session, submission);
+    } catch (WriteRefusedException e) {
+      reply.addResult(session.getKey(), submission, Refusal.fromException(e));
+    }
+  }
+
+  /** Returns false if no first copy is found, so that this one must be logged. */
+  private boolean handleRetry(Session session, WriteSubmission submission, boolean hasSeenVerdict) {
+    // The first copy may be in the open entry, and look-ups read the log.
+    queue.closeEntry();
+    WriteId id = submission.request().getId();
+    boolean isRemote = support.lookup().isVerdictRemote(session, id.sequence(), context.token());
+    WriteResult known = isRemote ? remoteVerdicts.findResult(id) : null;
+    if (isRemote && known == null) {
+      nextWait = Wait.REMOTE_VERDICT;
+      return true;
+    }
+    if (known instanceof Refusal refusal && refusal.code() != ErrorCode.EXPIRED) {
+      // A client that has seen the verdict must never be told that the write is tentative.
+      boolean isUndecided = refusal.code() == ErrorCode.NOT_FOUND;
+      known =
+          hasSeenVerdict && !isUndecided
+              ? new Refusal(ErrorCode.OUTCOME_UNKNOWN, refusal.message())
+              : null;
+      if (isUndecided) {
+        reply.delayReadsUntilCommit();
+      }
+    }
+    known = known != null ? known : support.lookup().findWrite(session, id.sequence());
+    if (known != null) {
+      reply.addRetry(session.getKey(), submission, known);
+    }
+    return known != null;
+  }
+
+  private @Nullable Refusal checkPreconditions(Session session, WriteSubmission submission) {
+    Refusal gap = order.checkPredecessor(session, submission.request());
+    if (gap != null) {
+      return gap;
+    }
+    if (submission.minCopies() > 1 && support.durability().isAlone()) {
+      return new Refusal(
+          ErrorCode.INSUFFICIENT_COPIES,
+          "min_copies is 2, and this node reaches no peer of its site",
+          "min_copies",
+          0);
+    }
+    return submission.writesFollowReads() && !isTokenCovered()
+        ? Refusal.createSessionAhead()
+        : null;
+  }
+
+  private void executeWrite(Session session, WriteSubmission submission)
+      throws WriteRefusedException {
+    WriteRequest request = submission.request();
+    Write write = validateWrite(request, order.getAwaitedCsn(session, request));
+    // Below a later sequence, the view might show the write twice or out of order.
+    boolean isOvertaken = request.sequence() <= session.getLastSequence();
+    Execution execution =
+        replica.predictWrite(isOvertaken ? write.withPrediction(Execution.DEFERRED) : write);
+    byte[] reason = execution.getReason();
+    if (reason != null && execution.isForbidden()) {
+      String message = String.valueOf(Values.toJavaMap(reason).get("message"));
+      reply.addResult(session.getKey(), submission, new Refusal(ErrorCode.FORBIDDEN, message));
+      return;
+    }
+    // A conflict may bind only if the view includes everything that the client has done and seen.
+    if (reason != null && request.rejectOnPredictedConflict()) {
+      hasUncoveredConflict = !isTokenCovered();
+      if (hasUncoveredConflict && !waited) {
+        nextWait = Wait.VIEW;
+        return;
+      }
+      if (hasUncoveredConflict || order.hasDeferredPredecessor(session, request)) {
+        long awaitedCsn =
+            Math.max(context.token().csn(), order.getPredecessorsAwaitedCsn(session, request));
+        write =
+            validateWrite(request, Math.max(awaitedCsn, replica.getCsn()))
+                .withPrediction(Execution.DEFERRED);
+        execution = replica.predictWrite(write);
+      }
+    }
+    entryFull = queue.appendWrite(session, write, execution);
+    reply.addResult(
+        session.getKey(),
+        submission,
+        new WriteStatus(
+            request.session(),
+            request.sequence(),
+            0,
+            execution.getOutcome(),
+            execution.getDetail(),
+            0,
+            false));
+  }
+
+  private Write validateWrite(WriteRequest request, long awaitedCsn) throws WriteRefusedException {
+    return validator.validate(
+        replica.getPrefix().getCatalog(),
+        request.withCsns(replica.getCsn(), awaitedCsn),
+        context.caller(),
+        support.identity().siteName(),
+        support.environment().getClock().getWallClockMillis());
+  }
+}

@@ -1,0 +1,65 @@
+package io.oxbow.site.request;
+
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Stamp;
+import io.oxbow.replay.Prediction;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictRun;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.site.peer.Durability;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.Session;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a write's verdict or prediction in the published view. Owned by the main loop. */
+public final class WriteLookup {
+  private final Replica replica;
+  private final Durability durability;
+
+  public WriteLookup(Replica replica, Durability durability) {
+    this.replica = replica;
+    this.durability = durability;
+  }
+
+  /** Returns whether the view or {@code token} counts the write as decided, without its verdict. */
+  boolean isVerdictRemote(Session session, long sequence, SessionToken token) {
+    return sequence > session.getVerdictSequence()
+        ? sequence <= token.getVerdictSequence(session.getKey())
+        : replica.getPrefix().getSetReader().findRun(session.getKey(), sequence) == null;
+  }
+
+  /** Returns the write's status, a refusal if its verdict expired, or null if neither is here. */
+  @Nullable WriteResult findWrite(Session session, long sequence) {
+    if (sequence > session.getVerdictSequence()) {
+      return findPrediction(session, sequence);
+    }
+    VerdictRun run = replica.getPrefix().getSetReader().findRun(session.getKey(), sequence);
+    if (run == null) {
+      return null;
+    }
+    Verdict verdict = run.findVerdict(sequence);
+    return verdict == null
+        ? Refusal.createVerdictExpired(sequence)
+        : WriteStatus.fromVerdict(session.getKey().getSession(), verdict);
+  }
+
+  @Nullable WriteStatus findPrediction(Session session, long sequence) {
+    Stamp stamp = session.findStamp(sequence);
+    Prediction prediction = stamp == null ? null : replica.getView().getPrediction(stamp);
+    if (stamp == null || prediction == null) {
+      return null;
+    }
+    return new WriteStatus(
+        session.getKey().getSession(),
+        sequence,
+        0,
+        prediction.outcome(),
+        prediction.outcome() == Outcome.CONFLICT ? prediction.reason() : prediction.result(),
+        replica.getTail().readWrite(stamp).getContentHash(),
+        durability.getEntryLevel(stamp.originId(), stamp.timestamp())
+            != Durability.Level.REPLICATED);
+  }
+}

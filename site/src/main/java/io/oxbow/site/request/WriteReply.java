@@ -1,0 +1,226 @@
+package io.oxbow.site.request;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.SessionToken.Mark;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.site.peer.Durability;
+import io.oxbow.site.replica.Session;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the results of one request's writes, and sends them once two disks hold the writes and
+ * any wait for their verdicts is over. Owned by the main loop.
+ */
+public final class WriteReply {
+  /** The counts of acknowledged writes. */
+  public record Counters(
+      Metrics.Counter replicated, Metrics.Counter singleDisk, Metrics.Counter retries) {
+    public Counters(Metrics metrics) {
+      this(
+          metrics.getCounter("site_replicated_writes", "Writes acknowledged on two disks"),
+          metrics.getCounter("site_single_disk_writes", "Writes acknowledged by a lone node"),
+          metrics.getCounter("site_retried_writes", "Retries of writes that the node held"));
+    }
+  }
+
+  private record Slot(SessionKey session, WriteSubmission submission) {
+    long getSequence() {
+      return submission.request().sequence();
+    }
+  }
+
+  private final RequestSupport support;
+  private final Counters counters;
+
+  private final long deadlineMillis;
+  private final Responder<List<WriteResult>> responder;
+  private final List<Slot> slots = new ArrayList<>();
+  private final List<WriteResult> results = new ArrayList<>();
+  private final Set<SessionKey> refusedSessions = new HashSet<>();
+
+  /** The last sequence that each session was given a status for. */
+  private final Map<SessionKey, Long> writtenSequences = new LinkedHashMap<>();
+
+  private SessionToken token;
+  private boolean delaysReadsUntilCommit;
+
+  public WriteReply(
+      RequestSupport support,
+      Counters counters,
+      RequestContext context,
+      long waitMillis,
+      Responder<List<WriteResult>> responder) {
+    this.support = support;
+    this.counters = counters;
+
+    this.deadlineMillis = waitMillis == 0 ? Long.MIN_VALUE : getNowMillis() + waitMillis;
+    this.responder = responder;
+    this.token = context.token();
+  }
+
+  int getResultCount() {
+    return results.size();
+  }
+
+  /** Returns whether an earlier write of {@code session}, or of the linked one, was refused. */
+  boolean isRefused(SessionKey session, @Nullable WriteLink link) {
+    if (refusedSessions.isEmpty()) {
+      return false;
+    }
+    WriteId previous = link == null ? null : link.previous();
+    return refusedSessions.contains(session)
+        || (previous != null && refusedSessions.contains(session.withSession(previous.session())));
+  }
+
+  /** Notes a write that neither the view nor the token's marks can include: one that is late. */
+  void delayReadsUntilCommit() {
+    delaysReadsUntilCommit = true;
+  }
+
+  void addResult(SessionKey session, WriteSubmission submission, WriteResult result) {
+    slots.add(new Slot(session, submission));
+    results.add(result);
+    if (result instanceof WriteStatus status) {
+      writtenSequences.merge(session, status.sequence(), Math::max);
+    } else if (!isDecided((Refusal) result)) {
+      refusedSessions.add(session);
+    }
+  }
+
+  /** Adds what is {@code known} about the first copy of a write that was sent again. */
+  void addRetry(SessionKey session, WriteSubmission submission, WriteResult known) {
+    counters.retries().increment();
+    if (known instanceof WriteStatus status && !status.isTentative()) {
+      token = token.advanceCsn(status.csn()).withMark(new Mark(session, 0, status.sequence()));
+    }
+    addResult(session, submission, checkContent(submission, known));
+  }
+
+  /** Starts the wait for durability. Every write must have its result. */
+  void send() {
+    if (writtenSequences.isEmpty()) {
+      responder.respond(results, token);
+      return;
+    }
+    List<Mark> marks = new ArrayList<>(writtenSequences.size());
+    writtenSequences.forEach((session, sequence) -> marks.add(new Mark(session, sequence, 0)));
+    token = support.guarantees().issueWriteToken(token, marks);
+    if (delaysReadsUntilCommit) {
+      token = support.guarantees().requireCommitOfView(token);
+    }
+    support.durability().awaitPublishedView(/* includeTentative= */ true, this::handleDurable);
+  }
+
+  private void handleDurable(Durability.Level level) {
+    for (int index = 0; index < results.size(); index++) {
+      if (!(results.get(index) instanceof WriteStatus status) || !status.isTentative()) {
+        continue;
+      }
+      boolean singleDisk = level != Durability.Level.REPLICATED;
+      if (level == Durability.Level.PENDING
+          || (singleDisk && slots.get(index).submission().minCopies() > 1)) {
+        results.set(
+            index,
+            new Refusal(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the write was appended, but a second disk has not confirmed it"));
+      } else {
+        (singleDisk ? counters.singleDisk() : counters.replicated()).increment();
+        results.set(index, status.withSingleDisk(singleDisk));
+      }
+    }
+    if (deadlineMillis == Long.MIN_VALUE) {
+      responder.respond(results, token);
+    } else {
+      awaitVerdicts(listLastTentativeWrites());
+    }
+  }
+
+  /** A verdict that was fetched from the commit group may never reach this site's view. */
+  private List<Map.Entry<SessionKey, Long>> listLastTentativeWrites() {
+    Map<SessionKey, Long> sequences = new LinkedHashMap<>();
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index) instanceof WriteStatus status && status.isTentative()) {
+        sequences.merge(slots.get(index).session(), status.sequence(), Math::max);
+      }
+    }
+    return new ArrayList<>(sequences.entrySet());
+  }
+
+  private void awaitVerdicts(List<Map.Entry<SessionKey, Long>> remaining) {
+    while (!remaining.isEmpty() && hasVerdict(remaining.getLast())) {
+      remaining.removeLast();
+    }
+    if (remaining.isEmpty()) {
+      respondWithVerdicts();
+      return;
+    }
+    Map.Entry<SessionKey, Long> awaited = remaining.getLast();
+    support
+        .waiters()
+        .awaitVerdicts(
+            awaited.getKey(),
+            deadlineMillis - getNowMillis(),
+            () -> {
+              boolean decided = hasVerdict(awaited);
+              if (decided) {
+                awaitVerdicts(remaining);
+              }
+              return decided;
+            },
+            this::respondWithVerdicts);
+  }
+
+  private boolean hasVerdict(Map.Entry<SessionKey, Long> write) {
+    return support.replica().getSession(write.getKey()).getVerdictSequence() >= write.getValue();
+  }
+
+  private void respondWithVerdicts() {
+    for (int index = 0; index < results.size(); index++) {
+      Slot slot = slots.get(index);
+      Session session = support.replica().getSession(slot.session());
+      if (results.get(index) instanceof WriteStatus status
+          && status.isTentative()
+          && slot.getSequence() <= session.getVerdictSequence()) {
+        WriteResult verdict = support.lookup().findWrite(session, slot.getSequence());
+        results.set(index, verdict == null ? status : checkContent(slot.submission(), verdict));
+      }
+    }
+    responder.respond(results, support.guarantees().issueReadToken(token, /* tentative= */ false));
+  }
+
+  private long getNowMillis() {
+    return support.environment().getClock().getMonotonicMillis();
+  }
+
+  /**
+   * Returns whether only the verdict is unavailable, so that the session's next write may follow.
+   */
+  private static boolean isDecided(Refusal refusal) {
+    return refusal.code() == ErrorCode.EXPIRED || refusal.code() == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
+  private static WriteResult checkContent(WriteSubmission submission, WriteResult known) {
+    return known instanceof WriteStatus status
+            && status.contentHash() != Write.computeContentHash(submission.request())
+        ? Refusal.createSequenceReused(status.sequence())
+        : known;
+  }
+}

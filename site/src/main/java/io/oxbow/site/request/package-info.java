@@ -1,0 +1,2 @@
+/** Handlers of client requests. */
+package io.oxbow.site.request;

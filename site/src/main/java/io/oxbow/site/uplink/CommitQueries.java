@@ -1,0 +1,161 @@
+package io.oxbow.site.uplink;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.Query;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.service.QueryClient;
+import io.oxbow.service.Refusal;
+import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.peer.ReconnectingLink;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Carries queries to the commit group, on a link of their own that is open only while it is used.
+ * Queries have no effect, so they are simply sent again on a new link. Owned by the main loop.
+ */
+public final class CommitQueries implements QueryClient.Transport, MessageLink.Handler {
+  private static final long REPLY_TIMEOUT_MILLIS = 3000;
+  private static final long PROGRESS_CHECK_MILLIS = 500;
+  private static final long IDLE_TIMEOUT_MILLIS = 120_000;
+  private static final int MAX_PENDING_QUERIES = 4096;
+
+  private record Pending(
+      byte[] message,
+      Consumer<byte[]> onReply,
+      Consumer<Refusal> onFailure,
+      EventLoop.Timer timer) {}
+
+  private final EventLoop loop;
+  private final BooleanSupplier isSiteConnected;
+  private final ReconnectingLink connection;
+  private final Map<Long, Pending> pendingQueries = new LinkedHashMap<>();
+  private long lastQueryId;
+  private long highestAnsweredQueryId;
+  private long idleMillis;
+
+  public CommitQueries(
+      Environment environment, SiteIdentity identity, BooleanSupplier isSiteConnected) {
+    this.loop = environment.getMainLoop();
+    this.isSiteConnected = isSiteConnected;
+    connection =
+        new ReconnectingLink(
+            environment,
+            Channel.FEED,
+            identity.commitNodeNames(),
+            identity.nodeName().hashCode(),
+            this);
+  }
+
+  /** Returns whether a query has a chance of an answer. */
+  public boolean isAvailable() {
+    return connection.getOpenLink() != null || isSiteConnected.getAsBoolean();
+  }
+
+  public void handleTick(long elapsedMillis) {
+    idleMillis = pendingQueries.isEmpty() ? idleMillis + elapsedMillis : 0;
+    if (idleMillis >= IDLE_TIMEOUT_MILLIS || (idleMillis > 0 && !isAvailable())) {
+      connection.setEnabled(false);
+    }
+  }
+
+  @Override
+  public void sendQuery(
+      byte[] payload, long waitMillis, Consumer<byte[]> onReply, Consumer<Refusal> onFailure) {
+    if (!isAvailable()) {
+      onFailure.accept(createUnreachableRefusal());
+      return;
+    }
+    if (pendingQueries.size() >= MAX_PENDING_QUERIES) {
+      onFailure.accept(
+          new Refusal(
+              ErrorCode.OVERLOADED, MAX_PENDING_QUERIES + " queries await the commit group"));
+      return;
+    }
+    long queryId = ++lastQueryId;
+    byte[] message =
+        Envelope.newBuilder()
+            .setQuery(
+                Query.newBuilder()
+                    .setQueryId(queryId)
+                    .setPayload(UnsafeByteOperations.unsafeWrap(payload)))
+            .build()
+            .toByteArray();
+    EventLoop.Timer timer =
+        loop.schedule(
+            waitMillis + REPLY_TIMEOUT_MILLIS, () -> checkOverdueQuery(queryId, lastQueryId));
+    pendingQueries.put(queryId, new Pending(message, onReply, onFailure, timer));
+    idleMillis = 0;
+    connection.setEnabled(true);
+    MessageLink link = connection.getOpenLink();
+    if (link != null) {
+      link.sendEncoded(message);
+    }
+  }
+
+  @Override
+  public void onOpen(MessageLink link) {
+    pendingQueries.values().forEach(pending -> link.sendEncoded(pending.message()));
+  }
+
+  @Override
+  public void onMessage(MessageLink link, Envelope message) {
+    if (!message.hasQueryReply()) {
+      throw new MalformedDataException(message.getBodyCase() + " on a query link");
+    }
+    long queryId = message.getQueryReply().getQueryId();
+    highestAnsweredQueryId = Math.max(highestAnsweredQueryId, queryId);
+    Pending pending = pendingQueries.get(queryId);
+    if (pending != null) {
+      // A malformed reply throws here, and leaves the query to be sent again or to time out.
+      byte[] reply = message.getQueryReply().getPayload().toByteArray();
+      pending.onReply().accept(reply);
+      pendingQueries.remove(queryId);
+      pending.timer().cancel();
+      if (QueryClient.isMemberUnavailable(reply)) {
+        switchMember();
+      }
+    }
+  }
+
+  @Override
+  public void onClose(MessageLink link) {}
+
+  /** Leaves the member, which may be cut off from its group while the others could answer. */
+  private void switchMember() {
+    if (connection.getOpenLink() != null) {
+      connection.redirect("");
+    }
+  }
+
+  /**
+   * Fails the query, unless its reply may be queued behind what is arriving. It is not, once a
+   * query from after its deadline has been answered.
+   */
+  private void checkOverdueQuery(long queryId, long lastQueryIdAtDeadline) {
+    Pending pending = pendingQueries.get(queryId);
+    if (pending == null) {
+      return;
+    }
+    MessageLink link = connection.getOpenLink();
+    if (link != null && link.isReceivingData() && highestAnsweredQueryId <= lastQueryIdAtDeadline) {
+      loop.schedule(PROGRESS_CHECK_MILLIS, () -> checkOverdueQuery(queryId, lastQueryIdAtDeadline));
+      return;
+    }
+    pendingQueries.remove(queryId);
+    switchMember();
+    pending.onFailure().accept(createUnreachableRefusal());
+  }
+
+  private static Refusal createUnreachableRefusal() {
+    return new Refusal(ErrorCode.COMMIT_UNREACHABLE, "the commit group is unreachable");
+  }
+}

@@ -1,0 +1,69 @@
+package io.oxbow.site.uplink;
+
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.BlockBuilder;
+import io.oxbow.replication.wire.SiteReport;
+import io.oxbow.replication.wire.Upload;
+import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.replica.Replica;
+
+/** Divides a replica's tail into blocks, in tentative order. Owned by the main loop. */
+final class TailUploadSource implements UploadSource {
+  private final Replica replica;
+  private final int blockBytes;
+  private VersionVector leaderVector = VersionVector.EMPTY;
+  private VersionVector sentVector = VersionVector.EMPTY;
+  private long unsentWriteCount;
+
+  TailUploadSource(Replica replica, int blockBytes) {
+    this.replica = replica;
+    this.blockBytes = blockBytes;
+  }
+
+  @Override
+  public long getHistoryId() {
+    return replica.getCommitLog().getPosition().getHistoryId();
+  }
+
+  @Override
+  public void restartUpload(VersionVector leaderVector) {
+    this.leaderVector = leaderVector;
+    sentVector = VersionVector.EMPTY;
+    unsentWriteCount = 0;
+  }
+
+  @Override
+  public boolean hasUnsentWrites() {
+    TentativeLog tail = replica.getTail();
+    sentVector = tail.mergeHeldOrigins(sentVector, leaderVector, replica.getCommittedVector());
+    return !sentVector.dominates(tail.getReceivedVector());
+  }
+
+  @Override
+  public Upload buildUpload() {
+    TentativeLog tail = replica.getTail();
+    // The commit group knows what has committed, so the base names only what may be in flight.
+    BlockBuilder builder =
+        new BlockBuilder(
+            sentVector.subtract(replica.getCommittedVector()),
+            // A block that follows a full one is probably full too, and its last entry exceeds the
+            // target.
+            unsentWriteCount > 0 ? blockBytes * 3 / 2 : 0);
+    tail.fillBlock(builder, sentVector, blockBytes);
+    sentVector = sentVector.merge(builder.getEnd());
+    unsentWriteCount = tail.countWritesAfter(sentVector);
+    return Upload.newBuilder()
+        .setBlock(builder.build(/* allowCompression= */ true))
+        .setUnsentWriteCount(unsentWriteCount)
+        .build();
+  }
+
+  @Override
+  public SiteReport createReport() {
+    return SiteReport.newBuilder()
+        .setCsn(replica.getCsn())
+        .setTentativeCount(replica.getTail().getWriteCount())
+        .setOldestAcceptTimeMillis(replica.getTail().readOldestAcceptTimeMillis())
+        .build();
+  }
+}

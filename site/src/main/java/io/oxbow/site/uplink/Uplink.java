@@ -1,0 +1,175 @@
+package io.oxbow.site.uplink;
+
+import io.oxbow.runtime.Environment;
+import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.site.pacing.FramePacer;
+import io.oxbow.site.peer.Membership;
+import io.oxbow.site.peer.PeerLinks;
+import io.oxbow.site.peer.PeerState;
+import io.oxbow.site.peer.SnapshotHandoff;
+import io.oxbow.site.replica.DiskWatchdog;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.storage.Disk;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides whether this node carries its site's traffic to the commit group. There is no election:
+ * while no peer of the site reports a working uplink, every node tries, and of those that succeed,
+ * all but the first by name give up. An overlap only sends duplicates. Owned by the main loop.
+ *
+ * <p>A node that is behind a peer, or whose disk is stalled, does not report its uplink as working.
+ * It keeps its links only until a peer has taken over, so the uplink ends up at a current node.
+ */
+public final class Uplink {
+  private static final long REPORT_INTERVAL_MILLIS = 1000;
+
+  /** The delay per earlier name before a node tries, so that normally only one does. */
+  private static final long STAGGER_MILLIS = 200;
+
+  private final String nodeName;
+  private final List<PeerState> peers;
+  private final Membership membership;
+  private final Replica replica;
+  private final SnapshotHandoff handoff;
+  private final PeerLinks peerLinks;
+  private final DiskWatchdog watchdog;
+  private final UplinkDiagnosis diagnosis;
+  private final FeedSubscriber feed;
+  private final Uploader uploader;
+  private final LeaderWatch leaderWatch;
+  private long vacantMillis;
+  private long millisSinceReport;
+
+  /** The parts of the node whose state decides whether its uplink works. */
+  public record Parts(
+      Membership membership,
+      PeerLinks peerLinks,
+      Replica replica,
+      SnapshotHandoff handoff,
+      DiskWatchdog watchdog) {}
+
+  public Uplink(
+      Environment environment,
+      Disk disk,
+      SiteIdentity identity,
+      Parts parts,
+      SiteSettings settings,
+      Runnable onEvent) {
+    this.nodeName = identity.nodeName();
+    this.peers = parts.membership().getSitePeers();
+    this.membership = parts.membership();
+    this.replica = parts.replica();
+    this.handoff = parts.handoff();
+    this.peerLinks = parts.peerLinks();
+    this.watchdog = parts.watchdog();
+    diagnosis = new UplinkDiagnosis(identity.commitNodeNames());
+    feed = new FeedSubscriber(environment, disk, identity, parts, diagnosis, onEvent);
+    uploader =
+        new Uploader(
+            environment,
+            identity,
+            new TailUploadSource(replica, settings.siteBlockBytes()),
+            onEvent);
+    leaderWatch =
+        new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
+  }
+
+  /** Returns whether this node's own uplink works. */
+  public boolean isConnected() {
+    return feed.isConnected()
+        && (uploader.isConnected() || handoff.isReceiving() || isChangingHistory())
+        && !watchdog.isStalled()
+        && !isBehindPeer();
+  }
+
+  /** Returns whether any node of the site is known to reach the commit group. */
+  public boolean isSiteConnected() {
+    return (feed.isConnected() && !watchdog.isLogStalled())
+        || peers.stream().anyMatch(this::hasUsableUplink);
+  }
+
+  public void describe(Map<String, Object> details) {
+    details.put("site_connected", isSiteConnected());
+    details.put("has_uplink", isConnected());
+    if (!isSiteConnected()) {
+      details.put("uplink_error", diagnosis.describeFailures());
+    }
+  }
+
+  public boolean isReceivingFrames() {
+    return feed.isReceivingFrames();
+  }
+
+  public long getCommitGroupCsn() {
+    return feed.getCommitGroupCsn();
+  }
+
+  public void handleTick(long elapsedMillis) {
+    boolean vacant = peers.stream().noneMatch(this::hasUsableUplink);
+    vacantMillis = vacant ? vacantMillis + elapsedMillis : 0;
+    feed.handleTick(elapsedMillis);
+    diagnosis.handleTick(elapsedMillis, isSiteConnected());
+    millisSinceReport += elapsedMillis;
+    if (millisSinceReport >= REPORT_INTERVAL_MILLIS) {
+      millisSinceReport = 0;
+      uploader.sendReport();
+    }
+  }
+
+  public void handleHistoryChange() {
+    uploader.reconnect();
+  }
+
+  /** Appends the feed's frames to the commit log if they are due, or if {@code isViewAwaited}. */
+  public void appendFrames(boolean isViewAwaited) {
+    feed.appendDueFrames(
+        isViewAwaited
+            ? 0
+            : FramePacer.computeIntervalMillis(
+                replica.getTail().getSyncMillis(), uploader.getUnsentWriteCount()));
+  }
+
+  /** Opens or closes the links as the peers' state requires, and sends what is due. */
+  public void exchange() {
+    boolean enabled = !membership.isRetired() && shouldConnect();
+    feed.setEnabled(enabled);
+    uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
+    leaderWatch.setEnabled(enabled && (feed.isConnected() || uploader.isConnected()));
+    feed.sendRequests();
+    uploader.sendNextBlock();
+  }
+
+  /** Returns whether the published view, whose vector uploads build on, is of a former history. */
+  private boolean isChangingHistory() {
+    return replica.getPrefix().getPosition().getHistoryId()
+        != replica.getCommitLog().getPosition().getHistoryId();
+  }
+
+  private boolean isBehindPeer() {
+    for (PeerState peer : peers) {
+      if (peer.isAlive() && peerLinks.isBehind(peer)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasUsableUplink(PeerState peer) {
+    return peer.hasUplink()
+        && (peer.isReceivingSnapshot() || handoff.mayFollow(peer.getPosition()));
+  }
+
+  private boolean shouldConnect() {
+    int earlierPeerCount = 0;
+    for (PeerState peer : peers) {
+      boolean earlier = peer.getIdentity().name().compareTo(nodeName) < 0;
+      if (hasUsableUplink(peer) && (earlier || !isConnected())) {
+        return false;
+      }
+      earlierPeerCount += earlier ? 1 : 0;
+    }
+    return feed.isConnected() || vacantMillis > earlierPeerCount * STAGGER_MILLIS;
+  }
+}

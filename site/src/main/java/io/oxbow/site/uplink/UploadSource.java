@@ -1,0 +1,21 @@
+package io.oxbow.site.uplink;
+
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.wire.SiteReport;
+import io.oxbow.replication.wire.Upload;
+
+/** The writes that an {@link Uploader} sends. It is called on the main loop. */
+public interface UploadSource {
+  /** Returns the history that the site's committed state belongs to. */
+  long getHistoryId();
+
+  /** Starts a new link's upload, after the writes that {@code leaderVector} covers. */
+  void restartUpload(VersionVector leaderVector);
+
+  boolean hasUnsentWrites();
+
+  /** Returns the next block. Call it only directly after {@link #hasUnsentWrites} was true. */
+  Upload buildUpload();
+
+  SiteReport createReport();
+}

@@ -1,0 +1,166 @@
+package io.oxbow.site.uplink;
+
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.Vectors;
+import io.oxbow.replication.wire.Block;
+import io.oxbow.replication.wire.Credit;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.Upload;
+import io.oxbow.replication.wire.UploadOpen;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.peer.ReconnectingLink;
+
+/**
+ * Uploads the tail to any commit member, in tentative order and only against credits. A new link
+ * resumes at the member's committed vector, so a lost block is simply sent again. Owned by the main
+ * loop.
+ */
+public final class Uploader implements MessageLink.Handler {
+  /** Writes that arrive within this interval share a block, which spares the leader. */
+  private static final long MIN_BLOCK_INTERVAL_MILLIS = 4;
+
+  /** Bounds the interval that the leader asks for. */
+  private static final long MAX_BLOCK_INTERVAL_MILLIS = 1_000;
+
+  private static final long MAX_QUEUED_BYTES = 256 << 10;
+
+  private final Environment environment;
+  private final UploadSource source;
+  private final ReconnectingLink connection;
+  private final Runnable onEvent;
+  private final Metrics.Counter uploadedWrites;
+  private final Metrics.Counter uploadedBytes;
+
+  /** Whether the link has had its first credit. */
+  private boolean credited;
+
+  private long sentBytes;
+  private long limitBytes;
+  private long unsentWriteCount;
+  private long blockIntervalMillis = MIN_BLOCK_INTERVAL_MILLIS;
+  private boolean paused;
+
+  public Uploader(
+      Environment environment, SiteIdentity identity, UploadSource source, Runnable onEvent) {
+    this.environment = environment;
+    this.source = source;
+    this.onEvent = onEvent;
+    connection =
+        new ReconnectingLink(
+            environment,
+            Channel.UPLOAD,
+            identity.commitNodeNames(),
+            identity.siteName().hashCode(),
+            this);
+    Metrics metrics = environment.getMetrics();
+    uploadedWrites = metrics.getCounter("site_uploaded_writes", "Writes sent to the leader");
+    uploadedBytes = metrics.getCounter("site_uploaded_bytes", "Block bytes sent to the leader");
+  }
+
+  public ReconnectingLink getConnection() {
+    return connection;
+  }
+
+  public void setEnabled(boolean enabled) {
+    connection.setEnabled(enabled);
+  }
+
+  /** Reopens the link, because the node's history changed. */
+  void reconnect() {
+    connection.redirect("");
+  }
+
+  public boolean isConnected() {
+    return credited;
+  }
+
+  /** Returns how many writes the last block left behind. */
+  long getUnsentWriteCount() {
+    return unsentWriteCount;
+  }
+
+  /** Sends one block if there is credit, and comes back for the next after other work has run. */
+  public void sendNextBlock() {
+    MessageLink link = connection.getOpenLink();
+    if (paused
+        || link == null
+        || !credited
+        || sentBytes >= limitBytes
+        || !source.hasUnsentWrites()) {
+      return;
+    }
+    if (link.getQueuedBytes() >= MAX_QUEUED_BYTES) {
+      pause(MIN_BLOCK_INTERVAL_MILLIS);
+      return;
+    }
+    Upload upload = source.buildUpload();
+    Block block = upload.getBlock();
+    unsentWriteCount = upload.getUnsentWriteCount();
+    link.send(Envelope.newBuilder().setUpload(upload));
+    sentBytes += block.getRawBytes();
+    uploadedWrites.add(block.getWriteCount());
+    uploadedBytes.add(block.getSerializedSize());
+    pause(unsentWriteCount > 0 ? 0 : blockIntervalMillis);
+  }
+
+  public void sendReport() {
+    MessageLink link = connection.getOpenLink();
+    if (link == null || !credited) {
+      return;
+    }
+    link.send(Envelope.newBuilder().setSiteReport(source.createReport()));
+  }
+
+  @Override
+  public void onOpen(MessageLink link) {
+    long historyId = source.getHistoryId();
+    link.send(Envelope.newBuilder().setUploadOpen(UploadOpen.newBuilder().setHistoryId(historyId)));
+  }
+
+  @Override
+  public void onMessage(MessageLink link, Envelope message) {
+    switch (message.getBodyCase()) {
+      case UPLOAD_REDIRECT -> connection.redirect(message.getUploadRedirect().getMemberName());
+      case CREDIT -> handleCredit(message.getCredit());
+      default -> throw new MalformedDataException(message.getBodyCase() + " on an upload link");
+    }
+  }
+
+  @Override
+  public void onClose(MessageLink link) {
+    credited = false;
+    sentBytes = 0;
+    limitBytes = 0;
+    unsentWriteCount = 0;
+    onEvent.run();
+  }
+
+  private void handleCredit(Credit credit) {
+    limitBytes = credit.getLimitBytes();
+    blockIntervalMillis =
+        Math.clamp(
+            credit.getBlockIntervalMillis(), MIN_BLOCK_INTERVAL_MILLIS, MAX_BLOCK_INTERVAL_MILLIS);
+    if (!credited) {
+      credited = true;
+      source.restartUpload(Vectors.fromWire(credit.getCommitted()));
+      sendReport();
+    }
+    onEvent.run();
+  }
+
+  private void pause(long delayMillis) {
+    paused = true;
+    environment
+        .getMainLoop()
+        .schedule(
+            delayMillis,
+            () -> {
+              paused = false;
+              sendNextBlock();
+            });
+  }
+}

@@ -116,6 +116,7 @@ public final class CommitNode implements NodeService {
             settings.feed(),
             settings.snapshot(),
             new FeedServer.Components(
+                nodeName,
                 state,
                 feedLog,
                 log,
@@ -287,6 +288,7 @@ public final class CommitNode implements NodeService {
         "group", FleetStatus.describeGroup(log.getStatus(), log.getHealth(), applied.index()));
     details.put("log_start_csn", feedLog.getStartCsn());
     details.put("log_bytes", feedLog.getSizeBytes());
+    details.put("log_covered_ms", feedLog.getCoveredMillis());
     details.put(
         "sites",
         FleetStatus.describeSites(

@@ -59,6 +59,7 @@ final class CommitRepair {
     if (!RaftGroup.isLogDamage(reason)) {
       // Without the feed log, a site that is behind the store gets a snapshot.
       disk.delete(FeedLog.DIRECTORY);
+      FeedLog.deleteRetainedChanges(disk);
       if (!DamageMarker.isLogDamage(reason, FeedLog.DIRECTORY)) {
         setStoreAside(disk, reason);
       }

@@ -39,4 +39,10 @@ public record CommitSettings(
           ConsensusSettings.DEFAULTS,
           MessageLink.Timeouts.DEFAULT,
           DigestSettings.DEFAULTS);
+
+  public CommitSettings withLog(LogSettings log) {
+    return new CommitSettings(
+        log, writeLog, admission, pipeline, feed, snapshot, retention, requests, consensus, link,
+        digest);
+  }
 }

@@ -38,7 +38,7 @@ final class RetentionTest {
 
   @Test
   void logIsTruncatedWithoutWaitingForASite() {
-    settings.log = new LogSettings(4 << 10, Long.MAX_VALUE);
+    settings.log = new LogSettings(4 << 10, Long.MAX_VALUE, 1 << 30);
     TestGroup group = new TestGroup(4, settings);
     ScriptedSite offline = group.addSite("site-1");
     ScriptedSite busy = group.addSite("site-2");

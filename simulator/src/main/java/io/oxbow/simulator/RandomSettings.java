@@ -55,7 +55,9 @@ final class RandomSettings {
 
     return new CommitSettings(
         new LogSettings(
-            drawLimit(2 << 10, defaults.log().retentionBytes()), defaults.log().retentionMillis()),
+            drawLimit(2 << 10, defaults.log().retentionBytes()),
+            defaults.log().retentionMillis(),
+            drawLimit(8 << 10, defaults.log().catchUpBytes())),
         new WriteLogSettings(
             drawLimit(2 << 10, defaults.writeLog().retentionBytes()),
             drawLimit(2_000, defaults.writeLog().retentionMillis()),

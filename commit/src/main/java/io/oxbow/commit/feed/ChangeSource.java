@@ -69,7 +69,8 @@ final class ChangeSource {
     }
     readers.execute(
         () -> {
-          ChangeRange range = log.read(partitions, afterCsn, maxBytes, MAX_GENERATIONS_PER_READ);
+          ChangeRange range =
+              log.read(partitions, afterCsn, Long.MAX_VALUE, maxBytes, MAX_GENERATIONS_PER_READ);
           loop.execute(() -> onRead.accept(range));
         });
   }

@@ -3,6 +3,7 @@ package io.oxbow.commit.feed;
 import io.oxbow.commit.log.IndexedLog;
 import io.oxbow.commit.log.IndexedLog.Batch;
 import io.oxbow.commit.settings.LogSettings;
+import io.oxbow.replication.snapshot.ChangeIndex;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.Disk;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,22 +21,42 @@ import org.jspecify.annotations.Nullable;
  * changed partition, and a directory of them, so a subscriber reads only its own partitions. A key
  * may recur in a later chunk, which then has the newer version.
  *
+ * <p>An expired generation stays while a connected site or a transfer needs it, and until the part
+ * that other sites lack is in the {@link RetainedChanges}. That adds at most {@code
+ * log.catch_up_bytes}.
+ *
  * <p>The flush loop changes it, and any thread may read it. Every call may block on the disk.
  */
 public final class FeedLog implements AutoCloseable {
   public static final String DIRECTORY = "feed";
 
+  /** The directory of the {@link RetainedChanges}. */
+  static final String CHANGES_DIRECTORY = "retained-changes";
+
+  private static final String DISCARDED_DIRECTORY = CHANGES_DIRECTORY + ".discarded";
   private static final int FORMAT_VERSION = 1;
 
   private final IndexedLog log;
+  private final LogSettings settings;
+  private final RetainedChanges retainedChanges;
   private volatile long endCsn;
+  private volatile long heldCsn = Long.MAX_VALUE;
+
+  /** The CSN through which the generations have expired and are not held. */
+  private volatile long expiredCsn;
+
+  /** The CSN through which the retained changes have what they need. */
+  private volatile long releasedCsn;
 
   /** Opens the log, and makes it end at {@code storeCsn}, the CSN of the recovered store. */
   public FeedLog(Disk disk, LogSettings settings, long storeCsn) {
     log =
         new IndexedLog(
             disk, DIRECTORY, settings.retentionBytes(), settings.retentionMillis(), storeCsn);
+    this.settings = settings;
+    retainedChanges = new RetainedChanges(disk, this, settings.catchUpBytes());
     endCsn = storeCsn;
+    disk.delete(DISCARDED_DIRECTORY);
     Batch last = log.findLastBatch();
     if (last == null || last.toCsn() != storeCsn) {
       reset(storeCsn);
@@ -51,6 +73,13 @@ public final class FeedLog implements AutoCloseable {
 
   public long getEndCsn() {
     return endCsn;
+  }
+
+  /** Returns the time between the oldest generation and the newest. */
+  public long getCoveredMillis() {
+    Batch first = log.findBatchAfter(0);
+    Batch last = log.findLastBatch();
+    return first == null || last == null ? 0 : last.timeMillis() - first.timeMillis();
   }
 
   public long getSizeBytes() {
@@ -80,11 +109,11 @@ public final class FeedLog implements AutoCloseable {
 
   /**
    * Returns the changes to {@code partitions} from the generation that holds {@code afterCsn + 1}
-   * to the first boundary past {@code maxBytes} or {@code maxGenerationCount}, or null if that
-   * generation is not in the log.
+   * to the first boundary past {@code maxCsn}, {@code maxBytes} or {@code maxGenerationCount}, or
+   * null if that generation is not in the log.
    */
   @Nullable ChangeRange read(
-      List<String> partitions, long afterCsn, int maxBytes, int maxGenerationCount) {
+      List<String> partitions, long afterCsn, long maxCsn, int maxBytes, int maxGenerationCount) {
     return log.<@Nullable ChangeRange>readBatches(
         afterCsn,
         batches -> {
@@ -104,7 +133,9 @@ public final class FeedLog implements AutoCloseable {
               }
             }
             range.extendTo(batch.toCsn());
-            if (range.getSizeBytes() >= maxBytes || ++generationCount >= maxGenerationCount) {
+            if (batch.toCsn() >= maxCsn
+                || range.getSizeBytes() >= maxBytes
+                || ++generationCount >= maxGenerationCount) {
               break;
             }
           }
@@ -114,7 +145,53 @@ public final class FeedLog implements AutoCloseable {
 
   /** Drops the generations that exceed the retention, but never the newest. */
   public void truncate(long nowMillis) {
-    log.truncatePrefix(log.findExpiredCsn(nowMillis));
+    long dueCsn = log.findExpiredCsn(nowMillis);
+    // A generation that contains the held CSN stays whole.
+    Batch held = log.findBatchAfter(heldCsn);
+    expiredCsn = held == null ? dueCsn : Math.min(dueCsn, held.fromCsn());
+    long overQuotaCsn =
+        Math.min(
+            dueCsn,
+            findLastCsn(
+                batch ->
+                    log.getEndPosition() - batch.startPosition() - settings.catchUpBytes()
+                        > settings.retentionBytes()));
+    log.truncatePrefix(Math.max(overQuotaCsn, Math.min(expiredCsn, releasedCsn)));
+  }
+
+  /** Keeps the changes after {@code csn} within the quota, in place of any earlier hold. */
+  void setHeldCsn(long csn) {
+    heldCsn = csn;
+  }
+
+  ChangeIndex getChangeIndex() {
+    return retainedChanges;
+  }
+
+  /** Copies some of what {@code subscribers} lack, which permits its truncation. */
+  RetainedChanges.Upkeep retainChanges(SubscriberCsns subscribers, long monotonicMillis) {
+    RetainedChanges.Upkeep upkeep =
+        retainedChanges.runUpkeep(subscribers, expiredCsn, monotonicMillis);
+    releasedCsn = upkeep.releasedCsn();
+    return upkeep;
+  }
+
+  /** Returns the end of the generations that precede the newest by over {@code ageMillis}, or 0. */
+  long findCsnOlderThan(long ageMillis) {
+    Batch last = log.findLastBatch();
+    return last == null
+        ? 0
+        : findLastCsn(batch -> last.timeMillis() - batch.timeMillis() > ageMillis);
+  }
+
+  /** Deletes the retained changes of a closed log. A crash leaves all of them or none. */
+  public static void deleteRetainedChanges(Disk disk) {
+    disk.delete(DISCARDED_DIRECTORY);
+    if (disk.exists(CHANGES_DIRECTORY)) {
+      disk.rename(CHANGES_DIRECTORY, DISCARDED_DIRECTORY);
+      disk.syncDirectory("");
+      disk.delete(DISCARDED_DIRECTORY);
+    }
   }
 
   /** Empties the log, which continues after {@code csn}. */
@@ -125,7 +202,15 @@ public final class FeedLog implements AutoCloseable {
 
   @Override
   public void close() {
+    retainedChanges.close();
     log.close();
+  }
+
+  /** Returns the end of the leading generations that satisfy {@code condition}, or 0. */
+  private long findLastCsn(Predicate<Batch> condition) {
+    return log.readBatches(
+        0,
+        batches -> batches.stream().takeWhile(condition).mapToLong(Batch::toCsn).max().orElse(0));
   }
 
   private Map<String, List<Long>> readDirectory(Batch batch) {

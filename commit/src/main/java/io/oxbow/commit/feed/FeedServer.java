@@ -5,6 +5,7 @@ import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.MemberLinks;
 import io.oxbow.commit.state.Readiness;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
@@ -53,6 +54,7 @@ public final class FeedServer {
    * @param queries used on the main loop
    */
   public record Components(
+      String nodeName,
       CommitState state,
       FeedLog feedLog,
       ReplicatedLog log,
@@ -73,6 +75,7 @@ public final class FeedServer {
   private final FeedSettings settings;
   private final Components components;
   private final ChangeSource source;
+  private final FeedRetention retention;
   private final Subscription.Context context;
   private final SnapshotViews snapshotViews;
   private final SnapshotSource snapshots;
@@ -98,11 +101,14 @@ public final class FeedServer {
             settings,
             components.feedLog(),
             components.state().getApplied());
+    retention =
+        new FeedRetention(environment, loop, components, snapshotSettings.idleTimeoutMillis());
     context =
         new Subscription.Context(
             environment.getClock(),
             settings,
             source,
+            retention,
             environment.getMetrics().getCounter("commit_feed_bytes", "Chunk bytes in frames"));
     snapshotViews =
         new SnapshotViews(
@@ -117,10 +123,26 @@ public final class FeedServer {
             components.readers(),
             snapshotSettings,
             snapshotViews::openViewAtLeast);
+    snapshots.setChangeIndex(components.feedLog().getChangeIndex());
   }
 
   public void start(MessageLink.Timeouts timeouts) {
-    MessageLink.listen(environment, loop, timeouts, Channel.FEED, _ -> new FeedLink());
+    MemberLinks members =
+        new MemberLinks(
+            environment,
+            loop,
+            timeouts,
+            Channel.FEED,
+            components.nodeName(),
+            components.log(),
+            retention::handleProgress);
+    MessageLink.listen(
+        environment,
+        loop,
+        timeouts,
+        Channel.FEED,
+        link -> link.getPeerSite().equals(Catalog.HEADQUARTERS) ? members : new FeedLink());
+    retention.start(members);
     loop.execute(this::runTick);
   }
 
@@ -179,12 +201,19 @@ public final class FeedServer {
     Map<String, SiteFeed> feeds = new HashMap<>();
     for (FeedLink link : links) {
       link.announceLeader(leader);
+      if (link.snapshotCsn > 0) {
+        retention.holdTransfer(link.site, link.snapshotCsn);
+      }
       if (link.subscription != null) {
         link.subscription.sendPaced(leader != null);
         feeds.put(link.site, new SiteFeed(link.acknowledgedCsn, link.snapshotBytes));
       }
     }
     siteFeeds = feeds;
+    retention.updateHold(
+        links.stream()
+            .filter(link -> link.subscription != null && !link.subscription.isEnded())
+            .mapToLong(link -> link.acknowledgedCsn));
     loop.schedule(Math.ceilDiv(settings.pacingMillis(), 2), this::runTick);
   }
 
@@ -196,6 +225,10 @@ public final class FeedServer {
     private String setPartition = "";
     private long acknowledgedCsn;
     private long snapshotBytes = -1;
+
+    /** The CSN of the view of the transfer since the last subscription; 0 without one. */
+    private long snapshotCsn;
+
     private boolean watchesLeader;
     private @Nullable String announcedLeader;
 
@@ -229,6 +262,7 @@ public final class FeedServer {
         case FEED_ACK -> {
           acknowledgedCsn = message.getFeedAck().getCsn();
           if (subscription != null) {
+            retention.recordAcknowledgement(site, acknowledgedCsn);
             subscription.acknowledge(acknowledgedCsn);
           }
         }
@@ -294,8 +328,15 @@ public final class FeedServer {
       }
       acknowledgedCsn = position.getCsn();
       snapshotBytes = -1;
-      subscription =
-          new Subscription(context, from, position, components.log().getStatus().historyId());
+      if (snapshotCsn > 0) {
+        snapshotCsn = 0;
+        retention.releaseTransfer(site);
+      }
+      long historyId = components.log().getStatus().historyId();
+      if (position.getHistoryId() == historyId) {
+        retention.recordAcknowledgement(site, acknowledgedCsn);
+      }
+      subscription = new Subscription(context, from, position, historyId);
       subscription.sendUrgently();
     }
 
@@ -307,6 +348,7 @@ public final class FeedServer {
                     source.getState().catalog().getHeldPartitions(site).contains(partition),
                 chunk -> {
                   snapshotBytes = Math.max(0, snapshotBytes) + chunk.getSerializedSize();
+                  snapshotCsn = chunk.getCsn();
                   from.send(Envelope.newBuilder().setSnapshotChunk(chunk));
                 });
       }

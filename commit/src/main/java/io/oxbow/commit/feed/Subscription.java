@@ -23,7 +23,12 @@ final class Subscription {
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
   /** What all subscriptions share. */
-  record Context(Clock clock, FeedSettings settings, ChangeSource source, Metrics.Counter bytes) {}
+  record Context(
+      Clock clock,
+      FeedSettings settings,
+      ChangeSource source,
+      FeedRetention retention,
+      Metrics.Counter bytes) {}
 
   private record SentFrame(long toCsn, long sizeBytes) {}
 
@@ -53,6 +58,10 @@ final class Subscription {
 
   void end() {
     ended = true;
+  }
+
+  boolean isEnded() {
+    return ended;
   }
 
   void acknowledge(long csn) {
@@ -95,7 +104,7 @@ final class Subscription {
     } else if (!sameHistory
         || position.getSubscriptionVersion() < getSubscriptionVersion(site)
         || (!started && !position.getPartitionsList().equals(site.getHeldPartitions()))) {
-      requireSnapshot();
+      requireSnapshot("");
     } else {
       reading = true;
       context
@@ -115,7 +124,7 @@ final class Subscription {
     }
     // A frame is one message and cannot end inside a generation. A snapshot travels in chunks.
     if (range == null || range.getSizeBytes() > context.settings().maxFrameBytes()) {
-      requireSnapshot();
+      requireSnapshot(range == null ? context.retention().findMemberWithLog(sentCsn) : "");
       return;
     }
     long nowMillis = context.clock().getMonotonicMillis();
@@ -145,7 +154,7 @@ final class Subscription {
     }
   }
 
-  private void requireSnapshot() {
+  private void requireSnapshot(String memberWithLog) {
     ended = true;
     SiteRecord site = context.source().getState().catalog().getSite(link.getPeerSite());
     if (site == null) {
@@ -159,7 +168,9 @@ final class Subscription {
             .setSubscriptionVersion(getSubscriptionVersion(site))
             .addAllPartitions(site.getHeldPartitions());
     link.send(
-        Envelope.newBuilder().setSnapshotRequired(SnapshotRequired.newBuilder().setTarget(target)));
+        Envelope.newBuilder()
+            .setSnapshotRequired(
+                SnapshotRequired.newBuilder().setTarget(target).setMemberWithLog(memberWithLog)));
   }
 
   private long getSubscriptionVersion(SiteRecord site) {

@@ -2,7 +2,7 @@ package io.oxbow.commit.hints;
 
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.settings.PipelineSettings;
-import io.oxbow.consensus.LogStatus;
+import io.oxbow.commit.state.MemberLinks;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
@@ -12,31 +12,24 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 
 /**
  * Sends this member's hints to every other member, and stores theirs. Nothing is acknowledged or
  * repeated, since a member that lacks a hint executes the block. It runs on its own loop.
  */
 public final class HintExchange {
-  private static final long CONNECT_INTERVAL_MILLIS = 500;
 
   /** A hint that is queued behind this many bytes would arrive after its block. */
   private static final long MAX_QUEUED_BYTES = 8 << 20;
 
   private final Environment environment;
   private final EventLoop loop;
-  private final MessageLink.Timeouts timeouts;
   private final String nodeName;
   private final ReplicatedLog log;
   private final int auditInterval;
   private final HintStore store;
   private final Metrics.Counter publishedBytes;
-  private final Handler handler = new Handler();
-  private final Map<String, MessageLink> outgoingLinks = new LinkedHashMap<>();
+  private final MemberLinks members;
 
   public HintExchange(
       Environment environment,
@@ -46,7 +39,6 @@ public final class HintExchange {
       PipelineSettings settings) {
     this.environment = environment;
     this.loop = environment.createLoop("commit-hints");
-    this.timeouts = timeouts;
     this.nodeName = nodeName;
     this.log = log;
     this.auditInterval = settings.hintAuditInterval();
@@ -56,8 +48,11 @@ public final class HintExchange {
         metrics.getCounter("commit_hint_bytes", "Compressed hints that this member made");
     metrics.registerGauge(
         "commit_held_hint_bytes", "Hints that await their blocks", store::getSizeBytes);
-    MessageLink.listen(environment, loop, timeouts, Channel.HINTS, _ -> handler);
-    loop.execute(this::updateLinks);
+    members =
+        new MemberLinks(
+            environment, loop, timeouts, Channel.HINTS, nodeName, log, this::receiveHint);
+    MessageLink.listen(environment, loop, timeouts, Channel.HINTS, _ -> members);
+    members.start();
   }
 
   public HintStore getStore() {
@@ -70,55 +65,17 @@ public final class HintExchange {
     store.addHint(new HeldHint(message, nodeName, /* isAudited= */ false));
     byte[] envelope = Envelope.newBuilder().setHint(message).build().toByteArray();
     publishedBytes.add(envelope.length);
-    loop.execute(() -> sendEnvelope(envelope));
+    loop.execute(() -> members.broadcastEnvelope(envelope, MAX_QUEUED_BYTES));
   }
 
-  private void sendEnvelope(byte[] envelope) {
-    for (MessageLink link : outgoingLinks.values()) {
-      if (link.getQueuedBytes() <= MAX_QUEUED_BYTES) {
-        link.sendEncoded(envelope);
-      }
+  private void receiveHint(MessageLink link, Envelope message) {
+    if (!message.hasHint()) {
+      throw new MalformedDataException(message.getBodyCase() + " on a hint link");
     }
-  }
-
-  private void updateLinks() {
-    LogStatus status = log.getStatus();
-    List<String> peerNames = new ArrayList<>(status.voters());
-    peerNames.addAll(status.learners());
-    peerNames.remove(nodeName);
-    for (String peerName : peerNames) {
-      outgoingLinks.computeIfAbsent(
-          peerName,
-          name -> MessageLink.connect(environment, loop, timeouts, name, Channel.HINTS, handler));
-    }
-    outgoingLinks.forEach(
-        (peerName, link) -> {
-          if (!peerNames.contains(peerName)) {
-            link.close();
-          }
-        });
-    loop.schedule(CONNECT_INTERVAL_MILLIS, this::updateLinks);
-  }
-
-  private final class Handler implements MessageLink.Handler {
-    @Override
-    public void onOpen(MessageLink link) {}
-
-    @Override
-    public void onMessage(MessageLink link, Envelope message) {
-      if (!message.hasHint()) {
-        throw new MalformedDataException(message.getBodyCase() + " on a hint link");
-      }
-      // A hint's indexes and CSNs mean nothing in another history.
-      if (message.getHint().getHistoryId() == log.getStatus().historyId()) {
-        boolean isAudited = environment.getRandom().nextInt(auditInterval) == 0;
-        store.addHint(new HeldHint(message.getHint(), link.getPeerName(), isAudited));
-      }
-    }
-
-    @Override
-    public void onClose(MessageLink link) {
-      outgoingLinks.values().remove(link);
+    // A hint's indexes and CSNs mean nothing in another history.
+    if (message.getHint().getHistoryId() == log.getStatus().historyId()) {
+      boolean isAudited = environment.getRandom().nextInt(auditInterval) == 0;
+      store.addHint(new HeldHint(message.getHint(), link.getPeerName(), isAudited));
     }
   }
 }

@@ -5,35 +5,35 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
-import io.oxbow.replication.state.StateCursor.Direction;
-import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.SnapshotRequest.Range;
 
 /** The first chunk of a range, and how many bytes were read to build it. */
-record ChunkScan(SnapshotChunk.Builder chunk, long scannedBytes) {
-  /** Reads a bounded part of {@code range}. It blocks on the disk, so it runs on a worker. */
-  static ChunkScan scanRange(StateView view, Range range, SnapshotSettings settings) {
-    long sinceCsn = range.getSinceCsn() < view.getTombstoneHorizon() ? 0 : range.getSinceCsn();
+public record ChunkScan(SnapshotChunk.Builder chunk, long scannedBytes) {
+  /**
+   * Reads a bounded part of {@code range} at {@code csn} from {@code cursor}. It blocks on the
+   * disk.
+   */
+  static ChunkScan scanRange(StateCursor cursor, long csn, Range range, SnapshotSettings settings) {
+    long sinceCsn = range.getSinceCsn();
     KeyRange keys = WireRanges.parseKeys(range);
     EffectChunks.Builder effects = new EffectChunks.Builder(range.getPartition());
     long scannedBytes = 0;
-    try (StateCursor cursor = view.openCursor(keys, Direction.ASCENDING)) {
-      for (Effect effect; (effect = cursor.readNext()) != null; ) {
-        if (effects.getRawBytes() >= settings.chunkBytes()
-            || scannedBytes >= settings.chunkScanBytes()) {
-          keys = new KeyRange(keys.startKey(), effect.key().getEncoded());
-          break;
-        }
-        scannedBytes += effect.getSizeBytes();
-        if (sinceCsn == 0 ? !effect.isDeletion() : effect.version() > sinceCsn) {
-          effects.add(effect);
-        }
+
+    for (Effect effect; (effect = cursor.readNext()) != null; ) {
+      if (effects.getRawBytes() >= settings.chunkBytes()
+          || scannedBytes >= settings.chunkScanBytes()) {
+        keys = new KeyRange(keys.startKey(), effect.key().getEncoded());
+        break;
+      }
+      scannedBytes += effect.getSizeBytes();
+      if (sinceCsn == 0 ? !effect.isDeletion() : effect.version() > sinceCsn) {
+        effects.add(effect);
       }
     }
     SnapshotChunk.Builder chunk =
         SnapshotChunk.newBuilder()
-            .setCsn(view.getPosition().getCsn())
+            .setCsn(csn)
             .setRange(WireRanges.createRange(range.getPartition(), keys, sinceCsn));
     if (!effects.isEmpty()) {
       chunk.setEffects(UnsafeByteOperations.unsafeWrap(effects.build()));

@@ -1,5 +1,6 @@
 package io.oxbow.replication.snapshot;
 
+import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.SnapshotRequest.Range;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,10 @@ public final class SnapshotSource {
   private final LongFunction<CompletableFuture<StateView>> openViewAtLeast;
   private final PinnedViews pinnedViews;
   private final Metrics.Counter sentBytes;
+  private final Metrics.Counter scannedBytes;
+  private final Metrics.Counter indexedChunks;
   private final Queue<Runnable> waitingScans = new ArrayDeque<>();
+  private ChangeIndex changeIndex = ChangeIndex.NONE;
   private int runningScanCount;
   private int releaseCount;
   private long paidUntilNanos;
@@ -57,8 +62,16 @@ public final class SnapshotSource {
     this.openViewAtLeast = openViewAtLeast;
     pinnedViews = new PinnedViews(loop, settings.idleTimeoutMillis());
     paidUntilNanos = environment.getClock().getMonotonicNanos();
-    sentBytes =
-        environment.getMetrics().getCounter("snapshot_sent_bytes", "Snapshot chunk bytes sent");
+    Metrics metrics = environment.getMetrics();
+    sentBytes = metrics.getCounter("snapshot_sent_bytes", "Snapshot chunk bytes sent");
+    scannedBytes = metrics.getCounter("snapshot_scanned_bytes", "Record bytes read for snapshots");
+    indexedChunks =
+        metrics.getCounter("snapshot_indexed_chunks", "Chunks built without a scan of the store");
+  }
+
+  /** Makes incremental chunks come from {@code index} where it can. Call it before any sender. */
+  public void setChangeIndex(ChangeIndex index) {
+    changeIndex = index;
   }
 
   /** Returns the sender for one link. Both arguments are called on the loop. */
@@ -130,7 +143,7 @@ public final class SnapshotSource {
 
   private @Nullable ChunkScan scanUnlessRevoked(PinnedViews.Pin pin, Range range) {
     try {
-      return pin.isRevoked() ? null : ChunkScan.scanRange(pin.getView(), range, settings);
+      return pin.isRevoked() ? null : scanRange(pin.getView(), range);
     } catch (IllegalStateException e) {
       if (pin.isRevoked()) {
         return null;
@@ -139,11 +152,31 @@ public final class SnapshotSource {
     }
   }
 
-  private void chargeScan(long scannedBytes) {
+  private ChunkScan scanRange(StateView view, Range requested) {
+    Range range =
+        requested.getSinceCsn() < view.getTombstoneHorizon()
+            ? requested.toBuilder().clearSinceCsn().build()
+            : requested;
+    Function<StateCursor, ChunkScan> reader =
+        cursor -> ChunkScan.scanRange(cursor, view.getPosition().getCsn(), range, settings);
+    ChunkScan indexed =
+        range.getSinceCsn() == 0 ? null : changeIndex.readChanges(view, range, reader);
+    if (indexed != null) {
+      indexedChunks.increment();
+      return indexed;
+    }
+    try (StateCursor cursor =
+        view.openCursor(WireRanges.parseKeys(range), StateCursor.Direction.ASCENDING)) {
+      return reader.apply(cursor);
+    }
+  }
+
+  private void chargeScan(long byteCount) {
+    scannedBytes.add(byteCount);
     runningScanCount--;
     paidUntilNanos =
         Math.max(paidUntilNanos, environment.getClock().getMonotonicNanos() - MAX_BURST_NANOS)
-            + TimeUnit.SECONDS.toNanos(scannedBytes) / settings.scanBytesPerSecond();
+            + TimeUnit.SECONDS.toNanos(byteCount) / settings.scanBytesPerSecond();
   }
 
   private void startScans() {

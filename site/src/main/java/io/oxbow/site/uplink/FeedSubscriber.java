@@ -10,6 +10,7 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.Subscribe;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.GenerationRegister;
@@ -48,6 +49,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   private final SiteIdentity identity;
   private final GenerationRegister generations;
   private final UplinkDiagnosis diagnosis;
+  private final Metrics.Counter redirects;
 
   /** The position of the link's subscription; null if it has none. */
   private @Nullable Position subscribedPosition;
@@ -60,6 +62,9 @@ final class FeedSubscriber implements MessageLink.Handler {
   private boolean acknowledgementDue;
   private long commitGroupCsn;
   private long stalledMillis;
+
+  /** The CSN at which the node last followed a redirect. */
+  private long redirectedCsn = -1;
 
   FeedSubscriber(
       Environment environment,
@@ -75,6 +80,10 @@ final class FeedSubscriber implements MessageLink.Handler {
     this.handoff = parts.handoff();
     this.membership = parts.membership();
     this.onEvent = onEvent;
+    redirects =
+        environment
+            .getMetrics()
+            .getCounter("site_feed_redirects", "Moves to a member with a longer log");
     pacer = new FramePacer(environment, onEvent);
     connection =
         new ReconnectingLink(
@@ -194,7 +203,7 @@ final class FeedSubscriber implements MessageLink.Handler {
       pacer.addFrame(message.getFrame());
     } else if (!appendFrames(pacer.takeAllFrames())) {
       link.close();
-    } else {
+    } else if (!followRedirect(message.getSnapshotRequired().getMemberWithLog())) {
       if (message.hasSnapshotRequired()) {
         clearSubscription();
       }
@@ -218,6 +227,18 @@ final class FeedSubscriber implements MessageLink.Handler {
     }
     handoff.handleLinkClosed(link);
     onEvent.run();
+  }
+
+  /** Follows one redirect for each CSN, because the site may be unable to reach {@code member}. */
+  private boolean followRedirect(String member) {
+    long csn = replica.getCommitLog().getPosition().getCsn();
+    if (member.isEmpty() || csn == redirectedCsn) {
+      return false;
+    }
+    redirectedCsn = csn;
+    redirects.increment();
+    connection.redirect(member);
+    return true;
   }
 
   private void answerClaim(MessageLink link, GenerationClaim claim) {

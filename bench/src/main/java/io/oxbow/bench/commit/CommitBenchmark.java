@@ -12,6 +12,7 @@ import io.oxbow.bench.scenario.DirectoryTrees;
 import io.oxbow.bench.scenario.LocalSetup;
 import io.oxbow.bench.workload.HeadquartersWorkload;
 import io.oxbow.bench.workload.WorkloadShape;
+import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.client.http.CertificateTrust;
 import io.oxbow.cluster.ClusterNames;
 import io.oxbow.cluster.ClusterOptions;
@@ -28,11 +29,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -165,7 +168,7 @@ public final class CommitBenchmark {
       site.loop().execute(() -> site.network().setUplink(plan.uplink()));
     }
     ProgressLog.printMessage("building the backlogs");
-    ParallelTasks.runOnProcessors(backlogSites, this::buildBacklog);
+    ParallelTasks.runOnProcessors(backlogSites, site -> buildBacklog(site, 0));
     ProgressLog.printMessage("starting the live load");
     List<LiveLoad> liveLoads =
         sites.subList(plan.siteCount(), sites.size()).stream()
@@ -177,6 +180,23 @@ public final class CommitBenchmark {
           new HeadquartersWorkload(plan.shape(), sites.stream().map(RunningSite::getName).toList()),
           check::addHeadquartersWrite);
     }
+    runStorm(0, timelineFile);
+    for (int stormIndex = 1; stormIndex < plan.stormCount(); stormIndex++) {
+      int nextIndex = stormIndex;
+      backlogSites.forEach(site -> site.setConnected(false));
+      ParallelTasks.runOnProcessors(backlogSites, site -> buildBacklog(site, nextIndex));
+      runStorm(stormIndex, timelineFile);
+    }
+    liveLoads.forEach(LiveLoad::stop);
+    headquarters.stop();
+    fleet.waitUntil(sites, site -> site.countTentativeEntries() == 0);
+    long finalCsn = fleet.findHighestCsn();
+    fleet.waitUntil(sites, site -> site.getCsn() >= finalCsn);
+  }
+
+  /** Each storm's figures replace those of the previous one in the report. */
+  private void runStorm(int stormIndex, Path timelineFile)
+      throws IOException, InterruptedException {
     long cutNanos = System.nanoTime();
     Thread.sleep(plan.outage());
     if (plan.isTruncated()) {
@@ -184,15 +204,16 @@ public final class CommitBenchmark {
     }
     report.putField("outage_seconds", (System.nanoTime() - cutNanos) / 1e9);
     int[] earlierSnapshotCounts = countSnapshots().toArray();
-    drainBacklogs(timelineFile);
+    drainBacklogs(
+        backlogSites.stream().mapToDouble(site -> countStormWrites(site, stormIndex)).sum(),
+        timelineFile);
     if (plan.isTruncated()) {
       reportSnapshots(earlierSnapshotCounts);
     }
-    liveLoads.forEach(LiveLoad::stop);
-    headquarters.stop();
-    fleet.waitUntil(sites, site -> site.countTentativeEntries() == 0);
-    long finalCsn = fleet.findHighestCsn();
-    fleet.waitUntil(sites, site -> site.getCsn() >= finalCsn);
+  }
+
+  private int countStormWrites(RunningSite site, int stormIndex) {
+    return (site.writes().backlogCount() + stormIndex) / plan.stormCount();
   }
 
   private void awaitTruncation() throws InterruptedException {
@@ -241,20 +262,28 @@ public final class CommitBenchmark {
     }
   }
 
-  private void buildBacklog(RunningSite site) {
+  private void buildBacklog(RunningSite site, int stormIndex) {
     site.source().restoreState();
-    site.source().buildBlocks(site.writes().laterWrites(), site.getCsn(), site::addBlock);
-    site.source().discardState();
+    site.source().acknowledgeAllVerdicts();
+    Iterator<WorkloadWrite> writes =
+        Stream.generate(site.writes().laterWrites()::next)
+            .limit(countStormWrites(site, stormIndex))
+            .iterator();
+    site.source().buildBlocks(writes, site.getCsn(), site::addBlock);
+    if (stormIndex < plan.stormCount() - 1) {
+      site.source().compressState();
+    } else {
+      site.source().discardState();
+    }
   }
 
-  private void drainBacklogs(Path timelineFile) throws IOException {
+  private void drainBacklogs(double writeCount, Path timelineFile) throws IOException {
     ProgressLog.printMessage("draining the backlogs");
     Map<Long, String> roles = new HashMap<>();
     roles.put(ProcessHandle.current().pid(), DRIVER_ROLE);
     group.processIds().forEach(processId -> roles.put(processId, COMMIT_ROLE));
     MemberCounters countersBefore = MemberCounters.fetchCounters(group);
     UplinkTraffic trafficBefore = sumBacklogTraffic();
-    double writeCount = (double) countBacklogWrites();
     try (ResourceSampler resources = new ResourceSampler(() -> roles)) {
       resources.resetCpuTime();
       var _ = fleet.takeMaxPauseNanos();
@@ -268,7 +297,12 @@ public final class CommitBenchmark {
         fleet.waitUntil(backlogSites, site -> site.countTentativeEntries() == 0);
         seconds = (System.nanoTime() - startNanos) / 1e9;
       }
-      ProgressLog.printMessage(String.format(Locale.ROOT, "healed in %.1f s", seconds));
+      ProgressLog.printMessage(
+          String.format(
+              Locale.ROOT,
+              "healed in %.1f s, with a live verdict p99 of %.0f ms",
+              seconds,
+              timeline.getTotalLatencyMicros().getValueAtPercentile(99) / 1e3));
       double verdictCount = (double) (fleet.findHighestCsn() - startCsn);
       UplinkTraffic traffic = sumBacklogTraffic().subtractTraffic(trafficBefore);
       report.putFigure(Figure.HEAL_SECONDS, seconds);

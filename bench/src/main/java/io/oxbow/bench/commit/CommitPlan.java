@@ -9,6 +9,7 @@ import java.time.Duration;
  * @param shape of the sites that run the mix of freight procedures, as live sites always do
  * @param siteCount sites that upload a backlog
  * @param writeCount the writes of all backlogs together
+ * @param stormCount the backlogs are built and drained in this many equal parts
  * @param keyCount the stock records of {@code RESERVATIONS} and {@code COLD}
  * @param skuBytes their SKUs are padded to this length with incompressible characters
  * @param liveSiteCount further sites without a backlog, whose verdict latency is measured
@@ -21,6 +22,7 @@ public record CommitPlan(
     WorkloadShape shape,
     int siteCount,
     int writeCount,
+    int stormCount,
     int keyCount,
     int skuBytes,
     int liveSiteCount,
@@ -49,6 +51,10 @@ public record CommitPlan(
       throw new IllegalArgumentException(
           "siteCount %d must be positive, and at most writeCount %d and keyCount %d"
               .formatted(siteCount, writeCount, keyCount));
+    }
+    if (stormCount < 1 || stormCount > writeCount / siteCount) {
+      throw new IllegalArgumentException(
+          "stormCount is %d, expected 1 to %d".formatted(stormCount, writeCount / siteCount));
     }
     if (skuBytes < 0 || skuBytes > MAX_SKU_BYTES) {
       throw new IllegalArgumentException(

@@ -46,6 +46,13 @@ final class CommitCommand extends ReportCommand {
   int writeCount = 6_000_000;
 
   @Option(
+      names = "--storms",
+      paramLabel = "N",
+      description =
+          "Divides the writes among this many outages, with the live load running throughout. Default: ${DEFAULT-VALUE}.")
+  int stormCount = 1;
+
+  @Option(
       names = "--keys",
       paramLabel = "N",
       description = "Stock records. Default: 1000000, or 10000000 for the cold workload.")
@@ -143,6 +150,7 @@ final class CommitCommand extends ReportCommand {
                   siteCount + liveSiteCount),
               siteCount,
               writeCount,
+              stormCount,
               keyCount != null ? keyCount : isCold ? 10_000_000 : 1_000_000,
               skuBytes,
               liveSiteCount,

@@ -5,6 +5,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -24,6 +25,8 @@ public final class SetRecords {
   private static final byte EXCEPTION = 'e';
   private static final byte ORIGIN = 'o';
   private static final byte VERDICT_RUN = 'v';
+  private static final byte[] PARTITION_PREFIX =
+      Catalog.getSetPartition("").getBytes(StandardCharsets.UTF_8);
 
   private final String partition;
   private final RecordKey exceptionPrefix;
@@ -80,7 +83,7 @@ public final class SetRecords {
     return key.isInternal()
         && offset < key.getEncoded().length
         && key.getEncoded()[offset] == VERDICT_RUN
-        && key.getPartition().startsWith(Catalog.getSetPartition(""));
+        && Arrays.mismatch(key.getEncoded(), PARTITION_PREFIX) == PARTITION_PREFIX.length;
   }
 
   /** Returns the CSN, origin id or last sequence with which {@code key} ends. */

@@ -1,6 +1,7 @@
 package io.oxbow.commit.cache;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
@@ -44,7 +45,7 @@ public final class KeyFilter {
 
   /** Returns false only if {@code key} has no record. */
   public boolean mayContain(RecordKey key) {
-    return !loaded || hasBits(getWordIndex(key), getBits(key));
+    return !loaded || hasBits(getWordIndex(key), getBits(key)) || SetRecords.isVerdictRunKey(key);
   }
 
   /**
@@ -65,7 +66,14 @@ public final class KeyFilter {
     Prefetching.loadElements(words, localityHashes);
   }
 
+  /**
+   * Adds {@code key}, unless it is a verdict run's: nearly each live write has one, and no write
+   * reads it.
+   */
   public void add(RecordKey key) {
+    if (SetRecords.isVerdictRunKey(key)) {
+      return;
+    }
     int index = getWordIndex(key);
     long bits = getBits(key);
     if (!hasBits(index, bits)) {

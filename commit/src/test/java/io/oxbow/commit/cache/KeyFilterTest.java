@@ -3,6 +3,8 @@ package io.oxbow.commit.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
@@ -47,6 +49,22 @@ final class KeyFilterTest {
     }
     assertThat(filter.isLoading()).isFalse();
     assertThat(storedKeys).allMatch(filter::mayContain);
+  }
+
+  @Test
+  void verdictRunsNeitherFillTheFilterNorCountAsAbsent() {
+    KeyFilter filter = new KeyFilter(4 * KEY_COUNT, KEY_COUNT);
+    try (CommittedStore store = createStore();
+        StateView view = store.openView()) {
+      filter.loadKeys(view, Integer.MAX_VALUE);
+    }
+    for (int sequence = 1; sequence <= 20 * KEY_COUNT; sequence++) {
+      RecordKey key = new SetRecords("a").createVerdictRunKey(SessionKey.of("ana", "s"), sequence);
+      filter.add(key);
+      assertThat(filter.mayContain(key)).isTrue();
+    }
+
+    assertThat(filter.isSelective()).isTrue();
   }
 
   @Test

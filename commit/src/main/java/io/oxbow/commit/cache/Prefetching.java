@@ -1,11 +1,25 @@
 package io.oxbow.commit.cache;
 
+import org.jspecify.annotations.Nullable;
+
 /** Java has no prefetch instruction, but a loop of independent loads overlaps their misses. */
-final class Prefetching {
+public final class Prefetching {
   /** Never read. The compiler removes a load whose value is not used. */
   static long sink;
 
   private Prefetching() {}
+
+  /**
+   * Loads the first and last bytes of {@code bytes}. Pass the sum of the results to {@link
+   * #keepLoads}.
+   */
+  public static int loadBytes(byte @Nullable [] bytes) {
+    return bytes == null || bytes.length == 0 ? 0 : bytes[bytes.length - 1];
+  }
+
+  public static void keepLoads(long sum) {
+    sink = sum;
+  }
 
   /** Loads the element of each hash from {@code table}, whose length is a power of two. */
   static void loadElements(long[] table, int[] hashes) {

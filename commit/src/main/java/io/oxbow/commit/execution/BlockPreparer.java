@@ -50,9 +50,9 @@ public final class BlockPreparer {
 
   private record WaitingBlock(Command.Section section, Runnable onPrepared) {}
 
-  /** {@code records} is null if it did not fit {@link #MAX_RETAINED_BYTES}. */
+  /** {@code changes} is null if it did not fit {@link #MAX_RETAINED_BYTES}. */
   private record UnappliedBlock(
-      ByteString digest, long deadlineMillis, @Nullable WorkingSet records, long retainedBytes) {}
+      ByteString digest, long deadlineMillis, @Nullable Predecessor changes, long retainedBytes) {}
 
   private final Clock clock;
   private final EventLoop loop;
@@ -146,9 +146,9 @@ public final class BlockPreparer {
     private void startPreparation() {
       WaitingBlock block = waiting.element();
       running = block;
-      List<WorkingSet> predecessors =
+      List<Predecessor> predecessors =
           unapplied.reversed().stream()
-              .map(UnappliedBlock::records)
+              .map(UnappliedBlock::changes)
               .filter(Objects::nonNull)
               .toList();
       workers.execute(
@@ -160,13 +160,14 @@ public final class BlockPreparer {
     }
 
     private void releasePreparedBlock(Preparation preparation) {
-      boolean isRetained = retainedBytes + preparation.recordBytes() <= MAX_RETAINED_BYTES;
+      boolean isRetained =
+          retainedBytes + preparation.changes().getSizeBytes() <= MAX_RETAINED_BYTES;
       UnappliedBlock block =
           new UnappliedBlock(
               preparation.blockDigest(),
               clock.getMonotonicMillis() + APPLY_TIMEOUT_MILLIS,
-              isRetained ? preparation.records() : null,
-              isRetained ? preparation.recordBytes() : 0);
+              isRetained ? preparation.changes() : null,
+              isRetained ? preparation.changes().getSizeBytes() : 0);
       unapplied.add(block);
       streamsByDigest.put(block.digest(), this);
       unappliedCount++;

@@ -28,6 +28,7 @@ final class CommandJob {
   private final WorkingSet records;
   private final WriteRunner runner;
   private final List<DecodedSection> sections = new ArrayList<>();
+  private final List<PendingWrite> allWrites = new ArrayList<>();
   private final CommandSessions sessions;
   private final List<HintAudit> audits = new ArrayList<>(0);
   private int speculativePassCount;
@@ -36,7 +37,7 @@ final class CommandJob {
   CommandJob(
       CommitState state,
       Command command,
-      List<WorkingSet> predecessors,
+      List<Predecessor> predecessors,
       MemoryBudget budget,
       WriteExecutor executor) {
     this.state = state;
@@ -102,6 +103,7 @@ final class CommandJob {
   CommandOutcome commit(Generation generation, ExecutionMetrics metrics) {
     AppliedState applied = state.getApplied();
     records.endSpeculation();
+    runner.prefetchExecutions(allWrites);
     VerdictWriter verdicts = new VerdictWriter(state, records, timeMillis, formatVersion);
     CommandPass pass =
         new CommandPass(
@@ -124,6 +126,7 @@ final class CommandJob {
   }
 
   private PendingWrite prepareWrite(Write write) {
-    return new PendingWrite(write, sessions.getSession(write.getSessionKey()));
+    allWrites.add(new PendingWrite(write, sessions.getSession(write.getSessionKey())));
+    return allWrites.getLast();
   }
 }

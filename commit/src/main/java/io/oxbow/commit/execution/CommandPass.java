@@ -10,6 +10,7 @@ import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.WriteRefusedException;
@@ -177,8 +178,14 @@ final class CommandPass {
     if (entry.writes().isEmpty() || catalog.getTopologyRevision() == 0) {
       return null;
     }
-    SiteRecord site = catalog.getAcceptingSite(entry.writes().getFirst().write);
-    return site == null || site.replicaSet().equals(source.replicaSet()) ? null : site;
+    PendingWrite first = entry.writes().getFirst();
+    SiteRecord site =
+        catalog.equals(first.siteCatalog) ? null : catalog.getAcceptingSite(first.write);
+    if (site != null && !site.replicaSet().equals(source.replicaSet())) {
+      return site;
+    }
+    first.siteCatalog = catalog;
+    return null;
   }
 
   /** Returns false if a budget ended before the entry did. */
@@ -271,7 +278,7 @@ final class CommandPass {
     csn++;
     verdictCount++;
     boolean isLate = pending.sequence <= record.getHighWaterMark();
-    if (pending.write.getFormatVersion() == 1) {
+    if (pending.formatVersion == 1) {
       // The rule under which release 0.1.0 logged its commands.
       record.rejectThrough(pending.sequence - 1);
     }
@@ -279,10 +286,11 @@ final class CommandPass {
     boolean mispredicted;
     if (execution == null) {
       execution = runner.run(pending, catalog, source.replicaSet(), csn);
-      steps.chargeWrite(source.replicaSet(), pending);
+      steps.chargeWrite(source.replicaSet(), pending.excessSteps);
       mispredicted = pending.mispredicted;
-      sessions.markPartitions(pending.session, execution, catalog, source.replicaSet());
-      catalog = catalog.withEffects(execution, csn);
+      if (!execution.equals(pending.ordinaryExecution)) {
+        updateMarksAndCatalog(source, pending, execution);
+      }
     } else {
       mispredicted = WriteRunner.isMispredicted(pending.write, execution);
     }
@@ -290,6 +298,10 @@ final class CommandPass {
     if (verdicts == null) {
       pending.session.expectedVerdictBytes += Verdict.estimateBytes(execution.getDetail());
       return null;
+    }
+    if (execution.getOutcome() == Outcome.DEFERRED) {
+      throw new IllegalStateException(
+          "the write at CSN " + csn + " read a record whose body is missing");
     }
     Verdict verdict = verdicts.addVerdict(source, pending, record, execution, csn);
     verdicts.addExceptions(
@@ -299,6 +311,16 @@ final class CommandPass {
         mispredicted,
         (isLate ? execution.withCause(LATE_WRITE) : execution).getCauses());
     return verdict;
+  }
+
+  private void updateMarksAndCatalog(Source source, PendingWrite pending, Execution execution) {
+    boolean isMarked =
+        sessions.markPartitions(pending.session, execution, catalog, source.replicaSet());
+    Catalog previousCatalog = catalog;
+    catalog = catalog.withEffects(execution, csn);
+    if (!isMarked && catalog.equals(previousCatalog)) {
+      pending.ordinaryExecution = execution;
+    }
   }
 
   private void runExpiry(DecodedSection.Expiry expiry) {

@@ -108,17 +108,23 @@ final class CommandSessions {
     pending.session.lastCsn = csn;
   }
 
-  /** Notes the partitions in which other replica sets will see the effects of {@code execution}. */
-  void markPartitions(
+  /**
+   * Notes the partitions in which other replica sets will see the effects of {@code execution}, and
+   * returns whether there are any.
+   */
+  boolean markPartitions(
       SessionProgress session, Execution execution, Catalog catalog, String replicaSet) {
     SessionMarks marks = state.getSessionMarks(catalog);
+    boolean isMarked = false;
     for (int index = 0; index < execution.getEffectCount(); index++) {
       RecordKey key = execution.getEffectKey(index);
       boolean isRepeated = index > 0 && key.hasSamePartition(execution.getEffectKey(index - 1));
       if (!isRepeated && marks.needsMark(key, replicaSet)) {
         session.addChangedPartition(key);
+        isMarked = true;
       }
     }
+    return isMarked;
   }
 
   /** Deletes a session's marks if the expired run with {@code runKey} had its last verdict. */

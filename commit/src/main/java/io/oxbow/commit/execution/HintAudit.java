@@ -58,7 +58,8 @@ final class HintAudit {
             });
     Invariants.check(
         readKeys.equals(hintedKeys)
-            && runner.getTotalCostSteps() - startSteps == pending.costSteps
+            && StepBudget.computeExcessSteps(pending.write, runner.getTotalCostSteps() - startSteps)
+                == pending.excessSteps
             && listFields(actual).equals(listFields(hinted)),
         "the hint of %s differs from this member's execution of sequence %s of session %s",
         preparerName,

@@ -58,7 +58,7 @@ final class HintDecoder {
   }
 
   private void readExecution(PendingWrite pending, Catalog catalog, int outcomeCode) {
-    long costSteps = input.readVarint();
+    long excessSteps = input.readVarint();
     runner.startExecution(pending);
     int readCount = input.readLength();
     for (int index = 0; index < readCount; index++) {
@@ -87,7 +87,7 @@ final class HintDecoder {
       String replicaSet = input.readByte() == 0 ? null : input.readString();
       execution = execution.withCause(new ExceptionCause(replicaSet, input.readBytes()));
     }
-    runner.finishExecution(pending, catalog, execution, costSteps);
+    runner.finishExecution(pending, catalog, execution, excessSteps);
     if (audit != null) {
       audit.checkExecution(runner, pending, catalog, execution);
     }

@@ -61,7 +61,7 @@ final class HintEncoder {
         Arrays.equals(pending.write.getPredictedResult(), execution.getDetail());
     executions.writeByte(
         execution.getOutcome().getCode() | (isAsPredicted ? HintFormat.AS_PREDICTED : 0));
-    executions.writeVarint(pending.costSteps);
+    executions.writeVarint(pending.excessSteps);
     executions.writeVarint(pending.readCount);
     int effectIndex = pending.accessIndex + pending.readCount;
     for (int index = pending.accessIndex; index < effectIndex; index++) {

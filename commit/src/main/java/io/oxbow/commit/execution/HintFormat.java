@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * body      = version assumptions keyCount key* write*
- * write     = NO_EXECUTION | outcome costSteps readCount read* effectCount effect* detail causes
+ * write     = NO_EXECUTION | outcome excessSteps readCount read* effectCount effect* detail causes
  * read      = keyIndex (REPEATED | SPECULATED value | COMMITTED value version)
  * effect    = (readIndex | readCount keyIndex) value
  * keyIndex  = 0 for the next unused key, otherwise its index + 1

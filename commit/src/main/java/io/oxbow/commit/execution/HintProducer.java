@@ -12,13 +12,13 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 
-/** Speculates a block that has no place in the log yet, and publishes its hint. Thread-safe. */
+/** Speculates a block that is not in the log yet, and publishes its hint. Thread-safe. */
 final class HintProducer {
   /** The {@link MemoryBudget} of one block. Its remaining writes get no execution in the hint. */
   private static final long MAX_RECORD_BYTES = 16 << 20;
 
-  /** A block's identity, and its speculated records with an estimate of their heap size. */
-  record Preparation(ByteString blockDigest, WorkingSet records, long recordBytes) {}
+  /** A block's identity, and what later blocks of its link build on. */
+  record Preparation(ByteString blockDigest, PreparedChanges changes) {}
 
   private final CommitState state;
   private final StoreFetcher fetcher;
@@ -42,7 +42,7 @@ final class HintProducer {
    * the disk, and {@code onPublished} may run on another thread.
    */
   void prepareBlock(
-      Command.Section block, List<WorkingSet> predecessors, Consumer<Preparation> onPublished) {
+      Command.Section block, List<Predecessor> predecessors, Consumer<Preparation> onPublished) {
     // Read before the job takes the cache, which a checkpoint replaces before it publishes its CSN.
     long baseCsn = state.getApplied().csn();
     WriteExecutor executor =
@@ -62,8 +62,7 @@ final class HintProducer {
           metrics.executions().add(job.getRunner().getExecutionCount());
           metrics.storeReads().add(job.getRecords().getStoreReadCount());
           onPublished.accept(
-              new Preparation(
-                  digest, job.getRecords(), MAX_RECORD_BYTES - budget.getRemainingBytes()));
+              new Preparation(digest, new PreparedChanges(job.getRecords(), block.replicaSet())));
         });
   }
 

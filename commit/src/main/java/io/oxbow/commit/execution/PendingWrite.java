@@ -16,6 +16,7 @@ final class PendingWrite {
   final long sequence;
   final long acknowledgedSequence;
   final long contentHash;
+  final int formatVersion;
   final long[] requires;
   final List<WriteId> requiredIds;
   final @Nullable WriteLink link;
@@ -32,7 +33,18 @@ final class PendingWrite {
   int accessIndex;
 
   int readCount;
-  long costSteps;
+
+  /** See {@link StepBudget}. */
+  long excessSteps;
+
+  /**
+   * The execution that was last found to need no session mark, and to leave the catalog as it is.
+   */
+  @Nullable Execution ordinaryExecution;
+
+  /** The catalog under which the write's site was last found to be in no other replica set. */
+  @Nullable Catalog siteCatalog;
+
   boolean mispredicted;
 
   /** Set if the final pass executed the write. */
@@ -44,6 +56,7 @@ final class PendingWrite {
     this.sequence = write.getSequence();
     this.acknowledgedSequence = write.getAcknowledgedSequence();
     this.contentHash = write.getContentHash();
+    this.formatVersion = write.getFormatVersion();
     this.requires = write.getRequires();
     this.requiredIds = write.getRequiredIds();
     this.link = write.getLink();

@@ -78,7 +78,7 @@ final class SpeculationQueue {
     private final List<QueuedCommand> successors = new ArrayList<>();
     private int unpreparedPredecessorCount;
     private @Nullable WriteExecutor executor;
-    private List<WorkingSet> predecessorRecords = List.of();
+    private List<Predecessor> predecessorRecords = List.of();
     @Nullable CommandJob job;
 
     /** Those of its large blocks, once it has a job. */
@@ -175,8 +175,8 @@ final class SpeculationQueue {
   }
 
   /** Returns the records of the nearest speculated commands that precede one, newest first. */
-  private static List<WorkingSet> listPredecessorRecords(QueuedCommand queued) {
-    List<WorkingSet> records = new ArrayList<>();
+  private static List<Predecessor> listPredecessorRecords(QueuedCommand queued) {
+    List<Predecessor> records = new ArrayList<>();
     NavigableSet<QueuedCommand> candidates = new TreeSet<>(LOG_ORDER);
     candidates.addAll(queued.predecessors);
     while (!candidates.isEmpty() && records.size() < WorkingSet.MAX_PREDECESSOR_COUNT) {

@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.engine.Write;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -22,8 +23,11 @@ final class StepBudget {
     this.isEnforced = isEnforced;
   }
 
-  void chargeWrite(String replicaSet, PendingWrite pending) {
-    long excessSteps = pending.costSteps - (long) STEPS_PER_BYTE * pending.write.getLength();
+  static long computeExcessSteps(Write write, long costSteps) {
+    return Math.max(0, costSteps - (long) STEPS_PER_BYTE * write.getLength());
+  }
+
+  void chargeWrite(String replicaSet, long excessSteps) {
     if (excessSteps > 0) {
       excessStepsBySet.merge(replicaSet, excessSteps, Long::sum);
     }

@@ -3,12 +3,14 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.KeyFilter;
+import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.Slot.Source;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * again from the base values. One thread at a time owns it: a worker, then perhaps a thread of the
  * {@link StoreFetcher}, and last the executor loop.
  */
-final class WorkingSet {
+final class WorkingSet implements Predecessor {
   /** Each key that a command reads is looked up in all of its predecessors. */
   static final int MAX_PREDECESSOR_COUNT = 8;
 
@@ -42,7 +44,7 @@ final class WorkingSet {
   private final List<Slot> inheritedSlots = new ArrayList<>();
 
   /** Earlier commands that were not applied when this one started, newest first. */
-  private List<WorkingSet> predecessors;
+  private List<Predecessor> predecessors;
 
   /**
    * The replica sets with a block that speculation did not finish. Later commands' workers read it.
@@ -72,7 +74,10 @@ final class WorkingSet {
   private int hintedReadCount;
 
   WorkingSet(
-      CommitState state, List<WorkingSet> predecessors, MemoryBudget budget, int expectedKeyCount) {
+      CommitState state,
+      List<Predecessor> predecessors,
+      MemoryBudget budget,
+      int expectedKeyCount) {
     this.predecessors = predecessors;
     this.budget = budget;
     this.state = state;
@@ -120,7 +125,26 @@ final class WorkingSet {
   }
 
   boolean followsInterruption(String replicaSet) {
-    return predecessors.stream().anyMatch(earlier -> earlier.interruptedSets.contains(replicaSet));
+    return predecessors.stream().anyMatch(earlier -> earlier.isInterrupted(replicaSet));
+  }
+
+  @Override
+  public boolean isInterrupted(String replicaSet) {
+    return interruptedSets.contains(replicaSet);
+  }
+
+  @Override
+  public boolean supplyBase(Slot slot) {
+    Slot own = speculatedTable[findIndex(speculatedTable, slot.key)];
+    if (own == null || !own.speculativelyWritten) {
+      return false;
+    }
+    slot.baseValue = own.speculatedValue;
+    return true;
+  }
+
+  List<Slot> listSpeculatedSlots() {
+    return slots.stream().filter(slot -> slot.speculativelyWritten).toList();
   }
 
   /** Forgets the previous pass's writes. */
@@ -166,11 +190,7 @@ final class WorkingSet {
    * misses.
    */
   void loadCachedBases(Slot[] batch) {
-    int[] hashes = new int[batch.length];
-    for (int index = 0; index < batch.length; index++) {
-      hashes[index] = batch[index].key.getLocalityHash();
-    }
-    cache.prefetchChains(hashes, 0);
+    cache.prefetchChains(listLocalityHashes(Arrays.asList(batch)), 0);
     for (Slot slot : batch) {
       if (slot.source == Source.UNREAD) {
         var _ = loadCachedBase(slot);
@@ -247,10 +267,7 @@ final class WorkingSet {
 
   /** Does on the worker what {@link #endSpeculation} and {@link #install} can be spared. */
   void prepareCommit() {
-    localityHashes = new int[slots.size()];
-    for (int index = 0; index < localityHashes.length; index++) {
-      localityHashes[index] = slots.get(index).key.getLocalityHash();
-    }
+    localityHashes = listLocalityHashes(slots);
     keyFilter.prefetchWords(localityHashes);
     for (Slot slot : slots) {
       if (slot.writtenPass == pass) {
@@ -268,6 +285,7 @@ final class WorkingSet {
     speculating = false;
     defersStoreReads = false;
     budget.endSpeculation();
+    prefetchSlots();
     inheritedSlots.forEach(slot -> slot.source = Source.UNREAD);
     CacheWindow window = cache.getWindow();
     if (window.getStartAddress() > startAddress) {
@@ -293,6 +311,9 @@ final class WorkingSet {
 
   /** Puts the last pass's writes in the cache, and the records that it only read as clean ones. */
   void install(Generation generation) {
+    int[] finalPassHashes = listLocalityHashes(slots.subList(localityHashes.length, slots.size()));
+    keyFilter.prefetchWords(finalPassHashes);
+    cache.prefetchPuts(finalPassHashes);
     long agingAddress = cache.getAgingAddress();
     for (Slot slot : slots) {
       boolean mayBeCached = slot.source != Source.STORE && slot.source != Source.HINT;
@@ -308,6 +329,22 @@ final class WorkingSet {
         generation.addCleanBytes(RecordCache.getEntryBytes(slot.key, slot.baseValue));
       }
     }
+  }
+
+  private void prefetchSlots() {
+    long sum = 0;
+    for (Slot slot : slots) {
+      sum += Prefetching.loadBytes(slot.key.getEncoded()) + Prefetching.loadBytes(slot.baseValue);
+    }
+    Prefetching.keepLoads(sum);
+  }
+
+  private static int[] listLocalityHashes(List<Slot> batch) {
+    int[] hashes = new int[batch.size()];
+    for (int index = 0; index < hashes.length; index++) {
+      hashes[index] = batch.get(index).key.getLocalityHash();
+    }
+    return hashes;
   }
 
   private boolean loadCachedBase(Slot slot) {
@@ -346,11 +383,8 @@ final class WorkingSet {
 
   private boolean inheritBase(Slot slot) {
     for (int index = 0; index < predecessors.size(); index++) {
-      @Nullable Slot[] earlierTable = predecessors.get(index).speculatedTable;
-      Slot earlier = earlierTable[findIndex(earlierTable, slot.key)];
-      if (earlier != null && earlier.speculativelyWritten) {
+      if (predecessors.get(index).supplyBase(slot)) {
         slot.source = Source.PREDECESSOR;
-        slot.baseValue = earlier.speculatedValue;
         inheritedSlots.add(slot);
         return true;
       }

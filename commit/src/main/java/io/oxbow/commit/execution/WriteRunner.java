@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.engine.ArgumentPartitions;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
@@ -68,6 +69,22 @@ final class WriteRunner implements RecordReader {
     return accessedValues[accessIndex];
   }
 
+  /** Loads what another processor recorded for {@code writes} into this one's cache. */
+  void prefetchExecutions(List<PendingWrite> writes) {
+    long sum = 0;
+    for (PendingWrite pending : writes) {
+      sum += pending.session.runs.size();
+      Execution execution = pending.execution;
+      if (execution != null) {
+        sum += execution.getEffectCount() + Prefetching.loadBytes(execution.getDetail());
+      }
+    }
+    for (int index = 0; index < accessCount; index++) {
+      sum += Prefetching.loadBytes(accessedValues[index]);
+    }
+    Prefetching.keepLoads(sum);
+  }
+
   /** Applies the write's effects at {@code csn}, and returns its execution. */
   Execution run(PendingWrite pending, Catalog catalog, String replicaSet, long csn) {
     Execution execution = pending.execution;
@@ -111,7 +128,11 @@ final class WriteRunner implements RecordReader {
     for (int index = 0; index < execution.getEffectCount(); index++) {
       recordAccess(records.getSlot(execution.getEffectKey(index)), execution.getEffectValue(index));
     }
-    finishExecution(pending, catalog, execution, getTotalCostSteps() - startSteps);
+    finishExecution(
+        pending,
+        catalog,
+        execution,
+        StepBudget.computeExcessSteps(pending.write, getTotalCostSteps() - startSteps));
     return execution;
   }
 
@@ -133,11 +154,12 @@ final class WriteRunner implements RecordReader {
   /**
    * Makes the recorded execution, which may stem from a hint, the latest one of {@code pending}.
    */
-  void finishExecution(PendingWrite pending, Catalog catalog, Execution execution, long costSteps) {
+  void finishExecution(
+      PendingWrite pending, Catalog catalog, Execution execution, long excessSteps) {
     Write write = pending.write;
     pending.readCount = accessCount - pending.accessIndex - execution.getEffectCount();
     pending.execution = execution;
-    pending.costSteps = costSteps;
+    pending.excessSteps = excessSteps;
     pending.catalog = catalog;
     // A binding conflict repeats what its site read, and reads nothing here.
     pending.partitions =

@@ -25,7 +25,7 @@ final class HintValidationTest {
   private final TestMember receiver = createMember();
   private final TestBlocks site = new TestBlocks("a");
   private final TestBlocks otherSite = new TestBlocks("b");
-  private final List<WorkingSet> preparedRecords = new ArrayList<>();
+  private final List<Predecessor> preparedChanges = new ArrayList<>();
   private long lastIndex = 1;
 
   @Test
@@ -173,8 +173,8 @@ final class HintValidationTest {
         .createProducer(hints::add)
         .prepareBlock(
             block,
-            List.copyOf(preparedRecords),
-            result -> preparedRecords.addFirst(result.records()));
+            List.copyOf(preparedChanges),
+            result -> preparedChanges.addFirst(result.changes()));
     runTasks();
     return hints.getFirst();
   }

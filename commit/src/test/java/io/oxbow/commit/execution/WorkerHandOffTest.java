@@ -68,14 +68,14 @@ final class WorkerHandOffTest {
                 member.hints.addHint(
                     new HeldHint(hint, "hq-1", hint.getBlockDigest().byteAt(0) % 4 == 0)));
     List<TestBlocks> sites = TestBlocks.SITES.stream().map(TestBlocks::new).toList();
-    List<List<WorkingSet>> predecessors = List.of(new ArrayList<>(), new ArrayList<>());
+    List<List<Predecessor>> predecessors = List.of(new ArrayList<>(), new ArrayList<>());
     for (int round = 0; round < ROUND_COUNT; round++) {
       List<Command.Section> blocks = new ArrayList<>();
       List<CompletableFuture<HintProducer.Preparation>> preparations = new ArrayList<>();
       for (int index = 0; index < sites.size(); index++) {
         Command.Section block =
             sites.get(index).buildReceipts(random.ints(30, 1, 600).map(random::nextInt));
-        List<WorkingSet> earlier = predecessors.get(index).stream().limit(3).toList();
+        List<Predecessor> earlier = predecessors.get(index).stream().limit(3).toList();
         CompletableFuture<HintProducer.Preparation> preparation = new CompletableFuture<>();
         threads
             .newThread(() -> producer.prepareBlock(block, earlier, preparation::complete))
@@ -85,7 +85,7 @@ final class WorkerHandOffTest {
       }
       for (int index = 0; index < sites.size(); index++) {
         CompletableFuture.anyOf(preparations.get(index), failure).get();
-        predecessors.get(index).addFirst(preparations.get(index).get().records());
+        predecessors.get(index).addFirst(preparations.get(index).get().changes());
         log.add(blocks.get(index));
         member.addEntry(log.size() + 1L, blocks.get(index));
       }

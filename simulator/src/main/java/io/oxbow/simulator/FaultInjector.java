@@ -1,5 +1,6 @@
 package io.oxbow.simulator;
 
+import io.oxbow.commit.CommitNode;
 import io.oxbow.testkit.SimulatedDisk.Damage;
 import io.oxbow.testkit.SimulatedNetwork;
 import io.oxbow.testkit.SimulatedNode;
@@ -16,6 +17,8 @@ import java.util.random.RandomGenerator;
 final class FaultInjector implements Participant {
   private static final long HOUR_MILLIS = 3_600_000;
 
+  private static final int FORWARDER_POLL_COUNT = 200;
+
   private enum Kind {
     SITE_CUT,
     NODE_CUT,
@@ -31,6 +34,7 @@ final class FaultInjector implements Participant {
     POWER_LOSS_DURING_IO,
     GROUP_POWER_LOSS,
     LEADER_POWER_LOSS,
+    FORWARDER_KILL,
     EMPTY_DISK,
     OLD_DISK,
     DAMAGED_FILE,
@@ -160,6 +164,7 @@ final class FaultInjector implements Participant {
         node.kill();
         actions.scheduleNodeRepair(node);
       }
+      case FORWARDER_KILL -> killForwarder(FORWARDER_POLL_COUNT);
       case POWER_LOSS, LEADER_POWER_LOSS -> actions.cutPower(node);
       case POWER_LOSS_DURING_IO -> {
         node.getDisk().crashAfterOperations(random.nextInt(1, 30));
@@ -224,6 +229,25 @@ final class FaultInjector implements Participant {
                 siteNames.forEach(peer -> network.heal(node.getName(), peer));
               });
         });
+  }
+
+  /** Kills the next follower that holds a site's unexecuted blocks. */
+  private void killForwarder(int remainingPollCount) {
+    for (String name : cluster.getMemberNames()) {
+      SimulatedNode member = actions.getNode(name);
+      if (cluster.findService(name) instanceof CommitNode service
+          && member.getMetrics().readGauge("commit_forwarded_blocks") > 0
+          && !service.getStatus().leader()) {
+        run.trace().accept("kill forwarder " + name);
+        run.recorder().incrementCount("killed_forwarders");
+        member.kill();
+        actions.scheduleNodeRepair(member);
+        return;
+      }
+    }
+    if (remainingPollCount > 0) {
+      actions.scheduleStep(random.nextInt(1, 10), () -> killForwarder(remainingPollCount - 1));
+    }
   }
 
   private void slowDisk(SimulatedNode node) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UploadForwarder implements LeaderLink.Listener {
   /** The longest delay between executing a command and reporting it. */
-  static final long REPORT_MILLIS = 20;
+  static final long REPORT_MILLIS = 10;
 
   /** An idle or stalled member reports at each tick, since the leader ignores a silent one. */
   private static final long TICK_MILLIS = 100;
@@ -76,6 +76,12 @@ final class UploadForwarder implements LeaderLink.Listener {
         environment
             .getMetrics()
             .getCounter("commit_resent_blocks", "Blocks kept across a change of the leader link");
+    environment
+        .getMetrics()
+        .registerGauge(
+            "commit_forwarded_blocks",
+            "Blocks that this member keeps until they are executed",
+            () -> uploadsById.values().stream().mapToInt(UploadLink::getForwardedBlockCount).sum());
     leader.addListener(this);
     loop.schedule(TICK_MILLIS, this::runTick);
   }

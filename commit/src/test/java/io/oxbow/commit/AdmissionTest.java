@@ -63,6 +63,30 @@ final class AdmissionTest {
   }
 
   @Test
+  void backlogWaitsForOneSlowerFollower() {
+    startStorm();
+    String leader = group.getLeader();
+    String slow = leader.equals("hq-2") ? "hq-3" : "hq-2";
+    group.simulation.getNode(slow).setBackgroundDelayMillis(3);
+
+    group.waitUntil(() -> getCsn(leader) > (long) BACKLOG_SITE_COUNT * BACKLOG_WRITE_COUNT);
+    assertThat(getCsn(leader) - getCsn(slow)).isLessThan(BACKLOG_WRITE_COUNT);
+  }
+
+  @Test
+  void backlogWaitsOnlyBrieflyForOneStalledFollower() {
+    group = new TestGroup(7, settings);
+    ScriptedSite site = group.addSite("site-1");
+    String leader = group.getLeader();
+    site.moveUpload(leader);
+    group.simulation.getNode(leader.equals("hq-2") ? "hq-3" : "hq-2").setBackgroundDelayMillis(60_000);
+    site.addBacklog(BACKLOG_WRITE_COUNT);
+
+    group.simulation.runFor(1_000);
+    assertThat(getCsn(leader)).isGreaterThan(BACKLOG_WRITE_COUNT);
+  }
+
+  @Test
   void pausedSiteDelaysNobody() {
     startStorm();
     group.simulation.getNode(backlogSites.removeFirst().nodeName).pause();

@@ -28,9 +28,12 @@ final class Leadership {
 
   private static final int MAX_BLOCK_INTERVAL_MILLIS = 40;
 
+  /** A live block waits for its member's batch, and then for the round. */
+  private static final int MAX_BATCH_INTERVAL_MILLIS = 3;
+
   private static final double MAX_BACKLOG_WEIGHT = 4;
 
-  private static final long BALANCE_INTERVAL_MILLIS = 100;
+  private static final long TICK_MILLIS = 100;
 
   private final Environment environment;
   private final long term;
@@ -67,7 +70,7 @@ final class Leadership {
             () -> components.isStorageLagging().getAsBoolean() || followers.areFollowersLagging(),
             commands -> components.log().propose(term, commands));
     balancer = new UploadBalancer(settings, environment.getMetrics());
-    environment.getMainLoop().schedule(BALANCE_INTERVAL_MILLIS, this::balanceUploads);
+    environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
   }
 
   SiteReports getReports() {
@@ -108,7 +111,7 @@ final class Leadership {
     return UploadPacing.newBuilder()
         .setBacklogWindowBytes(getBacklogWindowBytes())
         .setBlockIntervalMillis(getBlockIntervalMillis())
-        .setBatchIntervalMillis((int) proposer.getRoundIntervalMillis())
+        .setBatchIntervalMillis((int) Math.min(proposer.getRoundIntervalMillis(), MAX_BATCH_INTERVAL_MILLIS))
         .build();
   }
 
@@ -175,11 +178,12 @@ final class Leadership {
     proposer.withdrawCostlyLane();
   }
 
-  private void balanceUploads() {
+  private void runTick() {
     if (!hasEnded) {
+      proposer.setBlockIntervalMillis(getBlockIntervalMillis());
       balancer.moveUpload(
           sessions.stream().filter(session -> followers.isReady(session.getMemberName())));
-      environment.getMainLoop().schedule(BALANCE_INTERVAL_MILLIS, this::balanceUploads);
+      environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
     }
   }
 }

@@ -19,6 +19,12 @@ final class PipelineBudget {
 
   private static final int BASE_SAMPLE_COUNT = 3;
 
+  /**
+   * One round takes at most this share of the budget. A round's commands are sent and synced
+   * together, so a burst would delay its live commands. A probe takes a single block.
+   */
+  private static final double MAX_ROUND_SHARE = 0.4;
+
   /** After this long without a base sample, the backlog in flight drains to allow one. */
   private static final long PROBE_INTERVAL_NANOS = 2_000_000_000;
 
@@ -34,6 +40,8 @@ final class PipelineBudget {
   private final MinimumFilter baseNanos = new MinimumFilter(BASE_SAMPLE_COUNT);
   private double budgetBytes;
   private long backlogBytes;
+  private long roundBacklogBytes;
+  private double roundLimitBytes;
   private long liveBytes;
   private long lastBaseRoundNanos;
   private boolean isProbing;
@@ -63,6 +71,15 @@ final class PipelineBudget {
     return !isProbing && backlogBytes < getBudgetBytes();
   }
 
+  boolean hasBacklogCapacityInRound() {
+    return hasBacklogCapacity() && roundBacklogBytes < roundLimitBytes;
+  }
+
+  /** Shrinks the budget for a round in which backlog waited for a later stage. */
+  void recordLag() {
+    budgetBytes = Math.max((double) settings.minPipelineBytes(), budgetBytes * (1 - GAIN / 2));
+  }
+
   boolean hasLiveCapacity() {
     return liveBytes < settings.maxPipelineBytes();
   }
@@ -73,13 +90,16 @@ final class PipelineBudget {
     if (backlogBytes == 0) {
       lastBaseRoundNanos = nowNanos;
     }
+    roundBacklogBytes = 0;
+    roundLimitBytes = isProbing ? 1 : MAX_ROUND_SHARE * getBudgetBytes();
     isProbing = nowNanos - lastBaseRoundNanos >= PROBE_INTERVAL_NANOS;
     return round;
   }
 
   void recordProposal(boolean isLive, long bytes) {
     addBytes(isLive, bytes);
-    wasBudgetReached |= backlogBytes >= budgetBytes;
+    roundBacklogBytes += isLive ? 0 : bytes;
+    wasBudgetReached |= roundBacklogBytes >= MAX_ROUND_SHARE * budgetBytes || backlogBytes >= budgetBytes;
   }
 
   void recordExecution(boolean isLive, long bytes) {

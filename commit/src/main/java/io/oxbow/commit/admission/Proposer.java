@@ -39,8 +39,9 @@ final class Proposer {
   private static final int COMMANDS_PER_LIVE_ROUND = 8;
 
   /** Below this size, a command's fixed cost outweighs the parallelism. */
-  private static final int MIN_LIVE_COMMAND_BYTES = 4096;
+  private static final int MIN_LIVE_COMMAND_BYTES = 16 << 10;
 
+  private static final int MAX_ROUNDS_PER_BLOCK_INTERVAL = 4;
   private static final long MIN_ROUND_INTERVAL_MILLIS = 1;
   private static final long MAX_ROUND_INTERVAL_MILLIS = 25;
 
@@ -90,6 +91,7 @@ final class Proposer {
   private boolean isCostlyCommandInFlight;
 
   private long roundIntervalMillis = MIN_ROUND_INTERVAL_MILLIS;
+  private long fleetRoundIntervalMillis;
   private long lastRoundMillis;
   private boolean dispatchScheduled;
   private boolean lagPollScheduled;
@@ -116,7 +118,12 @@ final class Proposer {
   }
 
   long getRoundIntervalMillis() {
-    return roundIntervalMillis;
+    return Math.max(fleetRoundIntervalMillis, proposals.isEmpty() ? 0 : roundIntervalMillis);
+  }
+
+  /** Lengthens the rounds by a delay that is small beside the interval between a site's blocks. */
+  void setBlockIntervalMillis(long blockIntervalMillis) {
+    fleetRoundIntervalMillis = blockIntervalMillis / MAX_ROUNDS_PER_BLOCK_INTERVAL;
   }
 
   void submit(SubmissionQueue queue, Submission submission) {
@@ -205,9 +212,10 @@ final class Proposer {
   private void scheduleDispatch() {
     if (!dispatchScheduled) {
       dispatchScheduled = true;
-      long dueMillis = lastRoundMillis + roundIntervalMillis - clock.getMonotonicMillis();
+      long intervalMillis = getRoundIntervalMillis();
+      long dueMillis = lastRoundMillis + intervalMillis - clock.getMonotonicMillis();
       loop.schedule(
-          proposals.isEmpty() ? 0 : Math.clamp(dueMillis, 0, roundIntervalMillis),
+          Math.clamp(dueMillis, 0, intervalMillis),
           () -> {
             dispatchScheduled = false;
             dispatchRound();
@@ -233,11 +241,13 @@ final class Proposer {
     dispatchLive();
     dispatchCostly();
     dispatchBacklog();
-    if (!roundCommands.isEmpty()) {
+    boolean hasProposed = !roundCommands.isEmpty();
+    if (hasProposed) {
       propose.accept(List.copyOf(roundCommands));
       roundCommands.clear();
     }
-    if (!liveLane.isEmpty() && hasLiveCapacity()) {
+    if ((!liveLane.isEmpty() && hasLiveCapacity())
+        || (hasProposed && !backlogLane.isEmpty() && budget.hasBacklogCapacity())) {
       scheduleDispatch();
     }
   }
@@ -265,8 +275,9 @@ final class Proposer {
   private void dispatchBacklog() {
     while (!backlogLane.isEmpty()
         && proposals.size() < maxCommandCount
-        && budget.hasBacklogCapacity()) {
+        && budget.hasBacklogCapacityInRound()) {
       if (isLaterStageLagging.getAsBoolean()) {
+        budget.recordLag();
         scheduleLagPoll();
         break;
       }

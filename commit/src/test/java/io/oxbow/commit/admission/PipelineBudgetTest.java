@@ -89,7 +89,7 @@ final class PipelineBudgetTest {
         if (budget.hasLiveCapacity()) {
           addProposal(round, true, liveBytesPerMilli * ROUND_MILLIS);
         }
-        while (budget.hasBacklogCapacity()) {
+        while (budget.hasBacklogCapacityInRound()) {
           addProposal(round, false, BLOCK_BYTES);
         }
       }

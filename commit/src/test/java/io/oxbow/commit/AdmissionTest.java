@@ -79,7 +79,10 @@ final class AdmissionTest {
     ScriptedSite site = group.addSite("site-1");
     String leader = group.getLeader();
     site.moveUpload(leader);
-    group.simulation.getNode(leader.equals("hq-2") ? "hq-3" : "hq-2").setBackgroundDelayMillis(60_000);
+    group
+        .simulation
+        .getNode(leader.equals("hq-2") ? "hq-3" : "hq-2")
+        .setBackgroundDelayMillis(60_000);
     site.addBacklog(BACKLOG_WRITE_COUNT);
 
     group.simulation.runFor(1_000);

@@ -36,6 +36,12 @@ final class HintTest {
 
   @Test
   void eachMemberExecutesOnlyTheBacklogOfItsOwnLinks() {
+    // A block's ordering then takes longer than the random delays of the loops that carry its hint.
+    for (String first : TestGroup.MEMBERS) {
+      for (String second : TestGroup.MEMBERS) {
+        group.simulation.getNetwork().setDelayMillis(first, second, 50);
+      }
+    }
     List<Long> startCounts = listCounts("commit_executions");
     addBacklogs();
     assertBacklogsRanOnce();

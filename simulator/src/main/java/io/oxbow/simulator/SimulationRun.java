@@ -58,7 +58,9 @@ public final class SimulationRun {
           "site_salvaged_writes",
           "digest_matches",
           "consensus_checkpoints_fetched",
-          "commit_duplicates", "commit_resent_blocks", "commit_moved_uploads",
+          "commit_duplicates",
+          "commit_resent_blocks",
+          "commit_moved_uploads",
           "commit_skipped_blocks");
 
   private final Simulation simulation;

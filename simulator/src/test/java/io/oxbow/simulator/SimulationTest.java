@@ -73,7 +73,9 @@ class SimulationTest {
             "disk_losses",
             "digest_matches",
             "site_repairs",
-            "leader_changes", "killed_forwarders", "commit_resent_blocks",
+            "leader_changes",
+            "killed_forwarders",
+            "commit_resent_blocks",
             "consensus_checkpoints_fetched",
             "site_single_disk_writes",
             "site_retried_writes")) {

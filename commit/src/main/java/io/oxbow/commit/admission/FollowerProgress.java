@@ -36,7 +36,8 @@ final class FollowerProgress {
   void recordOwnCsn(long csn) {
     long nowMillis = clock.getMonotonicMillis();
     ownCsnByMillis.put(nowMillis, csn);
-    Long oldestMillis = ownCsnByMillis.floorKey(nowMillis - maxLagMillis - MAX_WAIT_MILLIS - MAX_ROUND_TRIP_MILLIS);
+    Long oldestMillis =
+        ownCsnByMillis.floorKey(nowMillis - maxLagMillis - MAX_WAIT_MILLIS - MAX_ROUND_TRIP_MILLIS);
     if (oldestMillis != null) {
       ownCsnByMillis.headMap(oldestMillis).clear();
     }

@@ -111,7 +111,8 @@ final class Leadership {
     return UploadPacing.newBuilder()
         .setBacklogWindowBytes(getBacklogWindowBytes())
         .setBlockIntervalMillis(getBlockIntervalMillis())
-        .setBatchIntervalMillis((int) Math.min(proposer.getRoundIntervalMillis(), MAX_BATCH_INTERVAL_MILLIS))
+        .setBatchIntervalMillis(
+            (int) Math.min(proposer.getRoundIntervalMillis(), MAX_BATCH_INTERVAL_MILLIS))
         .build();
   }
 

@@ -99,7 +99,8 @@ final class PipelineBudget {
   void recordProposal(boolean isLive, long bytes) {
     addBytes(isLive, bytes);
     roundBacklogBytes += isLive ? 0 : bytes;
-    wasBudgetReached |= roundBacklogBytes >= MAX_ROUND_SHARE * budgetBytes || backlogBytes >= budgetBytes;
+    wasBudgetReached |=
+        roundBacklogBytes >= MAX_ROUND_SHARE * budgetBytes || backlogBytes >= budgetBytes;
   }
 
   void recordExecution(boolean isLive, long bytes) {

@@ -6,10 +6,12 @@ const HALF_LIFE_MILLIS = 2000;
  * How long a node may stay silent before the next one is asked too.
  *
  * A fixed timeout triples the load of a site that is slower than it. So the timeout is twice the
- * slowest recent acknowledgement. A paused node does not raise it, because the attempt that answers
- * is another node's, and that one is fast.
+ * median of the last three acknowledgements, and decays while there are none. One slow
+ * acknowledgement does not raise it, since a node that is about to stop often gives one.
  */
 export class FailoverTimeout {
+  #lastLatencyMillis = 0;
+  #previousLatencyMillis = 0;
   #peakMillis = 0;
   #peakTimeMillis = 0;
 
@@ -27,10 +29,12 @@ export class FailoverTimeout {
 
   /** Takes the latency of the attempt that answered a write, from that attempt's own start. */
   recordLatency(latencyMillis: number, nowMillis: number): void {
-    const timeoutMillis = Math.min(LATENCY_FACTOR * latencyMillis, this.maximumMillis);
-    if (timeoutMillis > this.getTimeoutMillis(nowMillis)) {
-      this.#peakMillis = timeoutMillis;
-      this.#peakTimeMillis = nowMillis;
-    }
+    const lowMillis = Math.min(this.#lastLatencyMillis, this.#previousLatencyMillis);
+    const highMillis = Math.max(this.#lastLatencyMillis, this.#previousLatencyMillis);
+    const medianMillis = Math.min(Math.max(latencyMillis, lowMillis), highMillis);
+    this.#previousLatencyMillis = this.#lastLatencyMillis;
+    this.#lastLatencyMillis = latencyMillis;
+    this.#peakMillis = Math.min(LATENCY_FACTOR * medianMillis, this.maximumMillis);
+    this.#peakTimeMillis = nowMillis;
   }
 }

@@ -45,9 +45,10 @@ test("a late attempt ends at the request timeout", async (context) => {
   assert.ok(signal.aborted);
 });
 
-test("a slow acknowledgement raises the failover timeout until it decays", () => {
+test("only repeated slow acknowledgements raise the failover timeout, until it decays", () => {
   const timeout = new FailoverTimeout(200);
   timeout.recordLatency(99, 0);
+  timeout.recordLatency(900, 0);
   assert.equal(timeout.getTimeoutMillis(0), 200);
   timeout.recordLatency(800, 0);
   timeout.recordLatency(5, 0);
@@ -56,5 +57,9 @@ test("a slow acknowledgement raises the failover timeout until it decays", () =>
     [1600, 800, 200],
   );
   timeout.recordLatency(9000, 60_000);
+  timeout.recordLatency(9000, 60_000);
   assert.equal(timeout.getTimeoutMillis(60_000), 2000);
+  timeout.recordLatency(5, 60_000);
+  timeout.recordLatency(5, 60_000);
+  assert.equal(timeout.getTimeoutMillis(60_000), 200);
 });

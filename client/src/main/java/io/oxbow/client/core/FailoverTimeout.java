@@ -6,8 +6,9 @@ import java.time.Duration;
  * How long a node may stay silent before the next one is asked too.
  *
  * <p>A fixed timeout triples the load of a site that is slower than it. So the timeout is twice the
- * slowest recent acknowledgement. A paused node does not raise it, because the attempt that answers
- * is another node's, and that one is fast. See journal/cold-start.md.
+ * median of the last three acknowledgements, and decays while there are none. One slow
+ * acknowledgement does not raise it, since a node that is about to stop often gives one. See
+ * journal/site-pacing.md.
  */
 public final class FailoverTimeout {
 
@@ -16,6 +17,8 @@ public final class FailoverTimeout {
   private static final double HALF_LIFE_NANOS = 2e9;
 
   private final long minimumNanos;
+  private long lastLatencyNanos;
+  private long previousLatencyNanos;
   private long peakNanos;
   private long peakTimeNanos;
 
@@ -31,10 +34,12 @@ public final class FailoverTimeout {
 
   /** Takes the latency of the attempt that answered a write, from that attempt's own start. */
   public void recordLatency(long latencyNanos, long nowNanos) {
-    long timeoutNanos = Math.min(LATENCY_FACTOR * latencyNanos, MAX_GROWTH_FACTOR * minimumNanos);
-    if (timeoutNanos > getTimeoutNanos(nowNanos)) {
-      peakNanos = timeoutNanos;
-      peakTimeNanos = nowNanos;
-    }
+    long lowNanos = Math.min(lastLatencyNanos, previousLatencyNanos);
+    long highNanos = Math.max(lastLatencyNanos, previousLatencyNanos);
+    long medianNanos = Math.min(Math.max(latencyNanos, lowNanos), highNanos);
+    previousLatencyNanos = lastLatencyNanos;
+    lastLatencyNanos = latencyNanos;
+    peakNanos = Math.min(LATENCY_FACTOR * medianNanos, MAX_GROWTH_FACTOR * minimumNanos);
+    peakTimeNanos = nowNanos;
   }
 }

@@ -16,11 +16,28 @@ class FailoverTimeoutTest {
   @Test
   void fastAcknowledgementsLeaveTheMinimum() {
     recordLatency(99, 0);
+    recordLatency(99, 0);
     assertThat(getTimeoutMillis(0)).isEqualTo(200);
   }
 
   @Test
-  void slowAcknowledgementRaisesTimeoutUntilItDecays() {
+  void oneSlowAcknowledgementLeavesTheMinimum() {
+    recordLatency(5, 0);
+    recordLatency(1500, 0);
+    assertThat(getTimeoutMillis(0)).isEqualTo(200);
+  }
+
+  @Test
+  void twoFastAcknowledgementsRestoreTheMinimum() {
+    for (long latencyMillis : new long[] {900, 900, 900, 5, 5}) {
+      recordLatency(latencyMillis, 0);
+    }
+    assertThat(getTimeoutMillis(0)).isEqualTo(200);
+  }
+
+  @Test
+  void twoSlowAcknowledgementsRaiseTimeoutUntilItDecays() {
+    recordLatency(900, 0);
     recordLatency(800, 0);
     recordLatency(5, 0);
     assertThat(getTimeoutMillis(0)).isEqualTo(1600);
@@ -30,6 +47,7 @@ class FailoverTimeoutTest {
 
   @Test
   void timeoutIsAtMostTenTimesTheMinimum() {
+    recordLatency(9000, 0);
     recordLatency(9000, 0);
     assertThat(getTimeoutMillis(0)).isEqualTo(2000);
   }

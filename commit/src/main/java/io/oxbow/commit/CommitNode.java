@@ -288,7 +288,8 @@ public final class CommitNode implements NodeService {
         "group", FleetStatus.describeGroup(log.getStatus(), log.getHealth(), applied.index()));
     details.put("log_start_csn", feedLog.getStartCsn());
     details.put("log_bytes", feedLog.getSizeBytes());
-    details.put("log_covered_ms", feedLog.getCoveredMillis());
+    details.put("log_retention_bytes", feedLog.getRetentionBytes());
+    details.put("log_covered_hours", feedLog.getCoveredMillis() / 3.6e6);
     details.put(
         "sites",
         FleetStatus.describeSites(
@@ -329,6 +330,10 @@ public final class CommitNode implements NodeService {
         "Bytes that compaction has to rewrite",
         pipeline::getCompactionDebtBytes);
     metrics.registerGauge("commit_feed_log_bytes", "The retained log", feedLog::getSizeBytes);
+    metrics.registerGauge(
+        "commit_feed_log_covered_seconds",
+        "The outage that the retained log currently covers",
+        () -> feedLog.getCoveredMillis() / 1e3);
     metrics.registerGauge(
         "commit_write_log_bytes", "The write log", () -> state.getWriteLog().getSizeBytes());
     metrics.registerGauge(

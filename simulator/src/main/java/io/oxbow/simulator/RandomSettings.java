@@ -29,6 +29,8 @@ final class RandomSettings {
     return new SiteSettings(
         drawLimit(1 << 10, defaults.logRetentionBytes()),
         drawLimit(500, defaults.logRetentionMillis()),
+        drawLimit(500, defaults.logCatchUpBytes()),
+        drawLimit(1000, defaults.retentionTombstoneMillis()),
         defaults.siteTailQuotaBytes(),
         1 << 10,
         defaults.siteFailureTimeoutMillis(),

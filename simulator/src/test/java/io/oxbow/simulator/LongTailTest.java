@@ -118,6 +118,8 @@ final class LongTailTest {
     return new SiteSettings(
         defaults.logRetentionBytes(),
         defaults.logRetentionMillis(),
+        defaults.logCatchUpBytes(),
+        defaults.retentionTombstoneMillis(),
         quotaBytes,
         defaults.siteDiskReserveBytes(),
         defaults.siteFailureTimeoutMillis(),

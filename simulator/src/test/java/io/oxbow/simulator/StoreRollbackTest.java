@@ -14,7 +14,6 @@ import io.oxbow.storage.KeyValueStore;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
-import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ class StoreRollbackTest {
   private final Simulation simulation = new Simulation(1);
 
   @Test
-  void repairsAStoreThatPrecedesTheTruncatedLogs() throws ReflectiveOperationException {
+  void repairsAStoreThatPrecedesTheTruncatedLogs() {
     SimulatedCluster cluster =
         new SimulatedCluster(simulation, createShortRetention(), CommitSettings.DEFAULTS, false);
     SimulatedNode node = simulation.getNode(NODE);
@@ -85,18 +84,8 @@ class StoreRollbackTest {
     simulation.runFor(5000);
   }
 
-  private static SiteSettings createShortRetention() throws ReflectiveOperationException {
-    List<Class<?>> types = new ArrayList<>();
-    List<Object> values = new ArrayList<>();
-    for (RecordComponent component : SiteSettings.class.getRecordComponents()) {
-      types.add(component.getType());
-      values.add(
-          component.getName().equals("logRetentionBytes")
-              ? (Object) 4096L
-              : component.getAccessor().invoke(SiteSettings.DEFAULTS));
-    }
-    return SiteSettings.class
-        .getConstructor(types.toArray(Class<?>[]::new))
-        .newInstance(values.toArray());
+  private static SiteSettings createShortRetention() {
+    return SettingsRecords.replaceComponents(
+        SiteSettings.DEFAULTS, Map.of("logRetentionBytes", 4096L, "logCatchUpBytes", 0L));
   }
 }

@@ -6,12 +6,17 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
 import io.oxbow.replay.ReplaySettings;
 import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.snapshot.SnapshotSettings;
+import io.oxbow.storage.Disk;
 
 /**
  * A site node's limits and timeouts.
  *
  * @param logRetentionBytes how much of the committed log is kept for peers and the change feed
  * @param logRetentionMillis how long it is kept at most
+ * @param logCatchUpBytes how much more is kept while a node of the site lacks it, or {@link
+ *     Disk#SIZE_FROM_CAPACITY}
+ * @param retentionTombstoneMillis how long a node of the site may be down and still get an
+ *     incremental snapshot
  * @param siteTailQuotaBytes the size of the tentative log and the replay scratch files at which
  *     writes are refused
  * @param siteDiskReserveBytes the free space at which writes are refused, so that sync goes on
@@ -36,6 +41,8 @@ import io.oxbow.replication.snapshot.SnapshotSettings;
 public record SiteSettings(
     long logRetentionBytes,
     long logRetentionMillis,
+    long logCatchUpBytes,
+    long retentionTombstoneMillis,
     long siteTailQuotaBytes,
     long siteDiskReserveBytes,
     long siteFailureTimeoutMillis,
@@ -59,6 +66,8 @@ public record SiteSettings(
       new SiteSettings(
           /* logRetentionBytes= */ 64L << 20,
           /* logRetentionMillis= */ 24 * 3_600_000L,
+          /* logCatchUpBytes= */ Disk.SIZE_FROM_CAPACITY,
+          /* retentionTombstoneMillis= */ 14 * 86_400_000L,
           /* siteTailQuotaBytes= */ 32L << 30,
           /* siteDiskReserveBytes= */ 256L << 20,
           /* siteFailureTimeoutMillis= */ 750,
@@ -81,6 +90,8 @@ public record SiteSettings(
   public SiteSettings {
     checkPositive("log.retention_bytes", logRetentionBytes);
     checkPositive("log.retention_millis", logRetentionMillis);
+    checkRange("log.catch_up_bytes", logCatchUpBytes, Disk.SIZE_FROM_CAPACITY, Long.MAX_VALUE);
+    checkRange("retention.tombstone_millis", retentionTombstoneMillis, 0, Long.MAX_VALUE);
     // The view addresses 64 GiB, and takes the writes of peers beyond the quota.
     checkRange("site.tail_quota_bytes", siteTailQuotaBytes, 1, 48L << 30);
     checkPositive("site.disk_reserve_bytes", siteDiskReserveBytes);

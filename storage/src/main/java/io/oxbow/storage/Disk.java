@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * UncheckedIOException}, which callers let stop the node.
  */
 public interface Disk extends AutoCloseable {
+  /** The value of a size setting that is derived from {@link #getCapacityBytes}. */
+  long SIZE_FROM_CAPACITY = -1;
+
   /**
    * Opens a file, and creates it if it is absent. Missing parent directories are created durably;
    * the file's own name is durable after {@link #syncDirectory}.
@@ -36,6 +39,9 @@ public interface Disk extends AutoCloseable {
   void syncDirectory(String directory);
 
   long getFreeBytes();
+
+  /** Returns the size of the file system, from which the default retention of logs is derived. */
+  long getCapacityBytes();
 
   /** Opens the store in the top-level directory {@code name}, and creates it if it is absent. */
   KeyValueStore openStore(String name, StoreOptions options);

@@ -183,6 +183,11 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public long getCapacityBytes() {
+    return root.toFile().getTotalSpace();
+  }
+
+  @Override
   public KeyValueStore openStore(String name, StoreOptions options) {
     StoreDirectories.completeInstallation(this, name);
     createDirectory(name);

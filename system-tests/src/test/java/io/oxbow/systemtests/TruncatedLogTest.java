@@ -83,6 +83,7 @@ class TruncatedLogTest {
         LocalCluster.start(
             TestClusters.createOptions(directory, 2)
                 .putSetting("log.retention_bytes", Integer.toString(RETENTION_BYTES))
+                .putSetting("log.catch_up_bytes", Integer.toString(RETENTION_BYTES))
                 .putSetting("consensus.retention_bytes", Integer.toString(RETENTION_BYTES))
                 .putSetting("consensus.segment_bytes", Integer.toString(RETENTION_BYTES / 2))
                 .putSetting("consensus.marker_interval_entries", "16")

@@ -280,6 +280,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  @Override
   public long getFreeBytes() {
     return capacityBytes == UNLIMITED_BYTES
         ? UNLIMITED_BYTES

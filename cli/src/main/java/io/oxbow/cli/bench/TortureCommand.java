@@ -17,7 +17,8 @@ import picocli.CommandLine.Option;
     description = "Injects seeded faults under load, and checks the history.")
 public final class TortureCommand extends ReportCommand {
   /** A cut of a few seconds is enough to fall behind the truncation point. */
-  private static final Map<String, String> SETTINGS = Map.of("log.retention_bytes", "65536");
+  private static final Map<String, String> SETTINGS =
+      Map.of("log.retention_bytes", "65536", "log.catch_up_bytes", "262144");
 
   @Option(names = "--sites", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int siteCount = 5;

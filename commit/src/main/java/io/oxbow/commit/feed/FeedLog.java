@@ -49,11 +49,11 @@ public final class FeedLog implements AutoCloseable {
   private volatile long releasedCsn;
 
   /** Opens the log, and makes it end at {@code storeCsn}, the CSN of the recovered store. */
-  public FeedLog(Disk disk, LogSettings settings, long storeCsn) {
+  public FeedLog(Disk disk, LogSettings configured, long storeCsn) {
+    settings = configured.deriveSizes(disk.getCapacityBytes());
     log =
         new IndexedLog(
             disk, DIRECTORY, settings.retentionBytes(), settings.retentionMillis(), storeCsn);
-    this.settings = settings;
     retainedChanges = new RetainedChanges(disk, this, settings.catchUpBytes());
     endCsn = storeCsn;
     disk.delete(DISCARDED_DIRECTORY);
@@ -80,6 +80,10 @@ public final class FeedLog implements AutoCloseable {
     Batch first = log.findBatchAfter(0);
     Batch last = log.findLastBatch();
     return first == null || last == null ? 0 : last.timeMillis() - first.timeMillis();
+  }
+
+  public long getRetentionBytes() {
+    return settings.retentionBytes();
   }
 
   public long getSizeBytes() {

@@ -253,7 +253,8 @@ final class RetainedChanges implements ChangeIndex, AutoCloseable {
   }
 
   private Upkeep copyLaggingPartitions(List<Partition> lagging, long expiredCsn) {
-    long targetCsn = Math.max(expiredCsn, log.findCsnOlderThan(COPY_DELAY_MILLIS));
+    long targetCsn =
+        lagging.isEmpty() ? 0 : Math.max(expiredCsn, log.findCsnOlderThan(COPY_DELAY_MILLIS));
     // Partitions at one CSN share the reads of the log's directories.
     Map<Long, List<Partition>> groups = new TreeMap<>();
     boolean hasMore = false;

@@ -2,8 +2,11 @@ package io.oxbow.commit.settings;
 
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
+import io.oxbow.storage.Disk;
+
 /**
- * The retention of the committed log, from which sites catch up.
+ * The retention of the committed log, from which sites catch up. Either size may be {@link
+ * Disk#SIZE_FROM_CAPACITY}.
  *
  * @param retentionBytes the oldest changes are truncated while the log is larger than this
  * @param retentionMillis changes are truncated once they are older than this
@@ -11,11 +14,24 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  *     and the compacted changes that are kept for absent ones
  */
 public record LogSettings(long retentionBytes, long retentionMillis, long catchUpBytes) {
-  public static final LogSettings DEFAULTS = new LogSettings(16L << 30, 12 * 3_600_000L, 8L << 30);
+  public static final LogSettings DEFAULTS =
+      new LogSettings(Disk.SIZE_FROM_CAPACITY, 48 * 3_600_000L, Disk.SIZE_FROM_CAPACITY);
+
+  private static final long SMALL_DISK_RETENTION_BYTES = 16L << 30;
 
   public LogSettings {
-    checkRange("retentionBytes", retentionBytes, 0, Long.MAX_VALUE);
+    checkRange("retentionBytes", retentionBytes, Disk.SIZE_FROM_CAPACITY, Long.MAX_VALUE);
     checkRange("retentionMillis", retentionMillis, 0, Long.MAX_VALUE);
-    checkRange("catchUpBytes", catchUpBytes, 0, Long.MAX_VALUE);
+    checkRange("catchUpBytes", catchUpBytes, Disk.SIZE_FROM_CAPACITY, Long.MAX_VALUE);
+  }
+
+  /** Returns these settings with the sizes for a disk of {@code capacityBytes} filled in. */
+  public LogSettings deriveSizes(long capacityBytes) {
+    long derivedBytes =
+        Math.clamp(SMALL_DISK_RETENTION_BYTES, capacityBytes / 16, capacityBytes / 4);
+    return new LogSettings(
+        retentionBytes == Disk.SIZE_FROM_CAPACITY ? derivedBytes : retentionBytes,
+        retentionMillis,
+        catchUpBytes == Disk.SIZE_FROM_CAPACITY ? derivedBytes / 4 : catchUpBytes);
   }
 }

@@ -78,6 +78,11 @@ public final class CommitLog {
     return startCsn;
   }
 
+  /** Returns the age of the oldest retained frame. */
+  public long getCoveredMillis() {
+    return frames.isEmpty() ? 0 : clock.getMillis() - frames.get(0, RECEIVE_TIME);
+  }
+
   public long getSizeBytes() {
     return log.getSizeBytes();
   }
@@ -136,12 +141,10 @@ public final class CommitLog {
   public long findExpiredCsn(long retentionBytes, long retentionMillis) {
     long oldestTimeMillis = clock.getMillis() - retentionMillis;
     long oldestPosition = log.getEndPosition() - retentionBytes;
-    int row = 0;
-    while (row < frames.size()
-        && (frames.get(row, POSITION) < oldestPosition
-            || frames.get(row, RECEIVE_TIME) < oldestTimeMillis)) {
-      row++;
-    }
+    int row =
+        Math.max(
+            frames.findRowAfter(POSITION, oldestPosition - 1),
+            frames.findRowAfter(RECEIVE_TIME, oldestTimeMillis - 1));
     return row == 0 ? startCsn : frames.get(row - 1, TO_CSN);
   }
 

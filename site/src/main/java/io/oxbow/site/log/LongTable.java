@@ -36,14 +36,19 @@ final class LongTable {
 
   /** Returns the index of the first row whose key exceeds {@code key}, or the size. */
   int findRowAfter(long key) {
+    return findRowAfter(0, key);
+  }
+
+  /** Does the same for another {@code column} whose values never descend. */
+  int findRowAfter(int column, long key) {
     int low = 0;
     int high = rowCount;
-    if (high == 0 || get(high - 1, 0) <= key) {
+    if (high == 0 || get(high - 1, column) <= key) {
       return high;
     }
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (get(middle, 0) <= key) {
+      if (get(middle, column) <= key) {
         low = middle + 1;
       } else {
         high = middle;

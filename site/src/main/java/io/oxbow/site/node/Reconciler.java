@@ -297,6 +297,7 @@ public final class Reconciler
     details.put("commit_group_csn", Math.max(replica.getCsn(), uplink.getCommitGroupCsn()));
     details.put("log_start_csn", replica.getCommitLog().getStartCsn());
     details.put("log_bytes", replica.getCommitLog().getSizeBytes());
+    details.put("log_covered_hours", replica.getCommitLog().getCoveredMillis() / 3.6e6);
     details.put("tentative_bytes", replica.getTail().getSizeBytes());
     details.put("scratch_bytes", getScratchBytes());
     details.put("oldest_accept_time_millis", replica.getTail().readOldestAcceptTimeMillis());
@@ -387,7 +388,11 @@ public final class Reconciler
     millisSinceMaintenance += tickMillis;
     if (millisSinceMaintenance >= MAINTENANCE_INTERVAL_MILLIS) {
       millisSinceMaintenance = 0;
-      storage.maintain(replica, handoff.isReceiving(), storeLoop);
+      storage.maintain(
+          replica,
+          membership.getSitePeers().stream().map(PeerState::getNeededCsn).toList(),
+          handoff.isReceiving(),
+          storeLoop);
     }
     requestRound();
     mainLoop.schedule(tickMillis, this::handleTick);

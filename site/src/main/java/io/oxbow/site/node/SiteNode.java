@@ -313,6 +313,10 @@ public final class SiteNode implements NodeService {
     metrics.registerGauge(
         "site_commit_log_bytes", "Size of the commit log", replica.getCommitLog()::getSizeBytes);
     metrics.registerGauge(
+        "site_commit_log_covered_seconds",
+        "Age of the oldest frame in the commit log",
+        () -> replica.getCommitLog().getCoveredMillis() / 1e3);
+    metrics.registerGauge(
         "site_connected",
         "1 if a node of the site reaches the commit group",
         () -> reconciler.isSiteConnected() ? 1 : 0);

@@ -24,6 +24,9 @@ import io.oxbow.site.replica.Replica;
  * it is overdue.
  */
 final class PeerSender {
+  /** Bounds the frames that wait in a peer's memory for its disk, during a long catch-up. */
+  private static final long MAX_UNSYNCED_FRAME_BYTES = 32 << 20;
+
   private final MessageLink link;
   private final PeerState peer;
   private final Replica replica;
@@ -118,7 +121,9 @@ final class PeerSender {
     long targetCsn = hasFeed && !peer.hasUplink() ? own.getCsn() : overdueCsn;
     while (sentCsn < targetCsn
         && commitLog.countBytesAfter(other.getCsn()) - commitLog.countBytesAfter(sentCsn)
-            < settings.sitePeerWindowBytes()) {
+            < settings.sitePeerWindowBytes()
+        && commitLog.countBytesAfter(peer.getDurableCsn()) - commitLog.countBytesAfter(sentCsn)
+            < MAX_UNSYNCED_FRAME_BYTES) {
       Frame frame = commitLog.readFrameAfter(sentCsn);
       if (frame == null) {
         return;

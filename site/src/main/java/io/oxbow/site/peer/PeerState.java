@@ -5,6 +5,7 @@ import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.PeerStatus;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.replica.PeerRetention;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -65,6 +66,14 @@ public final class PeerState {
 
   public Position getPosition() {
     return position;
+  }
+
+  /** Returns the CSN after which the peer needs this node's frames and tombstones. */
+  public long getNeededCsn() {
+    // A transfer ends at a view whose CSN the peer has not reported yet.
+    return status.hasPosition() && !(isAlive() && isReceivingSnapshot())
+        ? getDurableCsn()
+        : PeerRetention.UNKNOWN_CSN;
   }
 
   long getDurableCsn() {

@@ -18,6 +18,7 @@ import io.oxbow.storage.SegmentLog;
 import io.oxbow.storage.SegmentLogOptions;
 import io.oxbow.storage.StoreOptions;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A site node's files, and the upkeep that bounds their size. Owned by the main loop. */
@@ -32,28 +33,22 @@ public final class SiteStorage implements AutoCloseable {
   private static final long MIN_SEGMENT_BYTES = 4 << 10;
   private static final int SWEEP_KEYS_PER_CALL = 2000;
 
-  /**
-   * Tombstones outlast the log by this many calls, so that peers get incremental snapshots, or by
-   * log.retention_millis if that is shorter.
-   */
-  private static final int MAX_TOMBSTONE_DELAY_CALLS = 600;
+  /** A burst of deletions is swept in this many tasks a second, between those that apply frames. */
+  private static final int MAX_SWEEP_STEPS = 10;
 
   private final Disk disk;
-  private final SiteSettings settings;
+  private final PeerRetention retention;
   private final CommittedStore store;
   private final SegmentLog tailSegments;
   private final SegmentLog commitSegments;
   private final AtomicBoolean maintaining = new AtomicBoolean();
   private volatile long freeBytes;
   private VersionVector discardedVector;
-  private long callCount;
   private long maintenanceCount;
-  private long nextSweepCsn;
-  private long sweepCsn;
 
   public SiteStorage(Disk disk, SiteSettings settings) {
     this.disk = disk;
-    this.settings = settings;
+    retention = new PeerRetention(disk, settings);
     SegmentLogOptions options =
         SegmentLogOptions.withSegmentBytes(
             Math.clamp(settings.logRetentionBytes() / 4, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES));
@@ -133,27 +128,27 @@ public final class SiteStorage implements AutoCloseable {
     return maintaining.get();
   }
 
-  /** Truncates the logs and sweeps tombstones, on {@code storeLoop}. Call it once a second. */
-  public void maintain(Replica replica, boolean receivingSnapshot, EventLoop storeLoop) {
-    int delayCalls = Math.clamp(settings.logRetentionMillis() / 1000, 1, MAX_TOMBSTONE_DELAY_CALLS);
-    if (++callCount % delayCalls == 0) {
-      sweepCsn = nextSweepCsn;
-      nextSweepCsn = replica.getCommitLog().getStartCsn();
-    }
+  /**
+   * Truncates the logs and sweeps tombstones, on {@code storeLoop}. Call it once a second.
+   *
+   * @param peerCsns for each other node of the site, its durable CSN or {@link
+   *     PeerRetention#UNKNOWN_CSN}
+   */
+  public void maintain(
+      Replica replica, List<Long> peerCsns, boolean receivingSnapshot, EventLoop storeLoop) {
+    retention.advanceTime(1000, replica.getCommitLog().getStartCsn(), storeLoop);
     if (!maintaining.compareAndSet(false, true)) {
       return;
     }
     maintenanceCount++;
     CommitLog commitLog = replica.getCommitLog();
     long expiredCsn =
-        Math.min(
-            replica.getCsn(),
-            commitLog.findExpiredCsn(settings.logRetentionBytes(), settings.logRetentionMillis()));
+        Math.min(replica.getCsn(), retention.findExpiredCsn(commitLog, peerCsns, freeBytes));
     // The frames are the store's write-ahead log, so they stay until the store has flushed them.
     long durableCsn = store.getDurablePosition().getCsn();
     boolean flushNeeded = expiredCsn > durableCsn && !receivingSnapshot;
     long logStartCsn = commitLog.getStartCsn();
-    long maxSweptVersion = receivingSnapshot ? 0 : Math.min(sweepCsn, logStartCsn);
+    long maxSweptVersion = receivingSnapshot ? 0 : retention.findSweepCsn(logStartCsn, peerCsns);
     LogTruncator truncator =
         new LogTruncator(
             disk,
@@ -168,13 +163,19 @@ public final class SiteStorage implements AutoCloseable {
           if (flushNeeded) {
             store.flush();
           }
-          if (maxSweptVersion > 0) {
-            var _ = store.sweepTombstones(maxSweptVersion, SWEEP_KEYS_PER_CALL);
-          }
-          store.sweepReplacedBodies(logStartCsn, SWEEP_KEYS_PER_CALL);
-          freeBytes = disk.getFreeBytes();
-          maintaining.set(false);
+          sweepStore(maxSweptVersion, logStartCsn, MAX_SWEEP_STEPS, storeLoop);
         });
+  }
+
+  private void sweepStore(long maxVersion, long logStartCsn, int stepCount, EventLoop storeLoop) {
+    boolean hasMore = maxVersion > 0 && store.sweepTombstones(maxVersion, SWEEP_KEYS_PER_CALL);
+    hasMore |= store.sweepReplacedBodies(logStartCsn, SWEEP_KEYS_PER_CALL);
+    if (hasMore && stepCount > 1) {
+      storeLoop.execute(() -> sweepStore(maxVersion, logStartCsn, stepCount - 1, storeLoop));
+    } else {
+      freeBytes = disk.getFreeBytes();
+      maintaining.set(false);
+    }
   }
 
   @Override

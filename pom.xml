@@ -37,8 +37,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
     <!-- A module's tests end before the optimizing compiler repays its cost. See journal/test-suite.md.
-         Several test JVMs run at once, and each would otherwise take a quarter of the machine's memory. -->
-    <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx3g</test.jvm.options>
+         Several test JVMs run at once, and each would otherwise take a quarter of the machine's memory.
+         Tests that measure the heap need a full collection that leaves no dead space. -->
+    <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx3g -XX:MarkSweepDeadRatio=0</test.jvm.options>
     <!-- For every JVM of the system tests; see ClassArchive. It must match the nodes' object headers. -->
     <test.process.options>-XX:SharedArchiveFile=target/processes.jsa -XX:+UseCompactObjectHeaders -Xlog:cds=off,aot=off</test.process.options>
     <!-- These override the nodes' own options. Short-lived JVMs then compile less, and touch less memory. -->

@@ -17,7 +17,7 @@ Only the chosen options were built; the others were rejected by reasoning.
 | What does headquarters observe? | The state at the write's CSN | The accepting member's state: a batch that receives and then counts would count against the stock before the receipt |
 | How do imports and pending old versions keep the invariants? | Record rules, which are procedures for a key prefix | Freight code in the store. Rejecting all old writes, which sites had acknowledged |
 | Where are similar names refused? | At accept, and only in arguments that create a name | In execution: the JDK's Unicode tables would decide verdicts. Normalizing: records under other forms would become unreachable |
-| Which pallet does a release with alternatives mean? | The one whose claim had the same ids, or the only one held; otherwise it is rejected | The first one held, which was the fault |
+| Which pallet does a release with alternatives mean? | The one whose claim had the same ids; otherwise it is rejected | The first one held, which was the fault. The only one held: after a rejected claim, that is an earlier claim's pallet |
 | What are the holder's fields called? | `holder_site`, `holder_principal` | `site`, which imported pallets may already have |
 
 ## What it costs

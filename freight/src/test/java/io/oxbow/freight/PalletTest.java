@@ -90,6 +90,31 @@ class PalletTest {
   }
 
   @Test
+  void argumentsOfARejectedClaimReleaseNoOtherClaim() throws Exception {
+    String second = "'pallet_id':'P1','holder':'x','alternatives':['P2']";
+    store.assertApplied("claim_pallet", "'pallet_id':'P1','holder':'x'");
+    store.assertApplied("claim_pallet", "'pallet_id':'P2','holder':'y'");
+    store.assertVerdict("claim_pallet", second, "pallet_held");
+    store.assertRejected(
+        "release_pallet", second, "ambiguous_release", FIRST_PALLET + ",'pallet_ids':['P1']}");
+    assertThat(store.getRecord("site", "pallet/P1")).containsEntry("holder", "x");
+  }
+
+  @Test
+  void releaseFollowsAClaimThatWasPredictedToFailAndCommits() throws Exception {
+    String second = "'pallet_id':'P1','holder':'x','alternatives':['P2']";
+    store.assertApplied("claim_pallet", "'pallet_id':'P1','holder':'x'");
+    store.assertApplied("claim_pallet", "'pallet_id':'P2','holder':'y'");
+    FreightStore cut = store.cutSite("site");
+    cut.assertVerdict("claim_pallet", second, "pallet_held");
+    cut.assertVerdict("release_pallet", second, "ambiguous_release");
+    store.assertApplied("release_pallet", "'pallet_id':'P2','holder':'y'");
+    assertThat(store.commitWrites(cut)).containsExactly("MERGED", "MERGED");
+    assertThat(store.getRecord("site", "pallet/P1")).containsEntry("holder", "x");
+    store.assertRecord("site", "pallet/P2", "{'location':'A','holder':null}");
+  }
+
+  @Test
   void releaseDoesNotGuessBetweenEqualClaims() throws Exception {
     String claim = "'pallet_id':'P1','holder':'x','alternatives':['P2']";
     store.assertApplied("claim_pallet", claim);

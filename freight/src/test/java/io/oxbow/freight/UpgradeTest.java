@@ -60,6 +60,15 @@ class UpgradeTest {
   }
 
   @Test
+  void oldClaimWithAlternativesIsReleasedByItsArguments() throws Exception {
+    String claim = CLAIM + ",'alternatives':['Q']";
+    cut.assertApplied("claim_pallet", claim);
+    FreightStore site = registerPack();
+    assertThat(site.commitWrites(cut)).containsExactly("APPLIED");
+    site.assertApplied("release_pallet", claim);
+  }
+
+  @Test
   void pendingWritesCannotTakeNewHoldings() throws Exception {
     cut.assertApplied("pick_stock", "'reservation_id':'r'");
     cut.assertApplied("claim_pallet", CLAIM);

@@ -127,7 +127,9 @@ final class ContendedWorkload {
               "holder",
               holder,
               "alternatives",
-              List.of(random.nextBoolean() ? drawName("p", 4) : "p-" + drawSite()));
+              random.nextInt(3) == 0
+                  ? List.of()
+                  : List.of(random.nextBoolean() ? drawName("p", 4) : "p-" + drawSite()));
       case 10 -> create("cancel_booking", partition, "booking_id", booking);
       case 11 ->
           create(

@@ -109,7 +109,13 @@ final class PalletModel {
       return rejectUnavailable(partition, requestedKey);
     }
     List<?> matches = findMatches(partition, candidates, held);
-    if (matches.stream().distinct().count() > 1) {
+    Fields pallet = Objects.requireNonNull(held.get(matches.getFirst()));
+    boolean isOtherClaim =
+        candidates.size() > 1 && !pallet.getList("claim_candidates").equals(candidates);
+    // The claim that the site observed may have ended, which these rejections report.
+    boolean mayHaveObservedClaim =
+        holders.isSiteRejection("holding_changed") || holders.isSiteRejection("not_holder");
+    if (matches.stream().distinct().count() > 1 || (isOtherClaim && !mayHaveObservedClaim)) {
       return createRejection("ambiguous_release", partition, requestedKey, "pallet_ids", matches);
     }
     String key = PALLET_PREFIX + matches.getFirst();
@@ -117,7 +123,6 @@ final class PalletModel {
     if (rejection != null) {
       return rejection;
     }
-    Fields pallet = Objects.requireNonNull(held.get(matches.getFirst()));
     putPallet(partition, key, pallet, pallet.getText("location"), null, List.of());
     state.setHolderSite(partition, key, null);
     return createGrant(candidates, matches.getFirst());

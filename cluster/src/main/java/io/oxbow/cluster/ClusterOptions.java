@@ -120,7 +120,7 @@ public final class ClusterOptions {
     return addJvmOption(ClusterNames.HEADQUARTERS, JvmOptions.GROWING_COMMIT_HEAP);
   }
 
-  Path getDirectory() {
+  public Path getDirectory() {
     return directory;
   }
 

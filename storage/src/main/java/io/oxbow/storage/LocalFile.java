@@ -70,6 +70,7 @@ final class LocalFile implements DiskFile {
 
   @Override
   public synchronized void writeDurably(long position, byte[] source, int offset, int length) {
+    BlockedDiskFault.waitUntilUnblocked();
     try {
       if (!channel.isOpen()) {
         throw new ClosedChannelException();
@@ -94,6 +95,7 @@ final class LocalFile implements DiskFile {
 
   @Override
   public void sync() {
+    BlockedDiskFault.waitUntilUnblocked();
     try {
       channel.force(false);
       closeDurableChannel();

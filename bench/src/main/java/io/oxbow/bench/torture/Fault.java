@@ -16,6 +16,7 @@ enum Fault {
   WIPE_NODE,
   OLD_DISK,
   DAMAGE_FILE,
+  BLOCK_DISK,
   SLOW_NODE,
   CUT_ONE_WAY,
   SPLIT_TWO_NODES;
@@ -33,6 +34,7 @@ enum Fault {
           WIPE_NODE,
           OLD_DISK,
           DAMAGE_FILE,
+          BLOCK_DISK,
           SLOW_NODE,
           CUT_ONE_WAY,
           SPLIT_TWO_NODES);

@@ -14,6 +14,7 @@ import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.cluster.proxy.ConditionChange;
 import io.oxbow.cluster.proxy.ConditionChange.Direction;
+import io.oxbow.storage.BlockedDiskFault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +115,7 @@ final class FaultInjector {
       }
       case OLD_DISK -> rollBackDisk(nodes.getFirst());
       case DAMAGE_FILE -> damageFile(nodes.getFirst());
+      case BLOCK_DISK -> blockDisk(nodes.getFirst());
       case SLOW_NODE -> {
         cluster.throttle(node, random.nextLong(100_000, 2_000_000));
         driver.sleepSeconds(isCommitGroup() ? 20 : 6);
@@ -136,6 +139,19 @@ final class FaultInjector {
   private void holdCut(String node, @Nullable Direction direction, @Nullable List<String> peers) {
     ConditionChange cut = new ConditionChange(List.of(node), true, null, null, direction, peers);
     holdFault(List.of(node), _ -> cluster.changeConditions(cut), cluster::heal, 6);
+  }
+
+  /** The fault outlasts the progress probe's limit, so waiting for this disk is a violation. */
+  private void blockDisk(ClusterNode node) {
+    try {
+      long processId = Objects.requireNonNull(cluster.getProcessIds().get(node.name()));
+      Path marker = BlockedDiskFault.getMarker(cluster.getDirectory(), processId);
+      Files.createFile(marker);
+      driver.sleepSeconds(15);
+      Files.delete(marker);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** A node that finds damage exits and repairs itself at its next start, as under a supervisor. */

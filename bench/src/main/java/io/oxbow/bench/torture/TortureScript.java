@@ -18,6 +18,7 @@ import io.oxbow.bench.workload.SiteWorkload;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.cluster.ClusterNames;
 import io.oxbow.cluster.ClusterOptions;
+import io.oxbow.storage.BlockedDiskFault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,9 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
   @Override
   public ClusterOptions configureCluster(ClusterOptions options) {
     int siteCount = load.shape().siteCount();
+    for (String target : List.of(ClusterNames.HEADQUARTERS, ClusterOptions.ALL_SITES)) {
+      options.addJvmOption(target, "-D" + BlockedDiskFault.DIRECTORY_PROPERTY + "=" + options.getDirectory().toAbsolutePath());
+    }
     return options.addPeerGroup(
         List.of(
             WorkloadShape.getSiteName(siteCount - 3), WorkloadShape.getSiteName(siteCount - 2)));

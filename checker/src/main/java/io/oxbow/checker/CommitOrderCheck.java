@@ -1,6 +1,7 @@
 package io.oxbow.checker;
 
 import io.oxbow.checker.CheckResult.Counter;
+import io.oxbow.checker.history.HistoryEvent.ExactDigest;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
@@ -34,6 +35,7 @@ final class CommitOrderCheck implements AutoCloseable {
   private final GoodsCheck goodsCheck;
   private final LinkCheck linkCheck;
   private final Map<String, SessionSite> sessionSites = new HashMap<>();
+  private final Map<String, ExactDigest> lastDigestsByPartition = new HashMap<>();
   private final ModelState state = new ModelState();
   private final FreightModel model = new FreightModel(state);
   private @Nullable Write currentWrite;
@@ -71,6 +73,7 @@ final class CommitOrderCheck implements AutoCloseable {
                 checkVerdict(verdict, key == createKey(verdict.csn(), DEPENDENCY_REJECTED_RANK));
             case Read read -> checkRead(read);
             case ReplicaDigest digest -> checkDigest(digest);
+            case ExactDigest digest -> compareWithPreviousDigest(digest);
             default -> throw new IllegalStateException("unexpected event " + encoded.event());
           }
         });
@@ -165,6 +168,13 @@ final class CommitOrderCheck implements AutoCloseable {
                 read.isTentativeView() ? "tentative" : "committed",
                 read.csn(),
                 explanation));
+  }
+
+  private void compareWithPreviousDigest(ExactDigest digest) {
+    ExactDigest previous = lastDigestsByPartition.put(digest.partition(), digest);
+    if (previous != null && previous.csn() == digest.csn() && previous.digest() != digest.digest()) {
+      result.addViolation(Check.IDENTICAL_PREFIX, digest + " differs from " + previous);
+    }
   }
 
   private void checkDigest(ReplicaDigest digest) {

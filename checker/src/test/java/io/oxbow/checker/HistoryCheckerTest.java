@@ -187,6 +187,13 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void detectsReplicasThatDifferOnlyInAHoldingId() {
+    events.addAll(createHoldingDigests("first", 1));
+    assertOnlyFailure(
+        Check.IDENTICAL_PREFIX, createHoldingDigests("second", 2).toArray(HistoryEvent[]::new));
+  }
+
+  @Test
   void detectsReadBeforeTokenCsn() {
     SessionContext context = new SessionContext("bob", 20, 0, 0, false, 0, 1);
     assertOnlyFailure(Check.SESSION_GUARANTEES, createStockRead(false, 19, 5, 10, context));
@@ -340,6 +347,13 @@ final class HistoryCheckerTest {
     SessionContext context =
         new SessionContext("kim", 0, written, issued, true, startMicros, startMicros + 1);
     return new Read("node", true, "p", "stock/K", Extent.PREFIX, csn, records, context);
+  }
+
+  private static List<HistoryEvent> createHoldingDigests(String node, long holdingId) {
+    RecordDigest digest = new RecordDigest();
+    digest.addRecord("stock/A", Map.of("available", 1L));
+    digest.addRecord("reservation/r1", Map.of("quantity", 4L, "sku", "A", "holding_id", holdingId));
+    return digest.createEvents(node, "p", 25);
   }
 
   private static ReplicaDigest createDigest(long csn, long available) {

@@ -75,9 +75,7 @@ final class Recorder implements AutoCloseable {
       String node, String partition, long csn, Map<String, Map<String, Object>> records) {
     RecordDigest digest = new RecordDigest();
     records.forEach(digest::addRecord);
-    recordEvent(
-        new HistoryEvent.ReplicaDigest(
-            node, partition, csn, digest.getRecordCount(), digest.getDigest()));
+    digest.createEvents(node, partition, csn).forEach(this::recordEvent);
   }
 
   void recordDiskLoss(String replicaSet, int diskCount) {

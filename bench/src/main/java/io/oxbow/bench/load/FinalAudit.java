@@ -12,7 +12,6 @@ import io.oxbow.checker.history.HistoryEvent.FailedRequest;
 import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
-import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
 import io.oxbow.checker.history.HistoryEvent.SessionContext;
 import io.oxbow.checker.history.RecordDigest;
 import io.oxbow.client.http.HttpCodec;
@@ -232,9 +231,7 @@ public final class FinalAudit {
     if (isRecordedInFull) {
       driver.recordEvent(goods.createEvent(partition));
     }
-    driver.recordEvent(
-        new ReplicaDigest(
-            node.name(), partition, firstCsn, digest.getRecordCount(), digest.getDigest()));
+    digest.createEvents(node.name(), partition, firstCsn).forEach(driver::recordEvent);
     return true;
   }
 }

@@ -10,6 +10,7 @@ import io.oxbow.checker.history.HistoryEvent.Link;
 import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
 import io.oxbow.checker.history.HistoryEvent.MissingWrite;
 import io.oxbow.checker.history.HistoryEvent.PredictedSuccess;
+import io.oxbow.checker.history.HistoryEvent.ExactDigest;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.Refusal;
@@ -57,6 +58,7 @@ public final class EventCodec {
   private static final int SUBMISSION = 19;
   private static final int PREDICTED_SUCCESS = 20;
   private static final int FINAL_GOODS = 21;
+  private static final int EXACT_DIGEST = 22;
   private static final List<Outcome> OUTCOMES =
       List.of(Outcome.APPLIED, Outcome.MERGED, Outcome.CONFLICT, Outcome.DEFERRED);
   private static final List<Extent> EXTENTS = List.of(Extent.KEY, Extent.PREFIX, Extent.PAGE);
@@ -146,6 +148,10 @@ public final class EventCodec {
         output.writeVarint(digest.recordCount());
         output.writeLong(digest.digest());
       }
+      case ExactDigest digest -> {
+        writeHeader(output, EXACT_DIGEST, digest.node(), digest.partition(), digest.csn());
+        output.writeLong(digest.digest());
+      }
       case FinalStatus status -> {
         output.writeByte(FINAL_STATUS);
         output.writeString(status.node());
@@ -203,6 +209,8 @@ public final class EventCodec {
       case REPLICA_DIGEST ->
           new ReplicaDigest(
               name, input.readString(), input.readVarint(), input.readVarint(), input.readLong());
+      case EXACT_DIGEST ->
+          new ExactDigest(name, input.readString(), input.readVarint(), input.readLong());
       case FINAL_STATUS ->
           new FinalStatus(name, readFlag(input), input.readVarint(), input.readVarint());
       default -> throw new MalformedDataException("history has unknown event type " + type);

@@ -123,6 +123,10 @@ public sealed interface HistoryEvent {
   record ReplicaDigest(String node, String partition, long csn, long recordCount, long digest)
       implements HistoryEvent {}
 
+  /** A digest that also covers the fields that the model lacks, so only replicas can confirm it. */
+  record ExactDigest(String node, String partition, long csn, long digest)
+      implements HistoryEvent {}
+
   /** A node's status after all faults and writes ended and it had time to converge. */
   record FinalStatus(String node, boolean isReady, long csn, long tentativeCount)
       implements HistoryEvent {}

@@ -15,10 +15,16 @@ public final class RecordDigest {
 
   private long recordCount;
   private long digest;
+  private long opaqueDigest;
 
   public void addRecord(String key, Map<String, Object> value) {
     recordCount++;
     digest += hashEntry(key, removeOpaqueFields(value));
+    for (String field : OPAQUE_FIELDS) {
+      if (value.containsKey(field)) {
+        opaqueDigest += hashEntry(List.of(key, field), value.get(field));
+      }
+    }
   }
 
   /** Returns the fields of a record that the digest covers and the model reproduces. */
@@ -37,6 +43,13 @@ public final class RecordDigest {
 
   public long getDigest() {
     return digest;
+  }
+
+  /** Returns the events that report these records as {@code node}'s copy of {@code partition}. */
+  public List<HistoryEvent> createEvents(String node, String partition, long csn) {
+    return List.of(
+        new HistoryEvent.ReplicaDigest(node, partition, csn, recordCount, digest),
+        new HistoryEvent.ExactDigest(node, partition, csn, digest + opaqueDigest));
   }
 
   private static long hashEntry(Object key, @Nullable Object value) {

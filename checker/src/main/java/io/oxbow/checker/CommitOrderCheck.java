@@ -172,7 +172,9 @@ final class CommitOrderCheck implements AutoCloseable {
 
   private void compareWithPreviousDigest(ExactDigest digest) {
     ExactDigest previous = lastDigestsByPartition.put(digest.partition(), digest);
-    if (previous != null && previous.csn() == digest.csn() && previous.digest() != digest.digest()) {
+    if (previous != null
+        && previous.csn() == digest.csn()
+        && previous.digest() != digest.digest()) {
       result.addViolation(Check.IDENTICAL_PREFIX, digest + " differs from " + previous);
     }
   }

@@ -115,7 +115,8 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
         commitOrderCheck.addObservation(read.csn(), encoded);
       }
       case ReplicaDigest digest -> commitOrderCheck.addObservation(digest.csn(), encoded);
-      case HistoryEvent.ExactDigest digest -> commitOrderCheck.addObservation(digest.csn(), encoded);
+      case HistoryEvent.ExactDigest digest ->
+          commitOrderCheck.addObservation(digest.csn(), encoded);
       default -> faultCheck.addEvent(encoded.event());
     }
   }

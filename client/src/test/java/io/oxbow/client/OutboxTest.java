@@ -138,6 +138,26 @@ class OutboxTest {
   }
 
   @Test
+  void compactionBoundsFileAndKeepsUnfinishedWrites() throws Exception {
+    commitWrites();
+    try (Session session = openSession("ana")) {
+      for (int count = 0; count < 100; count++) {
+        session.submitWrite(ProcedureCall.of("put", Map.of("text", "x".repeat(20_000))));
+        assertThat(session.awaitVerdicts(TIMEOUT)).isTrue();
+        assertThat(Files.size(file)).isLessThan(300_000);
+      }
+      resultJson = null;
+      session.submitWrite(FREIGHT.receiveStock("A", 1));
+    }
+
+    try (Session session = openSession("ana")) {
+      assertThat(session.listPendingWrites())
+          .extracting(entry -> entry.write().sequence())
+          .containsExactly(101L);
+    }
+  }
+
+  @Test
   void pendingWriteKeepsItsNumbersAcrossRestart() throws Exception {
     List<BigDecimal> numbers =
         Stream.of("510", "20.00", "12345678901234567.89").map(BigDecimal::new).toList();

@@ -233,12 +233,13 @@ class ReplicatedLogTest {
     assertThat(group.getStatus("commit-4").lastIndex()).isEqualTo(oldLastIndex);
   }
 
-  @Test
-  void stateWithoutMetadataIsDamageThatSettingItAsideRepairs() {
+  @ParameterizedTest
+  @ValueSource(strings = {DiskLayout.METADATA_FILE, DiskLayout.DIRECTORY})
+  void stateWithoutMetadataIsDamageThatSettingItAsideRepairs(String lostPath) {
     TestGroup group = TestGroup.startFive(1, SMALL_LIMITS);
     group.commitEverywhere(50);
     group.getNode("commit-0").kill();
-    group.getNode("commit-0").getDisk().delete(DiskLayout.METADATA_FILE);
+    group.getNode("commit-0").getDisk().delete(lostPath);
     assertThatThrownBy(() -> group.startMember("commit-0"))
         .isInstanceOf(DamagedDataException.class)
         .hasMessageContaining("raft/metadata is missing");

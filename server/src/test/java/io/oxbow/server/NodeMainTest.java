@@ -29,6 +29,7 @@ final class NodeMainTest extends FleetTestBase {
       Pattern.compile("(?m)^\\| `([a-z_.]+)` \\| (\\S*) \\|");
 
   private final List<Process> processes = new ArrayList<>();
+  private final List<String> jvmOptions = new ArrayList<>();
 
   @AfterEach
   void killProcesses() throws InterruptedException {
@@ -61,6 +62,13 @@ final class NodeMainTest extends FleetTestBase {
     }
 
     assertRefusesToStart("belongs to cluster staging");
+  }
+
+  @Test
+  void refusesToStartWithoutTheCompressionLibrary() throws Exception {
+    jvmOptions.add("-DZstdNativePath=" + fleet.directory.resolve("missing.so"));
+
+    assertRefusesToStart("cannot load the native zstd library");
   }
 
   @Test
@@ -102,7 +110,7 @@ final class NodeMainTest extends FleetTestBase {
   private Process startProcess(Path log) throws IOException {
     Path nodeFile = fleet.directory.resolve("node.json");
     fleet.createConfiguration(SITE_NODE, null).write(nodeFile);
-    Process process =
+    ProcessBuilder builder =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:TieredStopAtLevel=1",
@@ -114,8 +122,9 @@ final class NodeMainTest extends FleetTestBase {
                 NodeMain.class.getName(),
                 nodeFile.toString())
             .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start();
+            .redirectOutput(log.toFile());
+    builder.command().addAll(1, jvmOptions);
+    Process process = builder.start();
     processes.add(process);
     return process;
   }

@@ -48,7 +48,9 @@ final class ViewOracle {
    * Checks the view of {@code node}, and returns the expected one; null if there is no single one.
    */
   @Nullable TentativeView checkView(String node, PublishedView published) {
+    recorder.incrementCount("oracle_views");
     if (published.isChangingCatalog()) {
+      recorder.incrementCount("oracle_views_skipped_for_catalog");
       return null;
     }
     Sighting sighting = new Sighting(node, published.state().getPosition().getCsn());

@@ -6,6 +6,7 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.service.View;
 import io.oxbow.storage.UnusableDirectoryException;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.ArrayList;
@@ -72,6 +73,25 @@ final class DirectoryOwnershipTest {
                     .isInstanceOf(UnusableDirectoryException.class)
                     .hasMessageContainingAll(
                         "belongs to " + expectedOwner, "not to node " + target));
+  }
+
+  /** Its content cannot tell it from an old disk of the target, which the protocols tolerate. */
+  @ParameterizedTest
+  @CsvSource({"hq-1, hq-2", "site-001-a, site-001-b"})
+  void unlabeledDirectoryOfAPeerLosesAndRepeatsNoWrite(String source, String target) {
+    SimulatedDisk copy = fleet.getDisk(source).copy();
+    copy.delete("owner-node");
+    fleet.commitWrite("hq-3", createReceipt("headquarters", 1, 100));
+    fleet.submitWrite(NODE_A, createReceipt("s", 2, 20), 0);
+    fleet.wipeNode(target);
+    fleet.getDisk(target).restoreFrom(copy);
+
+    fleet.startNodes(List.of(target));
+    fleet.simulation.getNetwork().healAll();
+    fleet.commitWrite(target, createReceipt("last", 1, 1000));
+    fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
+
+    assertThat(fleet.readStock(target, View.LATEST)).isEqualTo(1125);
   }
 
   @Test

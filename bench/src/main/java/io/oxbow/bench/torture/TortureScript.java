@@ -47,7 +47,12 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
   public ClusterOptions configureCluster(ClusterOptions options) {
     int siteCount = load.shape().siteCount();
     for (String target : List.of(ClusterNames.HEADQUARTERS, ClusterOptions.ALL_SITES)) {
-      options.addJvmOption(target, "-D" + BlockedDiskFault.DIRECTORY_PROPERTY + "=" + options.getDirectory().toAbsolutePath());
+      options.addJvmOption(
+          target,
+          "-D"
+              + BlockedDiskFault.DIRECTORY_PROPERTY
+              + "="
+              + options.getDirectory().toAbsolutePath());
     }
     return options.addPeerGroup(
         List.of(

@@ -2,6 +2,7 @@ package io.oxbow.checker.history;
 
 import io.oxbow.checker.history.HistoryEvent.Acknowledgement;
 import io.oxbow.checker.history.HistoryEvent.DiskLoss;
+import io.oxbow.checker.history.HistoryEvent.ExactDigest;
 import io.oxbow.checker.history.HistoryEvent.Extent;
 import io.oxbow.checker.history.HistoryEvent.FailedRequest;
 import io.oxbow.checker.history.HistoryEvent.FinalGoods;
@@ -10,7 +11,6 @@ import io.oxbow.checker.history.HistoryEvent.Link;
 import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
 import io.oxbow.checker.history.HistoryEvent.MissingWrite;
 import io.oxbow.checker.history.HistoryEvent.PredictedSuccess;
-import io.oxbow.checker.history.HistoryEvent.ExactDigest;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.Refusal;

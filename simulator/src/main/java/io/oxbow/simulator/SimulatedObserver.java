@@ -17,7 +17,7 @@ import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
 import io.oxbow.site.node.SiteNode;
-import io.oxbow.site.replica.PublishedView;
+import io.oxbow.site.replica.ViewInputs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -150,7 +150,7 @@ final class SimulatedObserver implements Participant {
     } else {
       service.getRecord(CONTEXT, key, View.TENTATIVE, pointRead);
     }
-    PublishedView published = service.readPublishedView();
+    ViewInputs published = service.readPublishedView();
     TentativeView expected = oracle.checkView(node, published);
     if (expected == null) {
       return;
@@ -169,7 +169,7 @@ final class SimulatedObserver implements Participant {
 
   /** Returns the records and tentative deletions under {@code prefix}. */
   private static Map<RecordKey, ComparableRecord> listRecords(
-      PublishedView published, TentativeView overlay, RecordKey prefix) {
+      ViewInputs published, TentativeView overlay, RecordKey prefix) {
     List<RecordResult> rows = new ArrayList<>();
     for (Effect row : published.state().scan(prefix, null, Integer.MAX_VALUE)) {
       if (overlay.get(row.key()) == null) {

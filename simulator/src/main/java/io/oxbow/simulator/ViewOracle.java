@@ -11,7 +11,7 @@ import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.TextbookView;
 import io.oxbow.replication.Entry;
-import io.oxbow.site.replica.PublishedView;
+import io.oxbow.site.replica.ViewInputs;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -47,7 +47,7 @@ final class ViewOracle {
   /**
    * Checks the view of {@code node}, and returns the expected one; null if there is no single one.
    */
-  @Nullable TentativeView checkView(String node, PublishedView published) {
+  @Nullable TentativeView checkView(String node, ViewInputs published) {
     recorder.incrementCount("oracle_views");
     if (published.isChangingCatalog()) {
       recorder.incrementCount("oracle_views_skipped_for_catalog");

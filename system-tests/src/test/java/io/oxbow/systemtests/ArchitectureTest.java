@@ -1,13 +1,17 @@
 package io.oxbow.systemtests;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.oxbow.site.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -79,6 +83,25 @@ class ArchitectureTest {
             .check(CLASSES);
       }
     }
+  }
+
+  @Test
+  void sitePackagesHaveNoCycles() {
+    slices()
+        .matching("io.oxbow.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(resideInAPackage("io.oxbow.site..")));
+  }
+
+  @Test
+  void siteRequestHandlersSeeOnlyPublishedView() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.oxbow.site.request")
+        .should()
+        .dependOnClassesThat(equivalentTo(Replica.class).or(resideInAPackage("io.oxbow.site.log")))
+        .check(CLASSES);
   }
 
   @Test

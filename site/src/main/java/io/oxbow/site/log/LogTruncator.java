@@ -3,7 +3,6 @@ package io.oxbow.site.log;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
-import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.SegmentLog;
@@ -19,7 +18,7 @@ import java.util.concurrent.Executor;
 public record LogTruncator(
     Disk disk, Executor storeLoop, SegmentLog tail, long historyId, long csn) {
   /** A repair deletes it with the commit log. */
-  private static final String FILE = SiteStorage.COMMIT_LOG_DIRECTORY + "/truncation-csn";
+  private static final String FILE = LogDirectories.COMMIT_LOG_DIRECTORY + "/truncation-csn";
 
   private static final int FORMAT_VERSION = 1;
 

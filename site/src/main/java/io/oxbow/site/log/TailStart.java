@@ -2,7 +2,6 @@ package io.oxbow.site.log;
 
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
-import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LogPrefixReader;
@@ -13,7 +12,7 @@ import io.oxbow.storage.LogPrefixReader;
  * the committed vector would cover the lost ones, so the peers would drop their copies too.
  */
 public final class TailStart {
-  private static final String FILE = SiteStorage.TAIL_DIRECTORY + "/start-position";
+  private static final String FILE = LogDirectories.TAIL_DIRECTORY + "/start-position";
   private static final int FORMAT_VERSION = 1;
 
   private TailStart() {}
@@ -27,7 +26,7 @@ public final class TailStart {
 
   /** Returns false also if there is no readable record, as in a directory of release 0.1.0. */
   public static boolean hasLostSegment(Disk disk) {
-    try (LogPrefixReader log = new LogPrefixReader(disk, SiteStorage.TAIL_DIRECTORY)) {
+    try (LogPrefixReader log = new LogPrefixReader(disk, LogDirectories.TAIL_DIRECTORY)) {
       byte[] stored = disk.readSmallFile(FILE, FORMAT_VERSION);
       return stored != null && log.getPosition() > new ByteReader(stored).readLong();
     } catch (DamagedDataException _) {

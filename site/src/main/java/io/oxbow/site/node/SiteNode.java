@@ -30,14 +30,13 @@ import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.ViewInputs;
 import io.oxbow.site.request.AcceptanceQueue;
 import io.oxbow.site.request.ChangeFeed;
 import io.oxbow.site.request.DeviceBlockReads;
 import io.oxbow.site.request.ExceptionReads;
-import io.oxbow.site.request.PredictionWatchers;
 import io.oxbow.site.request.RecordReads;
 import io.oxbow.site.request.RequestSupport;
-import io.oxbow.site.request.RequestWaiters;
 import io.oxbow.site.request.SessionGuarantees;
 import io.oxbow.site.request.SessionReads;
 import io.oxbow.site.request.WriteAcceptance;
@@ -59,13 +58,13 @@ public final class SiteNode implements NodeService {
 
   private final SiteSettings settings;
   private final Reconciler reconciler;
+  private final Components parts;
   private final Replica replica;
   private final RequestSupport support;
   private final ExceptionReads exceptionReads;
   private final DeviceBlockReads deviceBlockReads;
   private final RecordReads recordReads;
   private final SessionReads sessionReads;
-  private final PredictionWatchers watchers = new PredictionWatchers();
   private final WriteValidator validator = new WriteValidator();
   private final WriteReply.Counters writeCounters;
   private final AcceptanceQueue acceptanceQueue;
@@ -74,24 +73,26 @@ public final class SiteNode implements NodeService {
   public SiteNode(
       Environment environment, Disk disk, SiteIdentity identity, SiteSettings settings) {
     this.settings = settings;
-    RequestWaiters waiters = new RequestWaiters(environment.getMainLoop());
-    reconciler = new Reconciler(environment, disk, identity, settings, waiters, watchers);
-    replica = reconciler.getReplica();
+    reconciler = new Reconciler(environment, disk, identity, settings);
+    parts = reconciler.getComponents();
+    replica = parts.replica;
+    PublishedView view = new PublishedView(replica);
     support =
         new RequestSupport(
             environment,
             identity,
             settings,
-            replica,
-            reconciler.getDurability(),
-            waiters,
-            new SessionGuarantees(replica),
-            new WriteLookup(replica, reconciler.getDurability()),
-            reconciler.getQueries(),
-            new QueryClient(reconciler.getQueries()));
-    acceptanceQueue = new AcceptanceQueue(replica, environment.getMainLoop(), this::handleEntry);
+            view,
+            parts.durability,
+            parts.waiters,
+            new SessionGuarantees(view),
+            new WriteLookup(view, parts.durability),
+            parts.queries,
+            new QueryClient(parts.queries));
+    acceptanceQueue =
+        new AcceptanceQueue(replica, view, environment.getMainLoop(), this::handleEntry);
     exceptionReads = new ExceptionReads(support);
-    deviceBlockReads = new DeviceBlockReads(replica, identity.siteName());
+    deviceBlockReads = new DeviceBlockReads(view, identity.siteName());
     recordReads = new RecordReads(support);
     sessionReads = new SessionReads(support);
     writeCounters = new WriteReply.Counters(environment.getMetrics());
@@ -105,7 +106,7 @@ public final class SiteNode implements NodeService {
           new Refusal(
               ErrorCode.FAILED_PRECONDITION,
               "a site node runs only override-peer-wait; send " + command + " to a commit node"));
-    } else if (reconciler.getCatchUp().overridePeerWait()) {
+    } else if (parts.catchUp.overridePeerWait()) {
       reconciler.requestRound();
       responder.respond(Map.of(), SessionToken.EMPTY);
     } else {
@@ -113,7 +114,8 @@ public final class SiteNode implements NodeService {
           new Refusal(
               ErrorCode.FAILED_PRECONDITION,
               "the node is not waiting for a peer: "
-                  + Objects.requireNonNullElse(reconciler.findNotReadyReason(), "it is ready")));
+                  + Objects.requireNonNullElse(
+                      parts.readiness.findNotReadyReason(), "it is ready")));
     }
   }
 
@@ -190,7 +192,7 @@ public final class SiteNode implements NodeService {
   @Override
   public Registration watchPredictions(
       RequestContext context, String session, Consumer<WriteStatus> listener) {
-    return watchers.addListener(createKey(context, session), listener);
+    return parts.watchers.addListener(createKey(context, session), listener);
   }
 
   @Override
@@ -220,11 +222,11 @@ public final class SiteNode implements NodeService {
   @Override
   public NodeStatus getStatus() {
     return new NodeStatus(
-        reconciler.isReady(),
+        parts.readiness.isReady(),
         false,
         replica.getCsn(),
         replica.getTail().getWriteCount(),
-        reconciler.describe());
+        parts.describe());
   }
 
   @Override
@@ -238,13 +240,13 @@ public final class SiteNode implements NodeService {
   }
 
   /** Returns the published view for inspection. It reads the whole tail from the disk. */
-  public PublishedView readPublishedView() {
+  public ViewInputs readPublishedView() {
     return replica.readPublishedView();
   }
 
   @Override
   public void close() {
-    reconciler.close();
+    parts.close();
   }
 
   private void handleEntry() {
@@ -253,13 +255,13 @@ public final class SiteNode implements NodeService {
   }
 
   private boolean admitViewRequest(Responder<?> responder) {
-    reconciler.getScheduler().markViewUsed();
+    parts.demand.markRecordRequest();
     return admitRequest(responder);
   }
 
   private boolean admitRequest(Responder<?> responder) {
-    reconciler.markUrgent();
-    String notReadyReason = reconciler.findNotReadyReason();
+    reconciler.markRequest();
+    String notReadyReason = parts.readiness.findNotReadyReason();
     if (notReadyReason != null) {
       responder.refuse(new Refusal(ErrorCode.NOT_READY, notReadyReason));
       return false;
@@ -276,20 +278,24 @@ public final class SiteNode implements NodeService {
 
   private boolean admitWrites(Responder<?> responder) {
     TentativeLog tail = replica.getTail();
-    if (tail.getSizeBytes() + reconciler.getScratchBytes() >= settings.siteTailQuotaBytes()) {
+    if (tail.getSizeBytes() + parts.pages.getScratchBytes() >= settings.siteTailQuotaBytes()) {
       responder.refuse(
           new Refusal(
               ErrorCode.DISK_FULL,
               "the tentative log and its replay scratch files have reached site.tail_quota_bytes, "
                   + settings.siteTailQuotaBytes()));
-    } else if (reconciler.getFreeBytes() < settings.siteDiskReserveBytes()) {
+    } else if (parts.storage.getFreeBytes() < settings.siteDiskReserveBytes()) {
       responder.refuse(
           new Refusal(
               ErrorCode.DISK_FULL,
               "free disk space is below site.disk_reserve_bytes, "
                   + settings.siteDiskReserveBytes()));
     } else if (tail.getUnsyncedBytes() >= MAX_UNSYNCED_BYTES) {
-      responder.refuse(new Refusal(ErrorCode.OVERLOADED, "the disk is not keeping up"));
+      responder.refuse(
+          new Refusal(
+              ErrorCode.OVERLOADED,
+              "the tentative log has %d unsynced bytes; the limit is %d"
+                  .formatted(tail.getUnsyncedBytes(), MAX_UNSYNCED_BYTES)));
     } else {
       return true;
     }
@@ -300,7 +306,7 @@ public final class SiteNode implements NodeService {
     TentativeLog tail = replica.getTail();
     metrics.registerGauge("site_tentative_bytes", "Size of the tentative log", tail::getSizeBytes);
     metrics.registerGauge(
-        "site_scratch_bytes", "Size of the replay scratch files", reconciler::getScratchBytes);
+        "site_scratch_bytes", "Size of the replay scratch files", parts.pages::getScratchBytes);
     metrics.registerGauge(
         "site_oldest_write_age_seconds",
         "Age of the oldest write without a verdict",
@@ -319,7 +325,7 @@ public final class SiteNode implements NodeService {
     metrics.registerGauge(
         "site_connected",
         "1 if a node of the site reaches the commit group",
-        () -> reconciler.isSiteConnected() ? 1 : 0);
+        () -> parts.uplink.isSiteConnected() ? 1 : 0);
     metrics.registerGauge(
         "site_alone",
         "1 if the node acknowledges writes on one disk",

@@ -12,7 +12,6 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.TentativeLog;
-import io.oxbow.site.pacing.PeerPacer;
 import io.oxbow.site.replica.HistoryRule;
 import io.oxbow.site.replica.Replica;
 import java.util.ArrayDeque;
@@ -138,11 +137,11 @@ public final class AntiEntropySession {
   }
 
   /** Sends what the peer lacks. */
-  void exchange(Flags flags, boolean hasFeed, PeerPacer pacer) {
+  void exchange(Flags flags, boolean hasFeed, FanOut fanOut) {
     // The status goes first, since the peer interprets frames by the position in it.
     sendStatus(flags);
     if (sender != null) {
-      sender.sendMissing(pacer.getMode(peer), hasFeed);
+      sender.sendMissing(fanOut.getMode(peer), hasFeed);
       relayOffered = relayOffered || handoff.offerRelay(link, peer);
     }
   }

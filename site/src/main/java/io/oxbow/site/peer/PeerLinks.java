@@ -5,7 +5,6 @@ import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.site.SiteSettings;
-import io.oxbow.site.pacing.PeerPacer;
 import io.oxbow.site.replica.Replica;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -117,10 +116,10 @@ public final class PeerLinks implements MessageLink.Handler {
     sessions.values().forEach(AntiEntropySession::consumeBlocks);
   }
 
-  public void exchange(AntiEntropySession.Flags flags, boolean hasFeed, PeerPacer pacer) {
-    pacer.beginRound();
+  public void exchange(AntiEntropySession.Flags flags, boolean hasFeed, FanOut fanOut) {
+    fanOut.beginRound();
     for (AntiEntropySession session : sessions.values()) {
-      session.exchange(flags, hasFeed, pacer);
+      session.exchange(flags, hasFeed, fanOut);
     }
   }
 

@@ -11,7 +11,6 @@ import io.oxbow.replication.wire.SnapshotRequired;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.TentativeLog;
-import io.oxbow.site.pacing.PeerPacer;
 import io.oxbow.site.replica.HistoryRule;
 import io.oxbow.site.replica.Replica;
 
@@ -19,9 +18,9 @@ import io.oxbow.site.replica.Replica;
  * The sending half of anti-entropy on one peer link: missing commits first, then missing tentative
  * entries in tentative order, each within a window. Owned by the main loop.
  *
- * <p>What this node accepted, or got from the commit group, goes out when {@link PeerPacer} says.
- * What it got from another peer has most likely reached this peer too, so it is relayed only once
- * it is overdue.
+ * <p>What this node accepted, or got from the commit group, goes out when {@link FanOut} says. What
+ * it got from another peer has most likely reached this peer too, so it is relayed only once it is
+ * overdue.
  */
 final class PeerSender {
   /** Bounds the frames that wait in a peer's memory for its disk, during a long catch-up. */
@@ -80,11 +79,11 @@ final class PeerSender {
   }
 
   /** Sends what the windows allow. {@code hasFeed} says that the commit group feeds this node. */
-  void sendMissing(PeerPacer.Mode mode, boolean hasFeed) {
-    if (mode == PeerPacer.Mode.NOTHING && !windowFull) {
+  void sendMissing(FanOut.Mode mode, boolean hasFeed) {
+    if (mode == FanOut.Mode.NOTHING && !windowFull) {
       return;
     }
-    if (mode == PeerPacer.Mode.EVERYTHING) {
+    if (mode == FanOut.Mode.EVERYTHING) {
       markAllOverdue();
     }
     windowFull = false;

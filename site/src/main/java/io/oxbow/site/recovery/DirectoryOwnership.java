@@ -4,6 +4,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.SiteStorage;
@@ -75,7 +76,7 @@ public final class DirectoryOwnership {
     Set<String> ownSites = new HashSet<>(List.of(identity.siteName()));
     identity.peers().forEach(peer -> ownSites.add(peer.site()));
     List<String> directories = new ArrayList<>(SiteRepair.listSalvageDirectories(disk));
-    directories.add(SiteStorage.TAIL_DIRECTORY);
+    directories.add(LogDirectories.TAIL_DIRECTORY);
     String otherSite = null;
     for (String directory : directories) {
       try (LogPrefixReader reader = new LogPrefixReader(disk, directory)) {

@@ -3,6 +3,7 @@ package io.oxbow.site.recovery;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.log.TailStart;
 import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.storage.DamageMarker;
@@ -52,7 +53,7 @@ public final class SiteRepair {
         reason);
     setTailAside(disk, reason);
     disk.delete(SiteStorage.STORE_NAME);
-    disk.delete(SiteStorage.COMMIT_LOG_DIRECTORY);
+    disk.delete(LogDirectories.COMMIT_LOG_DIRECTORY);
     disk.delete(SnapshotReceiver.STAGING_DIRECTORY);
     DamageMarker.deleteMarker(disk);
     repairs.increment();
@@ -74,12 +75,12 @@ public final class SiteRepair {
   }
 
   private static void setTailAside(Disk disk, String reason) {
-    if (!disk.exists(SiteStorage.TAIL_DIRECTORY)) {
+    if (!disk.exists(LogDirectories.TAIL_DIRECTORY)) {
       return;
     }
     if (TailStart.hasLostSegment(disk)) {
       // Every remaining entry may depend on a lost one.
-      deleteSalvageDirectory(disk, SiteStorage.TAIL_DIRECTORY);
+      deleteSalvageDirectory(disk, LogDirectories.TAIL_DIRECTORY);
       return;
     }
     List<String> existing = listSalvageDirectories(disk);
@@ -94,6 +95,6 @@ public final class SiteRepair {
             ? 1
             : Integer.parseInt(existing.getLast().substring(SALVAGE_PREFIX.length())) + 1;
     disk.rename(
-        SiteStorage.TAIL_DIRECTORY, SALVAGE_PREFIX + String.format(Locale.ROOT, "%09d", number));
+        LogDirectories.TAIL_DIRECTORY, SALVAGE_PREFIX + String.format(Locale.ROOT, "%09d", number));
   }
 }

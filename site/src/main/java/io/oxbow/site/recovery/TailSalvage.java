@@ -14,15 +14,16 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
 import io.oxbow.site.log.TentativeLog;
-import io.oxbow.site.node.Reconciler;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.site.request.Responders;
+import io.oxbow.site.uplink.CommitQueries;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LogPrefixReader;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,24 +52,24 @@ public final class TailSalvage {
   private final EventLoop mainLoop;
   private final EventLoop storeLoop;
   private final Disk disk;
-  private final Reconciler reconciler;
+  private final Parts parts;
   private final Replica replica;
   private final int stepBytes;
   private final Metrics.Counter salvagedWrites;
   private final ArrayDeque<String> directories;
   private VersionVector discardedVector = VersionVector.EMPTY;
 
+  /** What an import needs from the node. */
+  public record Parts(
+      Replica replica, CommitQueries queries, BooleanSupplier isReady, Runnable requestRound) {}
+
   public TailSalvage(
-      Environment environment,
-      Disk disk,
-      EventLoop storeLoop,
-      Reconciler reconciler,
-      int stepBytes) {
+      Environment environment, Disk disk, EventLoop storeLoop, Parts parts, int stepBytes) {
     this.mainLoop = environment.getMainLoop();
     this.storeLoop = storeLoop;
     this.disk = disk;
-    this.reconciler = reconciler;
-    this.replica = reconciler.getReplica();
+    this.parts = parts;
+    this.replica = parts.replica();
     this.stepBytes = stepBytes;
     salvagedWrites =
         environment
@@ -86,7 +87,7 @@ public final class TailSalvage {
   }
 
   private void requestLatestCsn() {
-    new QueryClient(reconciler.getQueries())
+    new QueryClient(parts.queries())
         .getRecord(
             PROBE_CONTEXT,
             PROBE_KEY,
@@ -97,7 +98,7 @@ public final class TailSalvage {
   }
 
   private void waitForCsn(long csn) {
-    if (reconciler.isReady() && replica.getCsn() >= csn) {
+    if (parts.isReady().getAsBoolean() && replica.getCsn() >= csn) {
       mainLoop.execute(this::importNextLog);
     } else {
       mainLoop.schedule(POLL_MILLIS, () -> waitForCsn(csn));
@@ -118,7 +119,7 @@ public final class TailSalvage {
 
   private void importEntries(LogPrefixReader reader) {
     TentativeLog tail = replica.getTail();
-    reconciler.requestRound();
+    parts.requestRound().run();
     for (long bytes = 0; bytes < stepBytes && tail.getUnsyncedBytes() < MAX_UNSYNCED_BYTES; ) {
       byte[] record = reader.readNext();
       if (record == null) {

@@ -4,6 +4,7 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.LogDirectories;
 import io.oxbow.storage.Disk;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -17,7 +18,7 @@ public final class PeerRetention {
   /** Stands for the CSN of a peer that may need any retained frame. */
   public static final long UNKNOWN_CSN = Long.MAX_VALUE;
 
-  private static final String FILE = SiteStorage.COMMIT_LOG_DIRECTORY + "/tombstone-age";
+  private static final String FILE = LogDirectories.COMMIT_LOG_DIRECTORY + "/tombstone-age";
   private static final int FORMAT_VERSION = 1;
 
   /** A node reads its whole log when it starts, which limits the useful quota. */

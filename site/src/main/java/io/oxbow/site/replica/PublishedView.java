@@ -1,26 +1,96 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.RecordReader;
-import io.oxbow.replay.TentativeView;
-import io.oxbow.replay.WriteRunner;
-import io.oxbow.replication.Entry;
-import io.oxbow.replication.state.StateView;
-import java.util.List;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.Write;
+import io.oxbow.replay.Prediction;
+import io.oxbow.replay.TentativeValue;
+import io.oxbow.replication.wire.Frame;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A node's published view with its inputs, for a check that computes it again. It is valid until
- * the main loop's current task ends.
- *
- * @param state the committed prefix, which writes read through {@code base}
- * @param entries the published part of the tail, in tentative order. {@code view} has no prediction
- *     for those of its writes that are duplicates.
- * @param isChangingCatalog whether a running rebase brings another catalog, which new writes use
- *     already
+ * What a request may see of a replica: the committed prefix and the tentative writes of the last
+ * publication, and nothing that a running rebase has changed. Main loop only.
  */
-public record PublishedView(
-    StateView state,
-    RecordReader base,
-    List<Entry> entries,
-    WriteRunner runner,
-    TentativeView view,
-    boolean isChangingCatalog) {}
+public final class PublishedView {
+  private final Replica replica;
+
+  public PublishedView(Replica replica) {
+    this.replica = replica;
+  }
+
+  public CommittedPrefix getPrefix() {
+    return replica.getPrefix();
+  }
+
+  public long getCsn() {
+    return replica.getCsn();
+  }
+
+  /** Returns the vector of the view's uncommitted entries. */
+  public VersionVector getPublishedVector() {
+    return replica.getPublishedVector();
+  }
+
+  /** Returns whether the view includes every write that {@code vector} covers. */
+  public boolean isPublished(VersionVector vector) {
+    return replica.isPublished(vector);
+  }
+
+  /** Returns the uncommitted elements of {@code vector}. */
+  public VersionVector subtractCommitted(VersionVector vector) {
+    return replica.subtractCommitted(vector);
+  }
+
+  public Session getSession(SessionKey key) {
+    return replica.getSession(key);
+  }
+
+  /** Returns the CSN for which some write of {@code session} waits, or 0. */
+  public long readAwaitedCsn(SessionKey session) {
+    return replica.readAwaitedCsn(session);
+  }
+
+  /** Returns the same if the view defers the write with {@code sequence}, and otherwise 0. */
+  public long readAwaitedCsn(SessionKey session, long sequence) {
+    return replica.readAwaitedCsn(session, sequence);
+  }
+
+  public boolean hasDeferredWrite(SessionKey session) {
+    return VirtualRecords.hasDeferredWrite(replica.getView(), session);
+  }
+
+  /** Returns null if no tentative write changes the record. */
+  public @Nullable TentativeValue findTentativeValue(RecordKey key) {
+    return replica.getView().get(key);
+  }
+
+  public Iterator<TentativeValue> scanTentativeValues(RecordKey from) {
+    return replica.getView().scan(from);
+  }
+
+  public @Nullable Prediction findPrediction(Stamp stamp) {
+    return replica.getView().getPrediction(stamp);
+  }
+
+  public Write readWrite(Stamp stamp) {
+    return replica.getTail().readWrite(stamp);
+  }
+
+  public boolean isRebasing() {
+    return replica.getView().isRebasing();
+  }
+
+  /** Returns the lowest CSN from which the retained frames continue. */
+  public long getLogStartCsn() {
+    return replica.getCommitLog().getStartCsn();
+  }
+
+  /** Returns the published frame that continues from {@code csn}, or null if none is retained. */
+  public @Nullable Frame readFrameAfter(long csn) {
+    return csn < getCsn() ? replica.getCommitLog().readFrameAfter(csn) : null;
+  }
+}

@@ -30,15 +30,7 @@ import org.jspecify.annotations.Nullable;
  * entries that sort earlier, enter through a rebase, which runs in steps beside the published view
  * and then replaces the prefix, the verdicts and the overlay together.
  */
-public final class Replica implements AutoCloseable {
-  /** Learns that the published view has grown. */
-  public interface Listener {
-    /** {@code sessions} got verdicts; null if any session may have. */
-    void onCommitsPublished(@Nullable Collection<SessionKey> sessions);
-
-    void onEntriesPublished();
-  }
-
+public final class Replica implements WriteAcceptor, AutoCloseable {
   /** What the running rebase will publish. */
   private record Pass(FrameApplier.@Nullable Batch batch, VersionVector insertedVector) {}
 
@@ -50,7 +42,7 @@ public final class Replica implements AutoCloseable {
   private final TentativeRunner runner;
   private final TentativeView view;
   private final int maxInsertionCount;
-  private final Listener listener;
+  private final PublicationListener listener;
 
   /** What the tail held at start-up, less what has committed, which a restore may lose again. */
   private VersionVector recoveredVector;
@@ -88,7 +80,7 @@ public final class Replica implements AutoCloseable {
       TentativeRunner runner,
       TentativeView view) {}
 
-  public Replica(long originId, Parts parts, int maxInsertionCount, Listener listener) {
+  public Replica(long originId, Parts parts, int maxInsertionCount, PublicationListener listener) {
     this.originId = originId;
     this.tail = parts.tail();
     this.commitLog = parts.commitLog();
@@ -178,7 +170,7 @@ public final class Replica implements AutoCloseable {
     return publishedVector;
   }
 
-  public PublishedView readPublishedView() {
+  public ViewInputs readPublishedView() {
     List<Entry> entries = new ArrayList<>();
     VersionVector cursor = getCommittedVector();
     for (Entry entry; (entry = tail.readEntryAfter(cursor)) != null; ) {
@@ -190,7 +182,7 @@ public final class Replica implements AutoCloseable {
     FrameApplier.Batch batch = pass == null ? null : pass.batch();
     boolean isChangingCatalog =
         batch != null && !batch.prefix().getCatalog().equals(prefix.getCatalog());
-    return new PublishedView(
+    return new ViewInputs(
         prefix.getState(),
         prefix,
         entries,
@@ -227,19 +219,17 @@ public final class Replica implements AutoCloseable {
     }
   }
 
+  @Override
   public long getTotalCostSteps() {
     return runner.getTotalCostSteps();
   }
 
-  /** Runs {@code write} on the published view, and changes nothing. */
+  @Override
   public Execution predictWrite(Write write) {
     return view.predict(write);
   }
 
-  /**
-   * Accepts the write that was just predicted, and returns how many the open entry holds. The
-   * caller closes the entry before it is full, and before the loop's task ends.
-   */
+  @Override
   public int acceptWrite(Session session, Write write, Execution execution) {
     long timestamp = Math.max(tail.getLastTimestamp(), lastCommittedTimestamp) + 1;
     lastStamp = new Stamp(timestamp, originId, openWrites.size());
@@ -253,7 +243,7 @@ public final class Replica implements AutoCloseable {
     return openWrites.size();
   }
 
-  /** Appends the accepted writes to the tail as one entry. */
+  @Override
   public void closeEntry() {
     if (!openWrites.isEmpty()) {
       tail.appendEntry(Entry.fromWrites(originId, lastStamp.timestamp(), openWrites));

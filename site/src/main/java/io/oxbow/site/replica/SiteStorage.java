@@ -9,6 +9,7 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.log.LogTruncator;
 import io.oxbow.site.log.TailStart;
 import io.oxbow.storage.DamagedDataException;
@@ -24,8 +25,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** A site node's files, and the upkeep that bounds their size. Owned by the main loop. */
 public final class SiteStorage implements AutoCloseable {
   public static final String STORE_NAME = "state";
-  public static final String TAIL_DIRECTORY = "tentative-log";
-  public static final String COMMIT_LOG_DIRECTORY = "commit-log";
 
   private static final String DISCARDED_VECTOR_FILE = "/discarded-vector";
   private static final int DISCARDED_VECTOR_FORMAT_VERSION = 1;
@@ -60,13 +59,14 @@ public final class SiteStorage implements AutoCloseable {
       store = new CommittedStore(keyValueStore);
       SnapshotReceiver.recoverInstallation(disk, store);
       if (TailStart.hasLostSegment(disk)) {
-        throw new DamagedDataException("the oldest segment of " + TAIL_DIRECTORY + " is missing");
+        throw new DamagedDataException(
+            "the oldest segment of " + LogDirectories.TAIL_DIRECTORY + " is missing");
       }
-      tailSegments = SegmentLog.open(disk, TAIL_DIRECTORY, options);
+      tailSegments = SegmentLog.open(disk, LogDirectories.TAIL_DIRECTORY, options);
       closers.push(tailSegments::close);
       TailStart.recordPosition(disk, tailSegments.getStartPosition());
-      discardedVector = readDiscardedVector(disk, TAIL_DIRECTORY);
-      commitSegments = SegmentLog.open(disk, COMMIT_LOG_DIRECTORY, options);
+      discardedVector = readDiscardedVector(disk, LogDirectories.TAIL_DIRECTORY);
+      commitSegments = SegmentLog.open(disk, LogDirectories.COMMIT_LOG_DIRECTORY, options);
     } catch (DamagedDataException e) {
       closers.forEach(Runnable::run);
       throw e;
@@ -109,7 +109,7 @@ public final class SiteStorage implements AutoCloseable {
       ByteWriter output = new ByteWriter(64);
       Vectors.writeVector(output, discardedVector);
       disk.replaceSmallFile(
-          TAIL_DIRECTORY + DISCARDED_VECTOR_FILE,
+          LogDirectories.TAIL_DIRECTORY + DISCARDED_VECTOR_FILE,
           DISCARDED_VECTOR_FORMAT_VERSION,
           output.toByteArray());
     }

@@ -6,9 +6,10 @@ import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.runtime.EventLoop;
-import io.oxbow.site.pacing.CostPacing;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.pacing.PacingPolicy;
+import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.Session;
+import io.oxbow.site.replica.WriteAcceptor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -38,7 +39,8 @@ public final class AcceptanceQueue {
 
   private static final long MIN_COSTLY_STEPS = WriteRunner.SLICE_COST_STEPS / 10;
 
-  private final Replica replica;
+  private final WriteAcceptor acceptor;
+  private final PublishedView published;
   private final EventLoop mainLoop;
   private final Runnable onEntryClosed;
   private List<WriteAcceptance> requests = new ArrayList<>();
@@ -50,10 +52,16 @@ public final class AcceptanceQueue {
   private int entryBytes;
   private int yieldedTurnCount;
 
-  public AcceptanceQueue(Replica replica, EventLoop mainLoop, Runnable onEntryClosed) {
-    this.replica = replica;
+  public AcceptanceQueue(
+      WriteAcceptor acceptor, PublishedView published, EventLoop mainLoop, Runnable onEntryClosed) {
+    this.acceptor = acceptor;
+    this.published = published;
     this.mainLoop = mainLoop;
     this.onEntryClosed = onEntryClosed;
+  }
+
+  WriteAcceptor getAcceptor() {
+    return acceptor;
   }
 
   public void addRequest(WriteAcceptance request) {
@@ -71,7 +79,7 @@ public final class AcceptanceQueue {
   boolean appendWrite(Session session, Write write, Execution execution) {
     entryBytes += write.getLength();
     boolean isFull =
-        replica.acceptWrite(session, write, execution) == Stamp.MAX_ENTRY_WRITES
+        acceptor.acceptWrite(session, write, execution) == Stamp.MAX_ENTRY_WRITES
             || entryBytes >= MAX_ENTRY_BYTES;
     if (isFull) {
       closeEntry();
@@ -93,7 +101,7 @@ public final class AcceptanceQueue {
 
   void closeEntry() {
     if (entryBytes > 0) {
-      replica.closeEntry();
+      acceptor.closeEntry();
       entryBytes = 0;
       onEntryClosed.run();
     }
@@ -121,10 +129,10 @@ public final class AcceptanceQueue {
 
   private void advanceLargeRequest() {
     long costSteps = 0;
-    if (replica.getView().isRebasing() && yieldedTurnCount < MAX_YIELDED_TURNS) {
+    if (published.isRebasing() && yieldedTurnCount < MAX_YIELDED_TURNS) {
       yieldedTurnCount++;
     } else {
-      if (!replica.getView().isRebasing()) {
+      if (!published.isRebasing()) {
         yieldedTurnCount = 0;
       }
       WriteAcceptance request = largeRequests.getFirst();
@@ -137,7 +145,7 @@ public final class AcceptanceQueue {
       }
     }
     if (!largeRequests.isEmpty()) {
-      mainLoop.schedule(CostPacing.computePauseMillis(costSteps), this::advanceLargeRequest);
+      mainLoop.schedule(PacingPolicy.computeCostPauseMillis(costSteps), this::advanceLargeRequest);
     }
   }
 

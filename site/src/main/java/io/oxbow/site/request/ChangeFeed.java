@@ -11,7 +11,7 @@ import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.site.replica.CommittedPrefix;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.PublishedView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ public final class ChangeFeed {
   private static final int FRAME_OVERHEAD_BYTES = 256;
 
   private final RequestSupport support;
-  private final Replica replica;
+  private final PublishedView published;
   private final RequestContext context;
   private final String partition;
   private final long afterCsn;
@@ -40,7 +40,7 @@ public final class ChangeFeed {
       int limit,
       Responder<ChangePage> responder) {
     this.support = support;
-    this.replica = support.replica();
+    this.published = support.published();
     this.context = context;
     this.partition = partition;
     this.afterCsn = afterCsn;
@@ -59,7 +59,7 @@ public final class ChangeFeed {
   }
 
   private boolean tryRespond() {
-    CommittedPrefix prefix = replica.getPrefix();
+    CommittedPrefix prefix = published.getPrefix();
     String site = support.identity().siteName();
     if (!CommittedReads.canRead(prefix.getCatalog(), site, partition)) {
       responder.refuse(Refusal.createReadForbidden(site, partition));
@@ -90,13 +90,13 @@ public final class ChangeFeed {
 
   /** Returns null if the log lacks the frames, or they form too large a page. */
   private @Nullable ChangePage readFromLog(CommittedPrefix prefix) {
-    if (examinedCsn < replica.getCommitLog().getStartCsn()) {
+    if (examinedCsn < published.getLogStartCsn()) {
       return null;
     }
     ChangePageBuilder builder = new ChangePageBuilder(afterCsn);
     ChangePage page = null;
     for (long bytes = 0; page == null && examinedCsn < prefix.getCsn(); ) {
-      Frame frame = replica.getCommitLog().readFrameAfter(examinedCsn);
+      Frame frame = published.readFrameAfter(examinedCsn);
       if (frame == null) {
         return builder.buildPage(prefix.getState(), examinedCsn);
       }

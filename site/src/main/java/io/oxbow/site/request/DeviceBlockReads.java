@@ -5,7 +5,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.site.replica.CommittedPrefix;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.PublishedView;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * store is read once for each committed prefix. Owned by the main loop.
  */
 public final class DeviceBlockReads {
-  private final Replica replica;
+  private final PublishedView published;
   private final String siteName;
 
   private @Nullable CommittedPrefix prefix;
@@ -26,20 +26,20 @@ public final class DeviceBlockReads {
   private byte @Nullable [] decodedValue;
   private DeviceBlocks blocks = DeviceBlocks.NONE;
 
-  public DeviceBlockReads(Replica replica, String siteName) {
-    this.replica = replica;
+  public DeviceBlockReads(PublishedView published, String siteName) {
+    this.published = published;
     this.siteName = siteName;
   }
 
   public DeviceBlocks readBlocks() {
-    CommittedPrefix current = replica.getPrefix();
+    CommittedPrefix current = published.getPrefix();
     if (!current.equals(prefix)) {
       prefix = current;
       SiteRecord site = current.getCatalog().getSite(siteName);
       key = site == null ? null : DeviceBlocks.createKey(site);
       committedValue = key == null ? null : current.read(key);
     }
-    TentativeValue tentative = key == null ? null : replica.getView().get(key);
+    TentativeValue tentative = key == null ? null : published.findTentativeValue(key);
     byte[] value = tentative == null ? committedValue : tentative.value();
     if (!Arrays.equals(value, decodedValue)) {
       blocks = DeviceBlocks.decode(value);

@@ -35,7 +35,7 @@ public final class ExceptionReads {
 
   private void readSlice(
       RequestContext context, ExceptionScan scan, Responder<List<ExceptionRecord>> responder) {
-    CommittedPrefix prefix = support.replica().getPrefix();
+    CommittedPrefix prefix = support.published().getPrefix();
     if (clearedHistoryId != prefix.getPosition().getHistoryId()) {
       clearedHistoryId = prefix.getPosition().getHistoryId();
       clearedCsn = 0;

@@ -13,7 +13,7 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.PublishedView;
 import java.util.Iterator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -25,11 +25,11 @@ public final class RecordReads {
   private static final int CONNECTED_WAIT_FACTOR = 8;
 
   private final RequestSupport support;
-  private final Replica replica;
+  private final PublishedView published;
 
   public RecordReads(RequestSupport support) {
     this.support = support;
-    this.replica = support.replica();
+    this.published = support.published();
   }
 
   public void getRecord(
@@ -52,17 +52,17 @@ public final class RecordReads {
         () ->
             request.view() == View.TENTATIVE
                 ? CommittedReads.scanRecords(
-                    replica.getPrefix().getState(),
+                    published.getPrefix().getState(),
                     request,
                     this::openOverlay,
                     this::readTentativeRow)
-                : CommittedReads.scanRecords(replica.getPrefix().getState(), request),
+                : CommittedReads.scanRecords(published.getPrefix().getState(), request),
         () -> support.commitGroup().scanRecords(context, request, responder),
         responder);
   }
 
   public void resolveToken(RequestContext context, Responder<Long> responder) {
-    new GuardedRead<>(context, false, responder, () -> replica.getCsn())
+    new GuardedRead<>(context, false, responder, () -> published.getCsn())
         .start(() -> true, () -> {});
   }
 
@@ -74,34 +74,34 @@ public final class RecordReads {
       Runnable readRemotely,
       Responder<T> responder) {
     String site = support.identity().siteName();
-    if (!CommittedReads.canRead(replica.getPrefix().getCatalog(), site, partition)) {
+    if (!CommittedReads.canRead(published.getPrefix().getCatalog(), site, partition)) {
       responder.refuse(Refusal.createReadForbidden(site, partition));
-    } else if (view == View.LATEST || !replica.getPrefix().holdsPartition(partition)) {
+    } else if (view == View.LATEST || !published.getPrefix().holdsPartition(partition)) {
       readRemotely.run();
     } else {
       new GuardedRead<>(context, view == View.TENTATIVE, responder, readLocally)
-          .start(() -> replica.getPrefix().holdsPartition(partition), readRemotely);
+          .start(() -> published.getPrefix().holdsPartition(partition), readRemotely);
     }
   }
 
   private RecordResult readRecord(RecordKey key, View view) {
-    TentativeValue tentative = view == View.TENTATIVE ? replica.getView().get(key) : null;
+    TentativeValue tentative = view == View.TENTATIVE ? published.findTentativeValue(key) : null;
     if (tentative == null) {
-      return CommittedReads.getRecord(replica.getPrefix().getState(), key);
+      return CommittedReads.getRecord(published.getPrefix().getState(), key);
     }
-    RecordResult committed = CommittedReads.getRow(replica.getPrefix().getState(), key);
+    RecordResult committed = CommittedReads.getRow(published.getPrefix().getState(), key);
     return CommittedReads.completeRecord(
         this::readTentativeRow,
         new RecordResult(key, tentative.value(), committed.version(), true, committed.csn()));
   }
 
   private byte @Nullable [] readTentativeRow(RecordKey key) {
-    TentativeValue tentative = replica.getView().get(key);
-    return tentative == null ? replica.getPrefix().getState().readValue(key) : tentative.value();
+    TentativeValue tentative = published.findTentativeValue(key);
+    return tentative == null ? published.getPrefix().getState().readValue(key) : tentative.value();
   }
 
   private Iterator<Effect> openOverlay(RecordKey from) {
-    Iterator<TentativeValue> values = replica.getView().scan(from);
+    Iterator<TentativeValue> values = published.scanTentativeValues(from);
     return new Iterator<>() {
       @Override
       public boolean hasNext() {

@@ -38,7 +38,7 @@ final class RemoteVerdicts {
    */
   void fetchResults(Set<WriteId> ids, long waitMillis, Runnable onFetched) {
     // A member that lags behind either CSN could answer not_found for a decided write.
-    long minCsn = Math.max(context.token().csn(), support.replica().getCsn());
+    long minCsn = Math.max(context.token().csn(), support.published().getCsn());
     RequestContext query = new RequestContext(context.caller(), SessionToken.fromCsn(minCsn));
     pendingCount = ids.size();
     for (WriteId id : ids) {

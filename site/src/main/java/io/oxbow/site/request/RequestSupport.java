@@ -9,7 +9,7 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.peer.Durability;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.uplink.CommitQueries;
 
 /**
@@ -21,7 +21,7 @@ public record RequestSupport(
     Environment environment,
     SiteIdentity identity,
     SiteSettings settings,
-    Replica replica,
+    PublishedView published,
     Durability durability,
     RequestWaiters waiters,
     SessionGuarantees guarantees,

@@ -3,13 +3,13 @@ package io.oxbow.site.request;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.Waiters;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.PublicationListener;
 import java.util.Collection;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that wait for the published view to grow. Owned by the main loop. */
-public final class RequestWaiters implements Replica.Listener {
+public final class RequestWaiters implements PublicationListener {
   /** Strings, because {@link Waiters} needs hash codes that are the same in every process. */
   private static final String VIEW = "view";
 

@@ -4,29 +4,28 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SessionToken.Mark;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.Session;
-import io.oxbow.site.replica.VirtualRecords;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
 /** Compares session tokens with the published view, and issues new ones. Owned by the main loop. */
 public final class SessionGuarantees {
-  private final Replica replica;
+  private final PublishedView published;
 
-  public SessionGuarantees(Replica replica) {
-    this.replica = replica;
+  public SessionGuarantees(PublishedView published) {
+    this.published = published;
   }
 
   /** Returns whether the tentative view, or else the committed one, covers {@code token}. */
   boolean isCovered(SessionToken token, boolean tentative) {
 
-    if (replica.getCsn() < token.csn()
-        || !replica.subtractCommitted(token.commitVector()).isEmpty()
+    if (published.getCsn() < token.csn()
+        || !published.subtractCommitted(token.commitVector()).isEmpty()
         || !(tentative
-            ? replica.isPublished(token.readVector())
-            : replica.subtractCommitted(token.readVector()).isEmpty())) {
+            ? published.isPublished(token.readVector())
+            : published.subtractCommitted(token.readVector()).isEmpty())) {
       return false;
     }
     for (Mark mark : token.marks()) {
@@ -35,7 +34,7 @@ public final class SessionGuarantees {
         return false;
       }
       if (!mark.isCommitted()) {
-        Session session = replica.getSession(mark.session());
+        Session session = published.getSession(mark.session());
         if (tentative
             ? !session.isPublished(mark.writtenSequence())
             : session.getVerdictSequence() < mark.writtenSequence()) {
@@ -49,7 +48,7 @@ public final class SessionGuarantees {
   /** Returns the token after a read of the published view, without what has committed since. */
   SessionToken issueReadToken(SessionToken token, boolean tentative) {
 
-    VersionVector readVector = replica.subtractCommitted(token.readVector());
+    VersionVector readVector = published.subtractCommitted(token.readVector());
     List<Mark> marks = new ArrayList<>(token.marks().size());
     for (Mark mark : token.marks()) {
       marks.add(
@@ -60,18 +59,18 @@ public final class SessionGuarantees {
                   mark.writtenSequence(),
                   Math.max(
                       mark.verdictSequence(),
-                      replica.getSession(mark.session()).getVerdictSequence())));
+                      published.getSession(mark.session()).getVerdictSequence())));
     }
     return new SessionToken(
-        Math.max(token.csn(), replica.getCsn()),
-        tentative ? readVector.merge(replica.getPublishedVector()) : readVector,
-        replica.subtractCommitted(token.commitVector()),
+        Math.max(token.csn(), published.getCsn()),
+        tentative ? readVector.merge(published.getPublishedVector()) : readVector,
+        published.subtractCommitted(token.commitVector()),
         marks);
   }
 
   /** Returns the token after the client has learnt how far the verdicts of {@code key} reach. */
   SessionToken issueVerdictToken(SessionToken token, SessionKey key) {
-    long verdictSequence = replica.getSession(key).getVerdictSequence();
+    long verdictSequence = published.getSession(key).getVerdictSequence();
     SessionToken refreshed = issueReadToken(token, /* tentative= */ false);
     return verdictSequence == 0 ? refreshed : refreshed.withMark(new Mark(key, 0, verdictSequence));
   }
@@ -104,7 +103,7 @@ public final class SessionGuarantees {
     return new SessionToken(
         token.csn(),
         token.readVector(),
-        token.commitVector().merge(replica.getPublishedVector()),
+        token.commitVector().merge(published.getPublishedVector()),
         token.marks());
   }
 
@@ -112,19 +111,19 @@ public final class SessionGuarantees {
    * The view's copy of a write may wait for a CSN beyond this token's, if another token sent it.
    */
   private boolean hasDeferredWrite(Mark mark) {
-    return VirtualRecords.hasDeferredWrite(replica.getView(), mark.session())
-        || replica.readAwaitedCsn(mark.session(), mark.writtenSequence()) != 0;
+    return published.hasDeferredWrite(mark.session())
+        || published.readAwaitedCsn(mark.session(), mark.writtenSequence()) != 0;
   }
 
   private boolean isHeld(Mark mark) {
-    Session session = replica.getSession(mark.session());
+    Session session = published.getSession(mark.session());
     return mark.isCommitted()
         || (!session.isInserting() && session.findStamp(mark.writtenSequence()) != null);
   }
 
   /** Covers the writes of {@code mark} by the view's vector, which keeps the token small. */
   private SessionToken replaceByVector(SessionToken token, Mark mark) {
-    VersionVector published = replica.getPublishedVector();
+    VersionVector viewVector = published.getPublishedVector();
     boolean deferred = hasDeferredWrite(mark);
     List<Mark> marks = new ArrayList<>(token.marks());
     marks.removeIf(
@@ -133,8 +132,8 @@ public final class SessionGuarantees {
                 && other.writtenSequence() <= mark.writtenSequence());
     return new SessionToken(
         token.csn(),
-        token.readVector().merge(published),
-        deferred ? token.commitVector().merge(published) : token.commitVector(),
+        token.readVector().merge(viewVector),
+        deferred ? token.commitVector().merge(viewVector) : token.commitVector(),
         marks);
   }
 }

@@ -7,9 +7,8 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.Session;
-import io.oxbow.site.replica.VirtualRecords;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,22 +18,22 @@ import org.jspecify.annotations.Nullable;
  * whether the published view can predict it. Owned by the main loop.
  */
 final class SessionOrder {
-  private final Replica replica;
+  private final PublishedView published;
   private final RequestContext context;
   private final Map<String, SessionKey> sessionKeys = new HashMap<>();
 
-  SessionOrder(Replica replica, RequestContext context) {
-    this.replica = replica;
+  SessionOrder(PublishedView published, RequestContext context) {
+    this.published = published;
     this.context = context;
   }
 
   Session getSession(String name) {
-    return replica.getSession(
+    return published.getSession(
         sessionKeys.computeIfAbsent(name, _ -> SessionKey.of(context.caller().principal(), name)));
   }
 
   boolean isBehindToken() {
-    return replica.getCsn() < context.token().csn();
+    return published.getCsn() < context.token().csn();
   }
 
   /** Returns false while a rebase changes what the view says of the write or its predecessor. */
@@ -84,26 +83,25 @@ final class SessionOrder {
     return inheritedCsn == 0
             && (isPredecessorFromAnotherSet(session, request)
                 || getPredecessorsAwaitedCsn(session, request) != 0)
-        ? replica.getCsn()
+        ? published.getCsn()
         : inheritedCsn;
   }
 
   /** Returns the CSN for which any predecessor in the tail waits, or 0. */
   long getPredecessorsAwaitedCsn(Session session, WriteRequest request) {
-    return replica.readAwaitedCsn(getPredecessorSession(session, request));
+    return published.readAwaitedCsn(getPredecessorSession(session, request));
   }
 
   /** Returns whether the view lacks the effects of a predecessor that is in the tail. */
   boolean hasDeferredPredecessor(Session session, WriteRequest request) {
     return getPredecessorsAwaitedCsn(session, request) != 0
-        || VirtualRecords.hasDeferredWrite(
-            replica.getView(), getPredecessorSession(session, request));
+        || published.hasDeferredWrite(getPredecessorSession(session, request));
   }
 
   private long getInheritedCsn(Session session, WriteRequest request) {
     WriteId predecessor = request.getPredecessor();
     SessionKey key = getPredecessorSession(session, request);
-    long csn = predecessor == null ? 0 : replica.readAwaitedCsn(key, predecessor.sequence());
+    long csn = predecessor == null ? 0 : published.readAwaitedCsn(key, predecessor.sequence());
     SessionToken.Mark mark = csn == 0 ? null : context.token().findMark(key);
     boolean hasDroppedGuarantees = mark != null && mark.writtenSequence() == 0 && !isBehindToken();
     return hasDroppedGuarantees ? 0 : csn;
@@ -117,7 +115,7 @@ final class SessionOrder {
     Session owner = request.link() == null ? session : getSession(predecessor.session());
     return predecessor.sequence() <= owner.getVerdictSequence()
         && predecessor.sequence() != owner.getLastLoggedSequence()
-        && replica.getPrefix().getSetReader().readLastSequence(owner.getKey())
+        && published.getPrefix().getSetReader().readLastSequence(owner.getKey())
             < predecessor.sequence();
   }
 

@@ -11,7 +11,7 @@ import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.Session;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,11 +28,11 @@ import java.util.function.LongConsumer;
  */
 public final class SessionReads {
   private final RequestSupport support;
-  private final Replica replica;
+  private final PublishedView published;
 
   public SessionReads(RequestSupport support) {
     this.support = support;
-    this.replica = support.replica();
+    this.published = support.published();
   }
 
   public void getWrite(
@@ -52,15 +52,15 @@ public final class SessionReads {
     support
         .waiters()
         .awaitView(
-            expected || replica.getSession(key).isInserting()
+            expected || published.getSession(key).isInserting()
                 ? support.settings().siteSessionWaitMillis()
                 : 0,
             () -> {
-              Session session = replica.getSession(key);
+              Session session = published.getSession(key);
               boolean known =
                   hasSeenVerdict
                       ? sequence <= session.getVerdictSequence()
-                          || replica.getCsn() >= context.token().csn()
+                          || published.getCsn() >= context.token().csn()
                       : sequence <= session.getLastSequence() && !session.isInserting();
               if (known) {
                 lookUp.run();
@@ -75,11 +75,11 @@ public final class SessionReads {
     Runnable respondLocally =
         () ->
             support.respondWhenDurable(
-                describeSession(replica.getSession(key), context.token()),
+                describeSession(published.getSession(key), context.token()),
                 support.guarantees().issueVerdictToken(context.token(), key),
                 /* tentative= */ true,
                 responder);
-    if (replica.getSession(key).getPendingCount() > 0) {
+    if (published.getSession(key).getPendingCount() > 0) {
       respondLocally.run();
       return;
     }
@@ -92,7 +92,7 @@ public final class SessionReads {
             Responders.create(
                 (remote, remoteToken) -> {
                   long sequence = remote.verdictSequence();
-                  if (sequence <= replica.getSession(key).getLastSequence()) {
+                  if (sequence <= published.getSession(key).getLastSequence()) {
                     respondLocally.run();
                   } else {
                     responder.respond(remote, coverRemote(context, remoteToken, key, sequence));
@@ -135,12 +135,13 @@ public final class SessionReads {
     // The session may have gone on at another site. Waiting here is pointless if the token says so.
     // A stream whose token says otherwise spares the commit group a query for each idle interval.
     boolean mayBeElsewhere =
-        replica.getSession(key).getLastSequence() <= afterSequence
+        published.getSession(key).getLastSequence() <= afterSequence
             && support.queries().isAvailable();
     boolean elsewhere = mayBeElsewhere && getWrittenSequence(context, key) > afterSequence;
     // A client that has verdicts which this site lacks must not be told that there are no more.
     boolean mustAsk =
-        elsewhere || (waitMillis <= 0 && replica.getSession(key).getLastSequence() < afterSequence);
+        elsewhere
+            || (waitMillis <= 0 && published.getSession(key).getLastSequence() < afterSequence);
     boolean askCommitGroup =
         mustAsk || (mayBeElsewhere && (waitMillis <= 0 || context.token().findMark(key) == null));
     support
@@ -151,14 +152,14 @@ public final class SessionReads {
                 ? Math.min(waitMillis, support.settings().siteSessionWaitMillis())
                 : waitMillis,
             () -> {
-              long verdictSequence = replica.getSession(key).getVerdictSequence();
+              long verdictSequence = published.getSession(key).getVerdictSequence();
               if (verdictSequence <= afterSequence) {
                 return false;
               }
               List<Verdict> verdicts =
-                  replica.getPrefix().listVerdicts(key, afterSequence, verdictSequence, limit);
+                  published.getPrefix().listVerdicts(key, afterSequence, verdictSequence, limit);
               if (verdicts.isEmpty()) {
-                long csn = replica.getCsn();
+                long csn = published.getCsn();
                 listRemotely.accept(
                     remoteCsn -> {
                       // All have expired, unless the member lags. An immediate empty page would
@@ -210,7 +211,7 @@ public final class SessionReads {
             key,
             waitMillis,
             () -> {
-              boolean pending = replica.getSession(key).findStamp(sequence) != null;
+              boolean pending = published.getSession(key).findStamp(sequence) != null;
               if (!pending) {
                 respond.run();
               }
@@ -225,7 +226,7 @@ public final class SessionReads {
       long sequence,
       long waitMillis,
       Responder<WriteStatus> responder) {
-    Session session = replica.getSession(key);
+    Session session = published.getSession(key);
     // A client that has seen the verdict must never be told that the write is tentative.
     boolean isStale =
         sequence > session.getVerdictSequence()
@@ -244,7 +245,7 @@ public final class SessionReads {
               Responders.create(
                   (held, issued) -> {
                     WriteStatus current =
-                        support.lookup().findPrediction(replica.getSession(key), sequence);
+                        support.lookup().findPrediction(published.getSession(key), sequence);
                     responder.respond(
                         held.withSingleDisk(
                             held.singleDisk() && current != null && current.singleDisk()),
@@ -273,7 +274,8 @@ public final class SessionReads {
       Responder<WriteStatus> responder) {
     long decidedSequence =
         Math.max(
-            replica.getSession(key).getVerdictSequence(), context.token().getVerdictSequence(key));
+            published.getSession(key).getVerdictSequence(),
+            context.token().getVerdictSequence(key));
     WriteId id = new WriteId(key.getSession(), sequence);
     RemoteVerdicts remote = new RemoteVerdicts(support, context);
     remote.fetchResults(

@@ -15,8 +15,9 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.Session;
+import io.oxbow.site.replica.WriteAcceptor;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +43,8 @@ public final class WriteAcceptance {
   }
 
   private final RequestSupport support;
-  private final Replica replica;
+  private final WriteAcceptor acceptor;
+  private final PublishedView published;
   private final WriteValidator validator;
   private final RequestContext context;
   private final List<WriteSubmission> submissions;
@@ -69,13 +71,14 @@ public final class WriteAcceptance {
       AcceptanceQueue queue,
       WriteReply reply) {
     this.support = support;
-    this.replica = support.replica();
+    this.acceptor = queue.getAcceptor();
+    this.published = support.published();
     this.validator = validator;
     this.context = context;
     this.submissions = submissions;
     this.queue = queue;
     this.reply = reply;
-    order = new SessionOrder(replica, context);
+    order = new SessionOrder(published, context);
     remoteVerdicts = new RemoteVerdicts(support, context);
   }
 
@@ -122,7 +125,7 @@ public final class WriteAcceptance {
   }
 
   private long getTotalCostSteps() {
-    return validator.getTotalCostSteps() + replica.getTotalCostSteps();
+    return validator.getTotalCostSteps() + acceptor.getTotalCostSteps();
   }
 
   int getRemainingWriteCount() {
@@ -292,7 +295,7 @@ public final class WriteAcceptance {
     // Below a later sequence, the view might show the write twice or out of order.
     boolean isOvertaken = request.sequence() <= session.getLastSequence();
     Execution execution =
-        replica.predictWrite(isOvertaken ? write.withPrediction(Execution.DEFERRED) : write);
+        acceptor.predictWrite(isOvertaken ? write.withPrediction(Execution.DEFERRED) : write);
     byte[] reason = execution.getReason();
     if (reason != null && execution.isForbidden()) {
       String message = String.valueOf(Values.toJavaMap(reason).get("message"));
@@ -310,9 +313,9 @@ public final class WriteAcceptance {
         long awaitedCsn =
             Math.max(context.token().csn(), order.getPredecessorsAwaitedCsn(session, request));
         write =
-            validateWrite(request, Math.max(awaitedCsn, replica.getCsn()))
+            validateWrite(request, Math.max(awaitedCsn, published.getCsn()))
                 .withPrediction(Execution.DEFERRED);
-        execution = replica.predictWrite(write);
+        execution = acceptor.predictWrite(write);
       }
     }
     entryFull = queue.appendWrite(session, write, execution);
@@ -331,8 +334,8 @@ public final class WriteAcceptance {
 
   private Write validateWrite(WriteRequest request, long awaitedCsn) throws WriteRefusedException {
     return validator.validate(
-        replica.getPrefix().getCatalog(),
-        request.withCsns(replica.getCsn(), awaitedCsn),
+        published.getPrefix().getCatalog(),
+        request.withCsns(published.getCsn(), awaitedCsn),
         context.caller(),
         support.identity().siteName(),
         support.environment().getClock().getWallClockMillis());

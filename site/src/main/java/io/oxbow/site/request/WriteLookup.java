@@ -10,17 +10,17 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.peer.Durability;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.Session;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a write's verdict or prediction in the published view. Owned by the main loop. */
 public final class WriteLookup {
-  private final Replica replica;
+  private final PublishedView published;
   private final Durability durability;
 
-  public WriteLookup(Replica replica, Durability durability) {
-    this.replica = replica;
+  public WriteLookup(PublishedView published, Durability durability) {
+    this.published = published;
     this.durability = durability;
   }
 
@@ -28,7 +28,7 @@ public final class WriteLookup {
   boolean isVerdictRemote(Session session, long sequence, SessionToken token) {
     return sequence > session.getVerdictSequence()
         ? sequence <= token.getVerdictSequence(session.getKey())
-        : replica.getPrefix().getSetReader().findRun(session.getKey(), sequence) == null;
+        : published.getPrefix().getSetReader().findRun(session.getKey(), sequence) == null;
   }
 
   /** Returns the write's status, a refusal if its verdict expired, or null if neither is here. */
@@ -36,7 +36,7 @@ public final class WriteLookup {
     if (sequence > session.getVerdictSequence()) {
       return findPrediction(session, sequence);
     }
-    VerdictRun run = replica.getPrefix().getSetReader().findRun(session.getKey(), sequence);
+    VerdictRun run = published.getPrefix().getSetReader().findRun(session.getKey(), sequence);
     if (run == null) {
       return null;
     }
@@ -48,7 +48,7 @@ public final class WriteLookup {
 
   @Nullable WriteStatus findPrediction(Session session, long sequence) {
     Stamp stamp = session.findStamp(sequence);
-    Prediction prediction = stamp == null ? null : replica.getView().getPrediction(stamp);
+    Prediction prediction = stamp == null ? null : published.findPrediction(stamp);
     if (stamp == null || prediction == null) {
       return null;
     }
@@ -58,7 +58,7 @@ public final class WriteLookup {
         0,
         prediction.outcome(),
         prediction.outcome() == Outcome.CONFLICT ? prediction.reason() : prediction.result(),
-        replica.getTail().readWrite(stamp).getContentHash(),
+        published.readWrite(stamp).getContentHash(),
         durability.getEntryLevel(stamp.originId(), stamp.timestamp())
             != Durability.Level.REPLICATED);
   }

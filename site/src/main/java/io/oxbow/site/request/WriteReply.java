@@ -189,13 +189,13 @@ public final class WriteReply {
   }
 
   private boolean hasVerdict(Map.Entry<SessionKey, Long> write) {
-    return support.replica().getSession(write.getKey()).getVerdictSequence() >= write.getValue();
+    return support.published().getSession(write.getKey()).getVerdictSequence() >= write.getValue();
   }
 
   private void respondWithVerdicts() {
     for (int index = 0; index < results.size(); index++) {
       Slot slot = slots.get(index);
-      Session session = support.replica().getSession(slot.session());
+      Session session = support.published().getSession(slot.session());
       if (results.get(index) instanceof WriteStatus status
           && status.isTentative()
           && slot.getSequence() <= session.getVerdictSequence()) {

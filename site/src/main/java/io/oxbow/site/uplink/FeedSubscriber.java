@@ -14,7 +14,6 @@ import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.GenerationRegister;
-import io.oxbow.site.pacing.FramePacer;
 import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.ReconnectingLink;
 import io.oxbow.site.peer.SnapshotHandoff;
@@ -45,7 +44,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   private final SnapshotHandoff handoff;
   private final ReconnectingLink connection;
   private final Runnable onEvent;
-  private final FramePacer pacer;
+  private final HeldFrames heldFrames;
   private final SiteIdentity identity;
   private final GenerationRegister generations;
   private final UplinkDiagnosis diagnosis;
@@ -84,7 +83,7 @@ final class FeedSubscriber implements MessageLink.Handler {
         environment
             .getMetrics()
             .getCounter("site_feed_redirects", "Moves to a member with a longer log");
-    pacer = new FramePacer(environment, onEvent);
+    heldFrames = new HeldFrames(environment, onEvent);
     connection =
         new ReconnectingLink(
             environment,
@@ -146,7 +145,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   /** Appends the received frames to the commit log, at most once in {@code intervalMillis}. */
   void appendDueFrames(long intervalMillis) {
     MessageLink link = connection.getOpenLink();
-    if (link != null && !appendFrames(pacer.takeDueFrames(intervalMillis))) {
+    if (link != null && !appendFrames(heldFrames.takeDueFrames(intervalMillis))) {
       link.close();
     }
   }
@@ -200,8 +199,8 @@ final class FeedSubscriber implements MessageLink.Handler {
     }
     stalledMillis = 0;
     if (message.hasFrame()) {
-      pacer.addFrame(message.getFrame());
-    } else if (!appendFrames(pacer.takeAllFrames())) {
+      heldFrames.addFrame(message.getFrame());
+    } else if (!appendFrames(heldFrames.takeAllFrames())) {
       link.close();
     } else if (!followRedirect(message.getSnapshotRequired().getMemberWithLog())) {
       if (message.hasSnapshotRequired()) {
@@ -219,7 +218,7 @@ final class FeedSubscriber implements MessageLink.Handler {
     opened = false;
     answered = false;
     stalledMillis = 0;
-    var _ = appendFrames(pacer.takeAllFrames());
+    var _ = appendFrames(heldFrames.takeAllFrames());
     clearSubscription();
     if (handoff.isSource(link)) {
       // That member keeps its pinned view for a while, which saves a further round.

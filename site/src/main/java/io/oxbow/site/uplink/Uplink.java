@@ -3,7 +3,8 @@ package io.oxbow.site.uplink;
 import io.oxbow.runtime.Environment;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
-import io.oxbow.site.pacing.FramePacer;
+import io.oxbow.site.pacing.Demand;
+import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.PeerLinks;
 import io.oxbow.site.peer.PeerState;
@@ -122,13 +123,11 @@ public final class Uplink {
     uploader.reconnect();
   }
 
-  /** Appends the feed's frames to the commit log if they are due, or if {@code isViewAwaited}. */
-  public void appendFrames(boolean isViewAwaited) {
+  /** Appends the feed's frames to the commit log if they are due. */
+  public void appendFrames(PacingPolicy policy, Demand demand) {
     feed.appendDueFrames(
-        isViewAwaited
-            ? 0
-            : FramePacer.computeIntervalMillis(
-                replica.getTail().getSyncMillis(), uploader.getUnsentWriteCount()));
+        policy.computeFrameIntervalMillis(
+            demand, replica.getTail().getSyncMillis(), uploader.getUnsentWriteCount()));
   }
 
   /** Opens or closes the links as the peers' state requires, and sends what is due. */

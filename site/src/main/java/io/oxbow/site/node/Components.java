@@ -1,0 +1,208 @@
+package io.oxbow.site.node;
+
+import io.oxbow.replay.ScopedView;
+import io.oxbow.replay.memory.PageCache;
+import io.oxbow.replication.digest.DigestAuditor;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.LogTruncator;
+import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.pacing.PacingPolicy;
+import io.oxbow.site.peer.Durability;
+import io.oxbow.site.peer.FanOut;
+import io.oxbow.site.peer.Membership;
+import io.oxbow.site.peer.PeerLinks;
+import io.oxbow.site.peer.PeerState;
+import io.oxbow.site.peer.SnapshotHandoff;
+import io.oxbow.site.recovery.CatchUp;
+import io.oxbow.site.recovery.DirectoryOwnership;
+import io.oxbow.site.recovery.SiteRepair;
+import io.oxbow.site.recovery.TailSalvage;
+import io.oxbow.site.replica.CommittedPrefix;
+import io.oxbow.site.replica.DiskWatchdog;
+import io.oxbow.site.replica.FrameApplier;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.SealMarkers;
+import io.oxbow.site.replica.SessionTable;
+import io.oxbow.site.replica.SiteStorage;
+import io.oxbow.site.replica.TentativeRunner;
+import io.oxbow.site.request.PredictionWatchers;
+import io.oxbow.site.request.RequestWaiters;
+import io.oxbow.site.uplink.CommitQueries;
+import io.oxbow.site.uplink.Uplink;
+import io.oxbow.storage.Disk;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Recovers the parts of a site node from its disk, and connects them. Owned by the main loop. */
+final class Components implements AutoCloseable {
+  final EventLoop storeLoop;
+  final SiteStorage storage;
+  final PageCache pages;
+  final FrameApplier applier;
+  final Replica replica;
+  final Membership membership;
+  final SealMarkers markers;
+  final Durability durability;
+  final SnapshotHandoff handoff;
+  final PeerLinks peerLinks;
+  final FanOut fanOut;
+  final Uplink uplink;
+  final CommitQueries queries;
+  final TailSalvage salvage;
+  final CatchUp catchUp;
+  final DiskWatchdog watchdog;
+  final PacingPolicy policy;
+  final Readiness readiness;
+  final DemandMonitor demand;
+  final RequestWaiters waiters;
+  final PredictionWatchers watchers = new PredictionWatchers();
+
+  /** The parts call {@code requestRound} after each event that another part may depend on. */
+  Components(
+      Environment environment,
+      Disk disk,
+      SiteIdentity identity,
+      SiteSettings settings,
+      Runnable requestRound,
+      SnapshotHandoff.Listener handoffListener) {
+    EventLoop mainLoop = environment.getMainLoop();
+    Clock clock = environment.getClock();
+    waiters = new RequestWaiters(mainLoop);
+    policy = new PacingPolicy(settings.siteHedgeDelayMillis(), settings.siteMaxRebaseDelayMillis());
+    storeLoop = environment.createLoop("store");
+    DirectoryOwnership.claimDirectory(disk, identity);
+    storage = SiteRepair.openStorage(disk, settings, environment.getMetrics());
+    pages = settings.replay().createCache(disk, storeLoop);
+    CommitLog commitLog =
+        new CommitLog(
+            storage.getCommitSegments(),
+            pages,
+            storage.getStore().getPosition(),
+            clock,
+            environment.createUrgentLoop("commit-log"),
+            mainLoop,
+            requestRound);
+    LogTruncator.checkRecoveredPosition(disk, commitLog.getPosition());
+    applier =
+        new FrameApplier(
+            storage.getStore(),
+            commitLog,
+            storeLoop,
+            mainLoop,
+            settings.siteRebaseBytes(),
+            requestRound);
+    CommittedPrefix prefix = applier.getLatestPrefix();
+
+    TentativeLog tail =
+        new TentativeLog(
+            storage.getTailSegments(),
+            pages,
+            prefix.getSetReader().readCommittedVector().merge(storage.getDiscardedVector()),
+            clock,
+            environment.createUrgentLoop("tentative-log"),
+            mainLoop,
+            requestRound);
+    SessionTable sessions = new SessionTable(prefix, pages, settings.siteIdleSessions());
+    TentativeRunner runner = new TentativeRunner(prefix.getCatalog());
+    Replica.Parts parts =
+        new Replica.Parts(
+            tail,
+            commitLog,
+            applier,
+            sessions,
+            runner,
+            new ScopedView(runner, prefix, watchers, pages));
+    // A fresh origin at every start means that an old or empty disk never reuses a stamp.
+    replica =
+        new Replica(
+            environment.getRandom().nextLong(), parts, settings.siteRebaseWrites(), waiters);
+    watchdog = new DiskWatchdog(storage, replica);
+    membership = new Membership(disk, identity);
+    List<PeerState> peers = membership.getPeers();
+    markers = new SealMarkers(replica, identity, clock);
+    durability =
+        new Durability(
+            replica, membership.getSitePeers(), clock, settings.siteAcknowledgeTimeoutMillis());
+    watchers.setDurability(durability);
+    handoff =
+        new SnapshotHandoff(
+            environment, disk, storage, parts, storeLoop, settings, handoffListener);
+    peerLinks =
+        new PeerLinks(environment, identity.nodeName(), replica, handoff, settings, requestRound);
+    fanOut = new FanOut(environment, peers, durability, tail, policy, requestRound);
+    catchUp =
+        new CatchUp(disk, replica, membership.getSitePeers(), peerLinks, durability, settings);
+    uplink =
+        new Uplink(
+            environment,
+            disk,
+            identity,
+            new Uplink.Parts(membership, peerLinks, replica, handoff, watchdog),
+            settings,
+            requestRound);
+    queries = new CommitQueries(environment, identity, uplink::isSiteConnected);
+    readiness = new Readiness(clock, membership, catchUp, watchdog);
+    demand = new DemandMonitor(readiness, waiters, peerLinks, handoff);
+    salvage =
+        new TailSalvage(
+            environment,
+            disk,
+            storeLoop,
+            new TailSalvage.Parts(replica, queries, readiness::isReady, requestRound),
+            settings.siteBlockBytes());
+    DigestAuditor.Subject subject =
+        new DigestAuditor.Subject(
+            identity.nodeName(), this::readState, view -> view.getPosition().getPartitionsList());
+    new DigestAuditor(environment, settings.digest(), subject, identity.commitNodeNames())
+        .scheduleComparison();
+  }
+
+  Map<String, Object> describe() {
+    Map<String, Object> details = new LinkedHashMap<>();
+    details.put("origin_id", Long.toHexString(replica.getOriginId()));
+    details.put("history_id", Long.toHexString(replica.getPrefix().getPosition().getHistoryId()));
+    details.put(
+        "partitions",
+        replica.getPrefix().getPosition().getPartitionsList().stream()
+            .filter(partition -> !partition.startsWith("_"))
+            .toList());
+    details.compute("not_ready_reason", (_, _) -> readiness.findNotReadyReason());
+    uplink.describe(details);
+    details.put("alone", durability.isAlone());
+    details.put("received_csn", replica.getCommitLog().getCsn());
+    details.put("commit_group_csn", Math.max(replica.getCsn(), uplink.getCommitGroupCsn()));
+    details.put("log_start_csn", replica.getCommitLog().getStartCsn());
+    details.put("log_bytes", replica.getCommitLog().getSizeBytes());
+    details.put("log_covered_hours", replica.getCommitLog().getCoveredMillis() / 3.6e6);
+    details.put("tentative_bytes", replica.getTail().getSizeBytes());
+    details.put("scratch_bytes", pages.getScratchBytes());
+    details.put("oldest_accept_time_millis", replica.getTail().readOldestAcceptTimeMillis());
+    details.put("logs_to_salvage", salvage.getPendingLogCount());
+    handoff.describe(details);
+    details.put("peers", membership.getPeers().stream().map(PeerState::describe).toList());
+    return details;
+  }
+
+  @Override
+  public void close() {
+    replica.close();
+    storage.close();
+  }
+
+  private void readState(Consumer<StateView> reader) {
+    storeLoop.execute(
+        () -> {
+          try (StateView view = storage.getStore().openView()) {
+            reader.accept(view);
+          }
+        });
+  }
+}

@@ -1,0 +1,67 @@
+package io.oxbow.site.node;
+
+import io.oxbow.runtime.Clock;
+import io.oxbow.site.peer.Membership;
+import io.oxbow.site.peer.PeerState;
+import io.oxbow.site.recovery.CatchUp;
+import io.oxbow.site.recovery.PauseDetector;
+import io.oxbow.site.replica.DiskWatchdog;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a site node serves clients. Owned by the main loop. */
+final class Readiness {
+  private final Clock clock;
+  private final Membership membership;
+  private final CatchUp catchUp;
+  private final DiskWatchdog watchdog;
+  private final PauseDetector pauses;
+
+  Readiness(Clock clock, Membership membership, CatchUp catchUp, DiskWatchdog watchdog) {
+    this.clock = clock;
+    this.membership = membership;
+    this.catchUp = catchUp;
+    this.watchdog = watchdog;
+    pauses = new PauseDetector(clock.getMonotonicMillis());
+  }
+
+  boolean isReady() {
+    return findNotReadyReason() == null;
+  }
+
+  /** Returns why the node serves no clients, or null if it is ready. */
+  @Nullable String findNotReadyReason() {
+    String exclusion = membership.findExclusion();
+    if (exclusion != null) {
+      return exclusion;
+    }
+    if (!catchUp.isComplete()) {
+      return catchUp.describeWait();
+    }
+    if (pauses.isStalled()) {
+      return "the process pauses repeatedly for over " + PauseDetector.PAUSE_MILLIS + " ms";
+    }
+    // With only its store stalled the node can still acknowledge writes, which it does unless a
+    // peer can do better.
+    boolean isStalled =
+        watchdog.isLogStalled()
+            || (watchdog.isStalled()
+                && membership.getPeers().stream().anyMatch(PeerState::isServing));
+    return isStalled
+        ? "the disk has completed no operation for " + DiskWatchdog.STALL_TIMEOUT_MILLIS + " ms"
+        : null;
+  }
+
+  void updateState() {
+    if (membership.findExclusion() == null) {
+      catchUp.updateState();
+    } else {
+      catchUp.restartDiscovery();
+    }
+  }
+
+  void handleTick(long elapsedMillis) {
+    catchUp.handleTick(elapsedMillis);
+    watchdog.handleTick(elapsedMillis);
+    pauses.handleTick(clock.getMonotonicMillis(), elapsedMillis);
+  }
+}

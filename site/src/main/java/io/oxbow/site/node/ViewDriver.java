@@ -1,0 +1,150 @@
+package io.oxbow.site.node;
+
+import io.oxbow.replay.WriteRunner;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.site.pacing.IntervalTimer;
+import io.oxbow.site.pacing.PacingPolicy;
+import io.oxbow.site.replica.FrameApplier;
+import io.oxbow.site.replica.Replica;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+
+/**
+ * Applies frames and advances a replica's view when {@link PacingPolicy} says so, in slices between
+ * requests. Owned by the main loop.
+ */
+final class ViewDriver {
+  /** A slice ends after this long or this many calls, so that requests get the loop. */
+  private static final long SLICE_NANOS = 200_000;
+
+  private static final int CALLS_PER_SLICE = 16;
+
+  private final EventLoop mainLoop;
+  private final Clock clock;
+  private final Replica replica;
+  private final FrameApplier applier;
+  private final PacingPolicy policy;
+  private final DemandMonitor demand;
+  private final int stepBudget;
+  private final Runnable requestRound;
+  private final LongPredicate mayPublishCsn;
+  private final IntervalTimer applyTimer;
+  private final IntervalTimer rebaseTimer;
+
+  private boolean sliceQueued;
+  private boolean tickElapsed;
+
+  /** The time that the running rebase has spent on replays, less its pauses. */
+  private long replayNanos;
+
+  private long replayCountAtPublication;
+  private long lastRebaseReplayCount;
+
+  ViewDriver(Environment environment, Components parts, int stepBudget, Runnable requestRound) {
+    this.mainLoop = environment.getMainLoop();
+    this.clock = environment.getClock();
+    this.replica = parts.replica;
+    this.applier = parts.applier;
+    this.policy = parts.policy;
+    this.demand = parts.demand;
+    this.stepBudget = stepBudget;
+    this.requestRound = requestRound;
+    applyTimer = new IntervalTimer(environment, requestRound);
+    rebaseTimer = new IntervalTimer(environment, requestRound);
+    mayPublishCsn = csn -> parts.durability.isCsnStable(csn) && checkRebaseDue();
+  }
+
+  void handleTick(long elapsedMillis) {
+    tickElapsed = true;
+    replica.handleTick(elapsedMillis);
+  }
+
+  /** Starts to apply the durable frames, if that is due. */
+  void applyFrames() {
+    if (applier.canApplyFrames()
+        && (applier.hasFullBatch()
+            || applyTimer.checkDue(
+                policy.computeApplyIntervalMillis(
+                    demand.getDemand(), tickElapsed, replica.getTail().getWriteCount())))) {
+      applyTimer.restart();
+      applier.applyNextFrames();
+    }
+  }
+
+  /** Runs a slice now if one is due, and further ones until nothing is left to do. */
+  void advanceView() {
+    boolean isDue =
+        applier.hasQueuedBatch()
+            || policy.isViewDue(
+                demand.getDemand(),
+                tickElapsed && !applier.isApplying(),
+                replica.getTail().countWritesAfter(replica.getPublishedVector()));
+    tickElapsed = false;
+    if (isDue && !sliceQueued) {
+      runSlice();
+    }
+  }
+
+  /** Makes up for the lag of a node without clients, before it serves its first request. */
+  void appendReceivedEntries() {
+    var _ = replica.appendReceivedEntries(PacingPolicy.MAX_IDLE_LAG_WRITES);
+  }
+
+  private void runSlice() {
+    sliceQueued = false;
+    long initialReplayCount = getReplayCount();
+    long startNanos = clock.getMonotonicNanos();
+    long startCostSteps = replica.getTotalCostSteps();
+    boolean busy;
+    int callCount = 0;
+    do {
+      long csn = replica.getCsn();
+      busy = replica.step(stepBudget, mayPublishCsn);
+      if (replica.getCsn() != csn) {
+        handlePublication();
+      }
+    } while (busy
+        && ++callCount < CALLS_PER_SLICE
+        && replica.getTotalCostSteps() - startCostSteps < WriteRunner.SLICE_COST_STEPS
+        && clock.getMonotonicNanos() - startNanos < SLICE_NANOS);
+    // Removing committed writes is never paced.
+    if (getReplayCount() - initialReplayCount >= stepBudget) {
+      replayNanos += clock.getMonotonicNanos() - startNanos;
+    }
+    if (busy) {
+      sliceQueued = true;
+      long pauseMillis =
+          policy.computeSlicePauseMillis(
+              demand.getDemand(),
+              TimeUnit.NANOSECONDS.toMillis(replayNanos),
+              replica.getTotalCostSteps() - startCostSteps);
+      replayNanos -= TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+      mainLoop.schedule(pauseMillis, this::runSlice);
+    }
+  }
+
+  private void handlePublication() {
+    lastRebaseReplayCount = getReplayCount() - replayCountAtPublication;
+    replayCountAtPublication += lastRebaseReplayCount;
+    replayNanos = 0;
+    rebaseTimer.restart();
+    // Held blocks, queued frames and replies may have been waiting for the new prefix.
+    requestRound.run();
+  }
+
+  /** Returns whether the queued commits may enter a rebase now. */
+  private boolean checkRebaseDue() {
+    return applier.isQueueFull()
+        || rebaseTimer.checkDue(
+            policy.computeRebaseIntervalMillis(
+                demand.getDemand(),
+                lastRebaseReplayCount,
+                replica.getTail().countWritesAfter(applier.getLatestPrefix().getVector())));
+  }
+
+  private long getReplayCount() {
+    return replica.getView().getCounters().replayCount();
+  }
+}

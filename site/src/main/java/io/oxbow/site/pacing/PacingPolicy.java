@@ -1,0 +1,141 @@
+package io.oxbow.site.pacing;
+
+/**
+ * Decides how long each kind of a site node's background work may wait, so that it is done in
+ * batches. It is a pure function of its arguments; an {@link IntervalTimer} enforces an interval.
+ * journal/site-pacing.md has the gain of each rule.
+ *
+ * @param hedgeDelayMillis {@code site.hedge_delay_millis}
+ * @param maxRebaseDelayMillis {@code site.max_rebase_delay_millis}
+ */
+public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
+  /** The interval of work that a later event, and no timer, makes due. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  /** Bounds the work that a node without clients has left to do when its first client arrives. */
+  public static final int MAX_IDLE_LAG_WRITES = 512;
+
+  /** Up to this sync latency, the disk counts as idle. */
+  private static final double IDLE_SYNC_MILLIS = 1;
+
+  private static final double FRAME_INTERVAL_PER_SYNC_MILLI = 5;
+  private static final long MAX_DISK_INTERVAL_MILLIS = 25;
+  private static final long MAX_BACKLOG_INTERVAL_MILLIS = 200;
+
+  /** No tail drains faster, so waiting for its length at this rate delays no last verdict. */
+  private static final long MAX_DRAINED_WRITES_PER_MILLI = 200;
+
+  /** A replay takes a few microseconds, so this holds replays to about a tenth of a core. */
+  private static final long REPLAYS_PER_DELAY_MILLI = 20;
+
+  /** Replays serve only reads and new writes, so a node without them waits this much longer. */
+  private static final long UNUSED_VIEW_DELAY_FACTOR = 4;
+
+  private static final long PEER_BATCH_INTERVAL_MILLIS = 100;
+
+  /** Most syncs end within this multiple of their mean latency. */
+  private static final double SYNC_LATENCY_FACTOR = 2;
+
+  /** Above this share of late replies, the machines are busy, and the faster peer must count. */
+  private static final double MAX_LATE_RATIO = 0.1;
+
+  /** Makes the pause about a quarter of the slice's duration. */
+  private static final long COST_STEPS_PER_PAUSE_MILLI = 500_000;
+
+  /** A rebase replays without pauses for this long, and then takes half of the loop's time. */
+  private static final long UNPACED_REPLAY_MILLIS = 500;
+
+  /**
+   * Returns the least interval between two appends to the commit log. Each costs the site syncs, a
+   * store write and a rebase, whatever its size. Frames wait only where their syncs would delay
+   * acknowledgements, or while a backlog is still to be uploaded.
+   */
+  public long computeFrameIntervalMillis(Demand demand, double syncMillis, long unsentWriteCount) {
+    if (demand.forbidsDelay()) {
+      return 0;
+    }
+    long diskMillis = (long) (FRAME_INTERVAL_PER_SYNC_MILLI * (syncMillis - IDLE_SYNC_MILLIS));
+    return Math.max(
+        Math.min(diskMillis, MAX_DISK_INTERVAL_MILLIS),
+        Math.min(unsentWriteCount / MAX_DRAINED_WRITES_PER_MILLI, MAX_BACKLOG_INTERVAL_MILLIS));
+  }
+
+  /**
+   * Returns the least interval between two writes to the committed store. Frames that are applied
+   * together write a hot key once. A node without clients applies them only at a tick.
+   */
+  public long computeApplyIntervalMillis(Demand demand, boolean isTick, long tailWriteCount) {
+    if (demand.forbidsDelay()) {
+      return 0;
+    }
+    return demand == Demand.NONE && !isTick
+        ? NEVER
+        : Math.min(tailWriteCount / MAX_DRAINED_WRITES_PER_MILLI, maxRebaseDelayMillis / 2);
+  }
+
+  /**
+   * Returns the least interval between a publication and the next rebase onto commits. In a drain,
+   * each rebase replays the writes that depend on contended records, however few commits it brings.
+   *
+   * @param lastReplayCount the replays of the previous rebase
+   * @param remainingWriteCount the writes that will stay in the tail, which alone can be replayed
+   */
+  public long computeRebaseIntervalMillis(
+      Demand demand, long lastReplayCount, long remainingWriteCount) {
+    if (demand.forbidsDelay()) {
+      return 0;
+    }
+    long factor = demand == Demand.RECORDS ? 1 : UNUSED_VIEW_DELAY_FACTOR;
+    return Math.min(
+        factor * Math.min(lastReplayCount / REPLAYS_PER_DELAY_MILLI, maxRebaseDelayMillis),
+        remainingWriteCount / REPLAYS_PER_DELAY_MILLI);
+  }
+
+  /**
+   * Returns whether received writes enter the view now. A node without clients takes them only at a
+   * tick and after the commits, so it never executes the writes that have committed by then.
+   */
+  public boolean isViewDue(Demand demand, boolean isTick, long unpublishedWriteCount) {
+    return demand != Demand.NONE || isTick || unpublishedWriteCount >= MAX_IDLE_LAG_WRITES;
+  }
+
+  /**
+   * Returns the least interval between two batches for a peer that no reply needs.
+   *
+   * @param lateRatio the moving share of replies that outlasted the hedge timeout
+   */
+  public long computePeerIntervalMillis(boolean isReplyWaiting, double lateRatio) {
+    return hedgeDelayMillis == 0 || (isReplyWaiting && lateRatio > MAX_LATE_RATIO)
+        ? 0
+        : PEER_BATCH_INTERVAL_MILLIS;
+  }
+
+  /**
+   * Returns how long a reply waits for one peer before all get its write. It counts from when the
+   * own sync is usually over, since more syncs would only slow disks that share a device.
+   */
+  public long computeHedgeTimeoutMillis(double syncMillis) {
+    return hedgeDelayMillis == 0
+        ? NEVER
+        : (long) (SYNC_LATENCY_FACTOR * syncMillis) + hedgeDelayMillis;
+  }
+
+  /**
+   * Returns the pause after a slice of work on the view.
+   *
+   * @param replayMillis the time that the running rebase has spent on replays, less its pauses
+   */
+  public long computeSlicePauseMillis(Demand demand, long replayMillis, long costSteps) {
+    return demand == Demand.NOT_READY
+        ? 0
+        : (replayMillis > UNPACED_REPLAY_MILLIS ? 1 : 0) + computeCostPauseMillis(costSteps);
+  }
+
+  /**
+   * Returns the pause after evaluating {@code costSteps}. An acknowledgement takes several turns of
+   * the loop on two nodes, and without a pause each turn would wait for another costly write.
+   */
+  public static long computeCostPauseMillis(long costSteps) {
+    return costSteps / COST_STEPS_PER_PAUSE_MILLI;
+  }
+}

@@ -1,0 +1,26 @@
+package io.oxbow.site.replica;
+
+import io.oxbow.engine.RecordReader;
+import io.oxbow.replay.TentativeView;
+import io.oxbow.replay.WriteRunner;
+import io.oxbow.replication.Entry;
+import io.oxbow.replication.state.StateView;
+import java.util.List;
+
+/**
+ * A node's published view with its inputs, for a check that computes it again. It is valid until
+ * the main loop's current task ends.
+ *
+ * @param state the committed prefix, which writes read through {@code base}
+ * @param entries the published part of the tail, in tentative order. {@code view} has no prediction
+ *     for those of its writes that are duplicates.
+ * @param isChangingCatalog whether a running rebase brings another catalog, which new writes use
+ *     already
+ */
+public record ViewInputs(
+    StateView state,
+    RecordReader base,
+    List<Entry> entries,
+    WriteRunner runner,
+    TentativeView view,
+    boolean isChangingCatalog) {}

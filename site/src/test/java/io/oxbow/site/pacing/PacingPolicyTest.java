@@ -1,0 +1,83 @@
+package io.oxbow.site.pacing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PacingPolicyTest {
+  private final PacingPolicy policy = new PacingPolicy(3, 1000);
+
+  @Test
+  void blockedOrUnreadyNodeDelaysNothing() {
+    for (Demand demand : List.of(Demand.BLOCKED, Demand.NOT_READY)) {
+      assertThat(policy.computeFrameIntervalMillis(demand, 50, 400_000)).isZero();
+      assertThat(policy.computeApplyIntervalMillis(demand, false, 400_000)).isZero();
+      assertThat(policy.computeRebaseIntervalMillis(demand, 400_000, 400_000)).isZero();
+      assertThat(policy.isViewDue(demand, false, 0)).isTrue();
+    }
+  }
+
+  @Test
+  void verdictAtConnectedSiteWithIdleDiskIsNotDelayed() {
+    for (Demand demand : List.of(Demand.VERDICTS, Demand.RECORDS)) {
+      assertThat(policy.computeFrameIntervalMillis(demand, 0.3, 0)).isZero();
+      assertThat(policy.computeApplyIntervalMillis(demand, false, 100)).isZero();
+      assertThat(policy.computeRebaseIntervalMillis(demand, 19, 100)).isZero();
+    }
+  }
+
+  @Test
+  void frameIntervalGrowsWithSyncLatencyAndBacklogUpToLimits() {
+    assertThat(policy.computeFrameIntervalMillis(Demand.RECORDS, 3, 0)).isEqualTo(10);
+    assertThat(policy.computeFrameIntervalMillis(Demand.RECORDS, 900, 0)).isEqualTo(25);
+    assertThat(policy.computeFrameIntervalMillis(Demand.RECORDS, 0, 10_000)).isEqualTo(50);
+    assertThat(policy.computeFrameIntervalMillis(Demand.RECORDS, 0, 12_000_000)).isEqualTo(200);
+  }
+
+  @Test
+  void nodeWithoutClientsWaitsForTickOrLag() {
+    assertThat(policy.computeApplyIntervalMillis(Demand.NONE, false, 0))
+        .isEqualTo(PacingPolicy.NEVER);
+    assertThat(policy.computeApplyIntervalMillis(Demand.NONE, true, 0)).isZero();
+    assertThat(policy.isViewDue(Demand.NONE, false, 511)).isFalse();
+    assertThat(policy.isViewDue(Demand.NONE, false, 512)).isTrue();
+    assertThat(policy.isViewDue(Demand.NONE, true, 0)).isTrue();
+  }
+
+  @Test
+  void drainDelaysAreBoundedBySettingAndVanishAtItsEnd() {
+    long count = 12_000_000;
+    assertThat(policy.computeApplyIntervalMillis(Demand.RECORDS, false, count)).isEqualTo(500);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, count, count)).isEqualTo(1000);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, count, count)).isEqualTo(4000);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, count, 0)).isZero();
+  }
+
+  @Test
+  void frequentLateRepliesEndBatchingOnlyWhileReplyWaits() {
+    assertThat(policy.computePeerIntervalMillis(true, 0.05)).isEqualTo(100);
+    assertThat(policy.computePeerIntervalMillis(true, 0.2)).isZero();
+    assertThat(policy.computePeerIntervalMillis(false, 0.2)).isEqualTo(100);
+  }
+
+  @Test
+  void hedgeTimeoutFollowsOwnSyncLatency() {
+    assertThat(policy.computeHedgeTimeoutMillis(0.2)).isEqualTo(3);
+    assertThat(policy.computeHedgeTimeoutMillis(10)).isEqualTo(23);
+  }
+
+  @Test
+  void zeroHedgeDelaySendsToAllPeersWithoutTimer() {
+    PacingPolicy unbatched = new PacingPolicy(0, 1000);
+    assertThat(unbatched.computePeerIntervalMillis(false, 0)).isZero();
+    assertThat(unbatched.computeHedgeTimeoutMillis(1)).isEqualTo(PacingPolicy.NEVER);
+  }
+
+  @Test
+  void onlyReadyNodePausesAfterLongReplayOrCostlySlice() {
+    assertThat(policy.computeSlicePauseMillis(Demand.RECORDS, 500, 1000)).isZero();
+    assertThat(policy.computeSlicePauseMillis(Demand.BLOCKED, 501, 1_000_000)).isEqualTo(3);
+    assertThat(policy.computeSlicePauseMillis(Demand.NOT_READY, 501, 1_000_000)).isZero();
+  }
+}

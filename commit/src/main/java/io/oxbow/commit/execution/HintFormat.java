@@ -71,7 +71,9 @@ final class HintFormat {
 
   /** Returns the body of {@code hint}, or null if it is damaged or exceeds {@code maxBytes}. */
   static byte @Nullable [] decompressBody(Hint hint, long maxBytes) {
-    if (Integer.toUnsignedLong(hint.getBodyBytes()) > Math.min(maxBytes, MAX_BODY_BYTES)) {
+    // A message that has lost its fields describes an empty body, whose checksum is 0 too.
+    if (hint.getBodyBytes() == 0
+        || Integer.toUnsignedLong(hint.getBodyBytes()) > Math.min(maxBytes, MAX_BODY_BYTES)) {
       return null;
     }
     byte[] payload = hint.getPayload().toByteArray();

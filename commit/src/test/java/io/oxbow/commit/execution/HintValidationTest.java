@@ -118,6 +118,15 @@ final class HintValidationTest {
   }
 
   @Test
+  void aHintWithOnlyItsDigestIsIgnored() {
+    Command.Section block = site.buildReceipts(range(0, 20));
+    deliverHint(
+        Hint.newBuilder().setBlockDigest(prepareBlock(block).getBlockDigest()).build(), false);
+
+    assertThat(applyBlock(block)).isEqualTo(20);
+  }
+
+  @Test
   void theHintOfTheSameBytesFromAnotherReplicaSetIsNotUsed() {
     Command.Section block = site.buildReceipts(range(0, 20));
     deliverHint(prepareBlock(block), false);

@@ -62,6 +62,17 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or has not caught up."
+      - alert: OxbowArchiveLagging
+        expr: max(oxbow_commit_archive_lag_seconds) > 60
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: A restore would lose {{ $value | humanizeDuration }} of commits. The members' logs say why the archive fails.
+      - alert: OxbowArchiveGap
+        expr: increase(oxbow_commit_archive_gaps_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Writes expired before they were archived. Take a new backup.
       - alert: OxbowDiskFilling
         expr: predict_linear(oxbow_node_disk_free_bytes[1h], 6 * 3600) < 2^30
         for: 15m

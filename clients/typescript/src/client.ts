@@ -5,7 +5,15 @@ import type { Json } from "./json.js";
 import { NodePool, type ClientOptions } from "./node-pool.js";
 import type { OutboxStore } from "./outbox-store.js";
 import { Outbox } from "./outbox.js";
-import type { RecordReply, ScanReply, SessionReply, View, WriteReply } from "./protocol.js";
+import type {
+  HistoryReply,
+  LogReply,
+  RecordReply,
+  ScanReply,
+  SessionReply,
+  View,
+  WriteReply,
+} from "./protocol.js";
 import { formatTarget, isDotSegment, type NodeRequest } from "./request.js";
 import { Session, type SessionListener } from "./session.js";
 import type { WriteQueue } from "./write-queue.js";
@@ -15,6 +23,23 @@ import type { WriteQueue } from "./write-queue.js";
  * browser's queue would look like a silent node.
  */
 const MAX_CONCURRENT_READS = 3;
+
+/** A member reads its log at low priority, and may wait for its newest record. */
+const LOG_SERVICE_TIME_MILLIS = 1000;
+
+export interface LogOptions {
+  /** The previous page's `next`. Default: from the oldest retained write. */
+  after?: number;
+  /** The most writes in the page, up to 10,000. Default 1,000. */
+  limit?: number;
+  /** How long to wait for the first matching write. */
+  waitMillis?: number;
+  /** Only writes that read or changed this partition. */
+  partition?: string;
+  /** Only writes that this site accepted. */
+  site?: string;
+  principal?: string;
+}
 
 export interface ScanOptions {
   prefix?: string;
@@ -79,6 +104,32 @@ export class OxbowClient {
       yield* page.records;
       after = page.next ?? undefined;
     } while (after !== undefined);
+  }
+
+  /** Returns a page of the write log. The client's nodes must be commit nodes. */
+  async getLog({
+    after,
+    limit,
+    waitMillis = 0,
+    partition,
+    site,
+    principal,
+  }: LogOptions = {}): Promise<LogReply> {
+    const query = { after, limit, wait_ms: waitMillis, partition, site, principal };
+    return this.#fetchReply(formatTarget(["log"], query), {
+      serviceTimeMillis: waitMillis + LOG_SERVICE_TIME_MILLIS,
+    });
+  }
+
+  /** Returns a page of the writes that changed a record. The client's nodes must be commit nodes. */
+  async getHistory(
+    partition: string,
+    key: string,
+    { before, limit }: { before?: number; limit?: number } = {},
+  ): Promise<HistoryReply> {
+    return this.#fetchReply(formatTarget(["history", partition, key], { before, limit }), {
+      serviceTimeMillis: LOG_SERVICE_TIME_MILLIS,
+    });
   }
 
   /**

@@ -45,6 +45,36 @@ export interface WriteReply<Result = Json> {
   reason?: { code: string; message: string; details?: Record<string, Json> };
 }
 
+/** A committed or rejected write. An inline write has no `procedure`, and its body as `args`. */
+export interface LoggedWrite extends Omit<WriteReply, "durability"> {
+  csn: number;
+  principal: string;
+  site: string;
+  accepted_at: string;
+  procedure?: string;
+  version: number;
+  args?: Json;
+}
+
+/** The matching writes of the CSNs after `from_csn` through `next`, in commit order. */
+export interface LogReply {
+  writes: LoggedWrite[];
+  from_csn: number;
+  /** The following request's `after`. */
+  next: number;
+  /** The node's CSN. The reader has caught up if `next` equals it. */
+  csn: number;
+}
+
+/** The retained writes that changed one record, newest first. */
+export interface HistoryReply {
+  writes: LoggedWrite[];
+  /** The following request's `before`. Absent on the last page. */
+  next?: number;
+  /** Writes at or before this CSN have expired. */
+  log_start_csn: number;
+}
+
 export interface Problem {
   status: number;
   code: string;

@@ -10,6 +10,8 @@ import io.oxbow.cli.bulk.ImportCommand;
 import io.oxbow.cli.data.DevicesCommand;
 import io.oxbow.cli.data.ExceptionsCommand;
 import io.oxbow.cli.data.GetCommand;
+import io.oxbow.cli.data.HistoryCommand;
+import io.oxbow.cli.data.LogCommand;
 import io.oxbow.cli.data.ProcedureCommand;
 import io.oxbow.cli.data.ScanCommand;
 import io.oxbow.cli.data.VerdictCommand;
@@ -42,6 +44,8 @@ public final class OxbowCommand {
           GetCommand.class,
           ScanCommand.class,
           VerdictCommand.class,
+          LogCommand.class,
+          HistoryCommand.class,
           ExceptionsCommand.class,
           DevicesCommand.class,
           ImportCommand.class,

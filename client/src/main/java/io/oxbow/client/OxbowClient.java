@@ -6,6 +6,9 @@ import io.oxbow.api.ChangesReply;
 import io.oxbow.api.DevicesReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.ExceptionsReply;
+import io.oxbow.api.HistoryReply;
+import io.oxbow.api.LogFilter;
+import io.oxbow.api.LogReply;
 import io.oxbow.api.RecordReply;
 import io.oxbow.api.ScanReply;
 import io.oxbow.api.SessionReply;
@@ -48,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  * reads on whichever node serves them.
  */
 public final class OxbowClient {
+  /** A member reads its log at low priority, and may wait for its newest record. */
+  private static final Duration LOG_SERVICE_TIME = Duration.ofSeconds(1);
+
   private static final int PAGE_SIZE = 1000;
 
   private static final int MAX_REMEMBERED_SESSIONS = 1024;
@@ -149,6 +155,39 @@ public final class OxbowClient {
             .withParameter("partition", partition)
             .withParameter("after", afterCsn)
             .withWait(wait));
+  }
+
+  /**
+   * Returns up to {@code limit} writes from a commit node's log, and waits up to {@code wait} for
+   * the first.
+   *
+   * @param afterCsn the previous page's {@code next}, or 0 for the oldest retained write
+   */
+  public LogReply getLog(long afterCsn, LogFilter filter, int limit, Duration wait) {
+    return fetchReply(
+        HttpCall.create(LogReply.class, "GET", "/v1/log")
+            .withParameter("after", afterCsn)
+            .withParameter("limit", limit)
+            .withParameter("partition", filter.partition())
+            .withParameter("site", filter.site())
+            .withParameter("principal", filter.principal())
+            .withServiceTime(LOG_SERVICE_TIME)
+            .withWait(wait));
+  }
+
+  /**
+   * Returns up to {@code limit} writes that changed a record, newest first, from a commit node's
+   * log.
+   *
+   * @param beforeCsn the previous page's {@code next}, or null for the newest write
+   */
+  public HistoryReply getHistory(
+      String partition, String key, @Nullable Long beforeCsn, int limit) {
+    return fetchReply(
+        HttpCall.create(HistoryReply.class, "GET", "/v1/history/%s/%s", partition, key)
+            .withParameter("before", beforeCsn)
+            .withParameter("limit", limit)
+            .withServiceTime(LOG_SERVICE_TIME));
   }
 
   /** Sends {@code call} in a session of its own, without an outbox. */

@@ -10,13 +10,13 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
-import io.oxbow.storage.LocalDisk;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's commands to a running member. Owned by the main loop. */
 final class AdminCommands {
@@ -55,7 +55,8 @@ final class AdminCommands {
       String command, Map<String, Object> arguments, Responder<Map<String, Object>> responder) {
     List<String> names =
         switch (command) {
-          case "backup" -> List.of("directory");
+          case "backup" ->
+              arguments.containsKey("base") ? List.of("directory", "base") : List.of("directory");
           case "replace-member" -> List.of("old", "new");
           default -> List.of();
         };
@@ -68,7 +69,8 @@ final class AdminCommands {
     }
     List<String> values = names.stream().map(name -> String.valueOf(arguments.get(name))).toList();
     switch (command) {
-      case "backup" -> startBackup(values.getFirst(), responder);
+      case "backup" ->
+          startBackup(values.getFirst(), values.size() > 1 ? values.get(1) : null, responder);
       case "replace-member" -> replaceMember(values.get(0), values.get(1), responder);
       case "override-restart-rule" ->
           respondWhenDone(log.overrideRestartRule().thenApply(_ -> Map.of()), responder);
@@ -93,7 +95,8 @@ final class AdminCommands {
   }
 
   /** The backup includes every verdict that was reported before the command. */
-  private void startBackup(String directory, Responder<Map<String, Object>> responder) {
+  private void startBackup(
+      String directory, @Nullable String base, Responder<Map<String, Object>> responder) {
     reads.readLatestCsn(
         new Responder<>() {
           @Override
@@ -107,7 +110,7 @@ final class AdminCommands {
                 pipeline
                     .createCheckpoint(CHECKPOINT_DIRECTORY)
                     .thenApplyAsync(
-                        position -> copyCheckpoint(directory, position.csn()), backupLoop),
+                        position -> copyCheckpoint(directory, base, position.csn()), backupLoop),
                 responder);
           }
 
@@ -119,10 +122,12 @@ final class AdminCommands {
   }
 
   /** An I/O error here may be the target directory's, so it fails the command and not the node. */
-  private Map<String, Object> copyCheckpoint(String directory, long csn) {
-    try (Disk backup = LocalDisk.open(Path.of(directory))) {
-      Backups.writeBackup(disk, CHECKPOINT_DIRECTORY, backup);
-      return Map.of("csn", csn);
+  private Map<String, Object> copyCheckpoint(String directory, @Nullable String base, long csn) {
+    try {
+      long copiedBytes =
+          Backups.writeBackup(
+              disk, CHECKPOINT_DIRECTORY, Path.of(directory), base == null ? null : Path.of(base));
+      return Map.of("csn", csn, "copied_bytes", copiedBytes);
     } catch (DamagedDataException e) {
       environment.getMainLoop().schedule(STOP_DELAY_MILLIS, () -> environment.stopNode(e));
       throw e;

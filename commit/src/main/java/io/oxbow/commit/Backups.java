@@ -1,5 +1,6 @@
 package io.oxbow.commit;
 
+import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Histories;
 import io.oxbow.replication.state.CommittedStore;
@@ -9,53 +10,130 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.DiskFile;
+import io.oxbow.storage.LocalDisk;
 import io.oxbow.storage.UnusableDirectoryException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup is a checkpoint of the store, and a manifest with the checksum of each file. The
  * manifest is written last, so a backup without one is incomplete. Every call blocks on the disk.
  */
-final class Backups {
+public final class Backups {
   private static final int FORMAT_VERSION = 1;
   private static final String MANIFEST_FILE = "manifest";
   private static final String FILES_DIRECTORY = "files";
   private static final String RESTORE_DIRECTORY = "restore";
+  private static final String INCOMPLETE_RESTORE_FILE = "incomplete-restore";
   private static final int COPY_BUFFER_BYTES = 1 << 20;
 
   private Backups() {}
 
   /**
-   * Copies the checkpoint in {@code directory} of {@code source} to {@code backup}.
+   * Copies the checkpoint in {@code directory} of {@code source} to {@code target}, and returns the
+   * bytes that it wrote.
    *
+   * @param base an earlier backup on the target's file system. Its files that are still equal
+   *     become hard links, so either backup is complete without the other
    * @throws DamagedDataException if the checkpoint is damaged, which the manifest would conceal
    */
-  static void writeBackup(Disk source, String directory, Disk backup) {
+  static long writeBackup(Disk source, String directory, Path target, @Nullable Path base) {
+    if (base != null && !Files.exists(base.resolve(MANIFEST_FILE))) {
+      throw new UnusableDirectoryException("base " + base + " holds no complete backup");
+    }
+    try (Disk backup = LocalDisk.open(target)) {
+      return writeFiles(source, directory, backup, target, base);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write the backup: " + e, e);
+    }
+  }
+
+  private static long writeFiles(
+      Disk source, String directory, Disk backup, Path target, @Nullable Path base)
+      throws IOException {
     if (backup.exists(MANIFEST_FILE) || backup.exists(FILES_DIRECTORY)) {
       throw new UnusableDirectoryException("the directory already holds a backup");
     }
     source.openCheckpoint(directory).close();
     ByteWriter manifest = new ByteWriter(1024);
+    long copiedBytes = 0;
+    Files.createDirectory(target.resolve(FILES_DIRECTORY));
     for (String name : source.listFiles(directory)) {
-      source.verifyCheckpointFile(directory + "/" + name);
+      String sourcePath = directory + "/" + name;
+      String path = FILES_DIRECTORY + "/" + name;
+      source.verifyCheckpointFile(sourcePath);
       manifest.writeString(name);
-      manifest.writeVarint(
-          copyFile(source, directory + "/" + name, backup, FILES_DIRECTORY + "/" + name));
+      OptionalLong checksum =
+          base == null
+              ? OptionalLong.empty()
+              : compareFiles(source, sourcePath, base.resolve(path));
+      if (base != null && checksum.isPresent()) {
+        Files.createLink(target.resolve(path), base.resolve(path));
+        manifest.writeVarint(checksum.getAsLong());
+      } else {
+        manifest.writeVarint(copyFile(source, sourcePath, backup, path));
+        copiedBytes += Files.size(target.resolve(path));
+      }
     }
     backup.syncDirectory(FILES_DIRECTORY);
     backup.replaceSmallFile(MANIFEST_FILE, FORMAT_VERSION, manifest.toByteArray());
+    return copiedBytes;
   }
 
-  /** Copies {@code backup} to {@code disk}, as {@link CommitNode#restoreGroup} describes. */
-  static PendingRestore restoreBackup(
-      Disk backup, Disk disk, List<String> members, long randomBits, int generation) {
+  /**
+   * Like {@link CommitNode#restoreGroup}, but first advances the backup by {@code replay}, if any.
+   */
+  public static PendingRestore restoreBackup(
+      Path backupDirectory,
+      @Nullable ArchiveReplay replay,
+      Disk disk,
+      List<String> members,
+      long randomBits,
+      int generation) {
+    if (disk.exists(CommitState.STORE_NAME)) {
+      throw new UnusableDirectoryException("a restore needs an empty data directory");
+    }
+    disk.replaceSmallFile(INCOMPLETE_RESTORE_FILE, FORMAT_VERSION, new byte[0]);
+    try (Disk backup = LocalDisk.openReadOnly(backupDirectory)) {
+      installFiles(backup, disk);
+    }
+    if (replay != null) {
+      replay.replayOnto(disk, readPosition(disk));
+    }
+    PendingRestore restore =
+        createPendingRestore(readPosition(disk), members, randomBits, generation);
+    restore.write(disk);
+    disk.delete(INCOMPLETE_RESTORE_FILE);
+    disk.syncDirectory("");
+    return restore;
+  }
+
+  /** Refuses a directory in which a restore failed or was interrupted. */
+  static void checkNoIncompleteRestore(Disk disk) {
+    if (disk.exists(INCOMPLETE_RESTORE_FILE)) {
+      throw new UnusableDirectoryException(
+          "a restore into the data directory did not complete; empty it and restore again");
+    }
+  }
+
+  private static Position readPosition(Disk disk) {
+    try (CommittedStore store = CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline())) {
+      return store.getPosition();
+    }
+  }
+
+  private static void installFiles(Disk backup, Disk disk) {
     byte[] manifest = backup.readSmallFile(MANIFEST_FILE, FORMAT_VERSION);
     if (manifest == null) {
       throw new UnusableDirectoryException("the backup has no manifest, so it is incomplete");
-    }
-    if (disk.exists(CommitState.STORE_NAME)) {
-      throw new UnusableDirectoryException("a restore needs an empty data directory");
     }
     disk.delete(RESTORE_DIRECTORY);
     for (ByteReader input = new ByteReader(manifest); input.hasRemaining(); ) {
@@ -68,10 +146,10 @@ final class Backups {
     }
     disk.syncDirectory(RESTORE_DIRECTORY);
     disk.installCheckpoint(RESTORE_DIRECTORY, CommitState.STORE_NAME);
-    Position position;
-    try (CommittedStore store = CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline())) {
-      position = store.getPosition();
-    }
+  }
+
+  private static PendingRestore createPendingRestore(
+      Position position, List<String> members, long randomBits, int generation) {
     long historyId = Histories.deriveHistoryId(position.getHistoryId(), randomBits);
     int minGeneration = Histories.getGeneration(position.getCsn()) + 1;
     if (historyId == position.getHistoryId()) {
@@ -83,9 +161,30 @@ final class Backups {
           "this backup needs a generation from %d to %d; empty the data directory and restore again"
               .formatted(minGeneration, Histories.MAX_GENERATION));
     }
-    PendingRestore restore = new PendingRestore(historyId, position.getCsn(), generation, members);
-    restore.write(disk);
-    return restore;
+    return new PendingRestore(historyId, position.getCsn(), generation, members);
+  }
+
+  /**
+   * Returns the checksum of both files if they are equal. Names prove nothing, because members
+   * number their files independently, and the base may have been damaged since it was written.
+   */
+  private static OptionalLong compareFiles(Disk disk, String path, Path other) throws IOException {
+    try (DiskFile file = disk.openFile(path)) {
+      long sizeBytes = file.getSizeBytes();
+      if (!Files.exists(other) || Files.size(other) != sizeBytes) {
+        return OptionalLong.empty();
+      }
+      try (CheckedInputStream input =
+          new CheckedInputStream(Files.newInputStream(other), new CRC32C())) {
+        for (long position = 0; position < sizeBytes; position += COPY_BUFFER_BYTES) {
+          int length = (int) Math.min(COPY_BUFFER_BYTES, sizeBytes - position);
+          if (!Arrays.equals(file.read(position, length), input.readNBytes(length))) {
+            return OptionalLong.empty();
+          }
+        }
+        return OptionalLong.of(input.getChecksum().getValue());
+      }
+    }
   }
 
   /** Copies and syncs a file, and returns its checksum. */

@@ -2,6 +2,7 @@ package io.oxbow.commit;
 
 import io.oxbow.commit.admission.Admission;
 import io.oxbow.commit.admission.VerdictExpiry;
+import io.oxbow.commit.archive.Archiver;
 import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.execution.ExecutionPipeline;
 import io.oxbow.commit.feed.FeedLog;
@@ -9,6 +10,7 @@ import io.oxbow.commit.feed.FeedServer;
 import io.oxbow.commit.requests.ChangeReads;
 import io.oxbow.commit.requests.CommitReads;
 import io.oxbow.commit.requests.CommitWrites;
+import io.oxbow.commit.requests.LogReads;
 import io.oxbow.commit.requests.ViewReads;
 import io.oxbow.commit.requests.WriteForwarder;
 import io.oxbow.commit.state.AppliedState;
@@ -31,6 +33,10 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.HistoryPage;
+import io.oxbow.service.HistoryRequest;
+import io.oxbow.service.LogPage;
+import io.oxbow.service.LogRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.QueryServer;
@@ -45,7 +51,6 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.storage.Disk;
-import io.oxbow.storage.LocalDisk;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,6 +80,8 @@ public final class CommitNode implements NodeService {
   private final CommitReads reads;
   private final CommitWrites writes;
   private final ChangeReads changes;
+  private final LogReads logReads;
+  private final @Nullable Archiver archiver;
   private final AdminCommands adminCommands;
   private final SealMonitor seals;
 
@@ -86,6 +93,7 @@ public final class CommitNode implements NodeService {
       Supplier<List<String>> commitNodeNames,
       CommitSettings settings,
       CallerVerifier callerVerifier) {
+    Backups.checkNoIncompleteRestore(disk);
     CommitRepair.claimDirectory(disk, nodeName);
     CommitRepair.setDamagedFilesAside(disk, environment.getMetrics());
     this.environment = environment;
@@ -158,6 +166,8 @@ public final class CommitNode implements NodeService {
     reads = new CommitReads(viewReads);
     writes = new CommitWrites(environment.getClock(), state, reads, forwarder, readiness);
     changes = new ChangeReads(environment, readers, viewReads, feed);
+    logReads = new LogReads(environment, viewReads, state);
+    archiver = Archiver.start(environment, nodeName, state, log, admission::isLeader);
     adminCommands = new AdminCommands(environment, disk, pipeline, reads, log);
     new VerdictExpiry(environment, settings.retention(), state, readers, admission).start();
     feed.start(settings.link());
@@ -184,9 +194,7 @@ public final class CommitNode implements NodeService {
    */
   public static PendingRestore restoreGroup(
       Disk disk, Path backupDirectory, List<String> members, long randomBits, int generation) {
-    try (Disk backup = LocalDisk.openReadOnly(backupDirectory)) {
-      return Backups.restoreBackup(backup, disk, members, randomBits, generation);
-    }
+    return Backups.restoreBackup(backupDirectory, null, disk, members, randomBits, generation);
   }
 
   /** Runs {@code backup}, {@code replace-member} or {@code override-restart-rule}. */
@@ -281,6 +289,24 @@ public final class CommitNode implements NodeService {
   }
 
   @Override
+  public <T> void readLog(
+      RequestContext context,
+      LogRequest request,
+      Function<LogPage, T> encoder,
+      Responder<T> responder) {
+    logReads.readLog(context, request, encoder, responder);
+  }
+
+  @Override
+  public <T> void readHistory(
+      RequestContext context,
+      HistoryRequest request,
+      Function<HistoryPage, T> encoder,
+      Responder<T> responder) {
+    logReads.readHistory(context, request, encoder, responder);
+  }
+
+  @Override
   public NodeStatus getStatus() {
     AppliedState applied = state.getApplied();
     Map<String, Object> details = new LinkedHashMap<>();
@@ -290,6 +316,9 @@ public final class CommitNode implements NodeService {
     details.put("log_bytes", feedLog.getSizeBytes());
     details.put("log_retention_bytes", feedLog.getRetentionBytes());
     details.put("log_covered_hours", feedLog.getCoveredMillis() / 3.6e6);
+    if (archiver != null) {
+      details.put("archived_csn", archiver.getArchivedCsn());
+    }
     details.put(
         "sites",
         FleetStatus.describeSites(

@@ -5,8 +5,6 @@ import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.RaftGroup;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.replication.state.CommittedStore;
-import io.oxbow.replication.state.Effect;
-import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.DamagedDataException;
@@ -63,13 +61,9 @@ public record PendingRestore(long historyId, long forkCsn, int generation, List<
     new PendingRestore(historyId, forkCsn, chosenGeneration, members).write(disk);
     RestoreRecord record =
         new RestoreRecord(chosenGeneration, historyId, forkCsn, /* authorized= */ false);
-    long startCsn = record.getStartCsn();
     if (!RaftGroup.hasGroup(disk)) {
       try (CommittedStore store = CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline())) {
-        store.apply(
-            List.of(new Effect(record.createKey(), startCsn, record.encode())),
-            Position.newBuilder().setHistoryId(historyId).setCsn(startCsn).build());
-        store.flush();
+        CommitState.applyRestore(store, record);
         RaftGroup.create(
             disk, members, historyId, StoreMetadata.decode(store.getMetadata()).appliedIndex());
       }

@@ -18,7 +18,6 @@ final class BackupsTest {
   @Test
   void damagedTableFileLeavesTheBackupIncomplete(@TempDir Path directory) {
     try (Disk source = LocalDisk.open(directory.resolve("data"));
-        Disk backup = LocalDisk.open(directory.resolve("backup"));
         KeyValueStore store = source.openStore("state", StoreOptions.forSiteNode())) {
       StoreBatch batch = new StoreBatch();
       batch.put(new byte[] {1}, new byte[100]);
@@ -32,9 +31,10 @@ final class BackupsTest {
         file.write(20, new byte[] {(byte) ~file.read(20, 1)[0]});
       }
 
-      assertThatThrownBy(() -> Backups.writeBackup(source, "checkpoint", backup))
+      assertThatThrownBy(
+              () -> Backups.writeBackup(source, "checkpoint", directory.resolve("backup"), null))
           .isInstanceOf(DamagedDataException.class);
-      assertThat(backup.exists("manifest")).isFalse();
+      assertThat(directory.resolve("backup/manifest")).doesNotExist();
     }
   }
 }

@@ -288,7 +288,7 @@ final class ScriptedSite {
     public void onMessage(MessageLink link, Envelope message) {
       if (message.hasSnapshotRequired()) {
         snapshotTarget = message.getSnapshotRequired().getTarget();
-      } else if (!message.hasSiteRetired()) {
+      } else if (!message.hasSiteRetired() && !message.hasHistoryUnauthorized()) {
         applyFrame(message.getFrame());
         link.send(Envelope.newBuilder().setFeedAck(FeedAck.newBuilder().setCsn(position.getCsn())));
       }

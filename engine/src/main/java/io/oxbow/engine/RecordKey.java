@@ -123,6 +123,11 @@ public final class RecordKey implements Comparable<RecordKey> {
         && Arrays.equals(encoded, key.encoded);
   }
 
+  /** Returns a 64-bit hash that is the same in every release, and so may be stored. */
+  public long computeStableHash() {
+    return ByteHashing.computeHash(encoded, 0, encoded.length);
+  }
+
   /** Returns a well-mixed hash that is the same in every process. */
   @Override
   public int hashCode() {

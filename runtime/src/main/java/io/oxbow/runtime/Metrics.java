@@ -4,6 +4,18 @@ import java.util.function.DoubleSupplier;
 
 /** Registers metrics by name, such as {@code site_accepted_writes}. Any thread may use it. */
 public interface Metrics {
+  /** For a command that runs a node's code without serving metrics. */
+  Metrics DISCARDING =
+      new Metrics() {
+        @Override
+        public Counter getCounter(String name, String description) {
+          return _ -> {};
+        }
+
+        @Override
+        public void registerGauge(String name, String description, DoubleSupplier value) {}
+      };
+
   /** Returns the counter of that name, creating it on first use. */
   Counter getCounter(String name, String description);
 

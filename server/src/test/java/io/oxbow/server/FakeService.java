@@ -10,6 +10,8 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.LogPage;
+import io.oxbow.service.LogRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.RecordPage;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A role that records what the server asks of it. A write's result is its arguments, a record's
@@ -220,6 +223,16 @@ final class FakeService implements NodeService {
       int limit,
       Responder<List<ExceptionRecord>> responder) {
     responder.respond(exceptions, context.token());
+  }
+
+  @Override
+  public <T> void readLog(
+      RequestContext context,
+      LogRequest request,
+      Function<LogPage, T> encoder,
+      Responder<T> responder) {
+    long csn = request.afterCsn();
+    responder.respond(encoder.apply(new LogPage(csn, csn, csn, List.of())), context.token());
   }
 
   @Override

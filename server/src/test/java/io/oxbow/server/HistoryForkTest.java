@@ -86,6 +86,7 @@ final class HistoryForkTest extends FleetTestBase {
     String token = SessionToken.fromCsn(csn).encode();
     return List.of(
         admin.get("/v1/changes?partition=p&after=" + csn),
+        admin.get("/v1/log?after=" + csn),
         admin.get("/v1/exceptions?after=" + csn),
         admin.get(RECORD_PATH, SESSION_TOKEN_HEADER, token),
         admin.get("/v1/records/p", SESSION_TOKEN_HEADER, token));

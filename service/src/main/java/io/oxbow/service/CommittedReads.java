@@ -158,6 +158,20 @@ public final class CommittedReads {
     return new ChangePage(afterCsn, csn, changes);
   }
 
+  /** Refuses a partition that no site has, and in which {@code view} has no record or tombstone. */
+  public static @Nullable Refusal checkPartition(
+      StateView view, Catalog catalog, String partition) {
+    if (partition.equals(Catalog.SYSTEM_PARTITION) || catalog.hasPartition(partition)) {
+      return null;
+    }
+    try (StateCursor cursor =
+        view.openCursor(KeyRange.ofPartition(partition), StateCursor.Direction.ASCENDING)) {
+      return cursor.readNext() != null
+          ? null
+          : new Refusal(ErrorCode.NOT_FOUND, "there is no partition " + partition, "partition", 0);
+    }
+  }
+
   public static Refusal createChangesExpired(long afterCsn) {
     return new Refusal(
         ErrorCode.EXPIRED,

@@ -1,10 +1,12 @@
 package io.oxbow.service;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.replication.ExceptionRecord;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * What a node offers to clients, in either role. The threading rule of {@link ReadService} applies.
@@ -45,6 +47,32 @@ public interface NodeService extends ReadService, AutoCloseable {
       int limit,
       long waitMillis,
       Responder<ChangePage> responder);
+
+  /**
+   * Responds with a page of the write log, as {@code encoder} returns it on a background thread.
+   * Refuses with {@code expired} if the node no longer has the writes after the cursor.
+   */
+  default <T> void readLog(
+      RequestContext context,
+      LogRequest request,
+      Function<LogPage, T> encoder,
+      Responder<T> responder) {
+    responder.refuse(createNoWriteLog());
+  }
+
+  /** Like {@link #readLog}, for the writes that changed one record. */
+  default <T> void readHistory(
+      RequestContext context,
+      HistoryRequest request,
+      Function<HistoryPage, T> encoder,
+      Responder<T> responder) {
+    responder.refuse(createNoWriteLog());
+  }
+
+  private static Refusal createNoWriteLog() {
+    return new Refusal(
+        ErrorCode.FAILED_PRECONDITION, "a site node has no write log; ask a commit node");
+  }
 
   NodeStatus getStatus();
 

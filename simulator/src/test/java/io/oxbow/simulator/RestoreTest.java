@@ -8,11 +8,14 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.LogFilter;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ForkCheck;
+import io.oxbow.service.LogPage;
+import io.oxbow.service.LogRequest;
 import io.oxbow.service.View;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.nio.file.Path;
@@ -151,6 +154,24 @@ final class RestoreTest {
     fleet.startNodes(MEMBERS);
 
     assertThat(fleet.getStatus("hq-1").csn()).isEqualTo(1L << 45);
+  }
+
+  @Test
+  void writeLogContinuesFromTheBackupWithoutTheLostWrites() {
+    startFleetAndBackUp(1);
+    fleet.commitWrite(NODE_A, createReceipt("lost", 1, 10));
+    restoreGroup();
+    fleet.commitWrite("hq-3", createReceipt("new", 1, 1));
+
+    LogRequest request = new LogRequest(0, 10, 0, new LogFilter("global", null, null));
+    LogPage page =
+        fleet.sendRequest(
+            "hq-3",
+            (service, responder) ->
+                service.readLog(NodePair.CONTEXT, request, each -> each, responder));
+    assertThat(page.writes())
+        .extracting(logged -> logged.write().getSessionKey().getSession())
+        .containsExactly("s", "new");
   }
 
   @Test

@@ -12,6 +12,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.ExceptionsReply;
+import io.oxbow.api.LogFilter;
+import io.oxbow.api.LogReply;
 import io.oxbow.api.Reason;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
@@ -133,6 +135,48 @@ class AccessControlTest {
     fleet.runAdmin("procedure open get_caller 1");
     fleet.waitUntilCurrent(FIRST_SITE);
     assertThat(first.sendWrite(pinned, TIMEOUT).status()).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void writeLogShowsWhatTheRoleMaySee() {
+    OxbowClient scanner = fleet.createClient("logged", "scanner", FIRST_SITE);
+    WriteReply verdict =
+        commitWrite(scanner, createCall("receive_stock", "global", "sku", "L", "quantity", 3));
+    Token token = fleet.issueToken("erp", "reader", "hq");
+    OxbowClient reader = fleet.createClient(token, "hq");
+    LogFilter ownWrites = new LogFilter("global", FIRST_SITE, "logged");
+
+    LogReply.Entry entry =
+        reader.getLog(0, ownWrites, 10, Duration.ofSeconds(20)).writes().getFirst();
+    assertThat(entry.csn()).isEqualTo(verdict.csn());
+    assertThat(entry.status()).isEqualTo(COMMITTED);
+    assertThat(entry.result()).isEqualTo(verdict.result());
+    assertThat(fleet.runAdmin("log --by logged --follow --limit 1").at("/args/quantity").asInt())
+        .isEqualTo(3);
+    try (Stream<String> lines =
+        fleet.fetchLines(token, "hq", "/v1/log?principal=logged", "text/event-stream")) {
+      assertThat(lines.limit(2)).containsExactly("id: " + verdict.csn(), "event: write");
+    }
+    LogReply.Entry catalogChange =
+        reader.getLog(0, LogFilter.ALL, 1, Duration.ZERO).writes().getFirst();
+    assertThat(catalogChange.args()).hasToString("{\"withheld\":true}");
+
+    OxbowClient scannerAtHeadquarters = fleet.createClient("logged", "scanner", "hq");
+    assertThat(scannerAtHeadquarters.getLog(0, ownWrites, 10, Duration.ofSeconds(20)).writes())
+        .containsExactly(entry);
+    assertRefused(
+        () -> scannerAtHeadquarters.getLog(0, LogFilter.ALL, 1, Duration.ZERO), "its own writes");
+    assertThat(reader.getHistory("global", "stock/L", null, 10).writes()).containsExactly(entry);
+    assertThat(fleet.runAdmin("history global stock/L").path("principal").asText())
+        .isEqualTo("logged");
+    assertRefused(
+        () -> scannerAtHeadquarters.getHistory("global", "stock/L", null, 1), "the scanner role");
+    assertRefused(() -> reader.getHistory("globl", "stock/L", null, 1), "no partition globl");
+    assertRefused(() -> scanner.getLog(0, ownWrites, 1, Duration.ZERO), "ask a commit node");
+    OxbowClient siteReader =
+        fleet.createClient(fleet.issueToken("site-erp", "reader", SECOND_SITE), "hq");
+    assertRefused(
+        () -> siteReader.getLog(0, LogFilter.ALL, 1, Duration.ZERO), "not valid at site hq");
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.cluster.fleet.GroupFounder;
 import io.oxbow.cluster.fleet.NodeDirectory;
+import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.engine.Histories;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -116,6 +118,18 @@ final class GroupCommands {
             "Starts without a majority of the sites. N must exceed every earlier restore's generation, or CSNs repeat.")
     private int generation;
 
+    @Option(
+        names = "--archive",
+        paramLabel = "DIR",
+        description = "Also replays the commits after the backup from write_log.archive_directory.")
+    private @Nullable Path archiveDirectory;
+
+    @Option(
+        names = "--to-csn",
+        paramLabel = "CSN",
+        description = "The last commit to replay. Default: the end of the archive.")
+    private @Nullable Long toCsn;
+
     @Mixin private Founder founder;
     @Mixin private Output output;
 
@@ -128,11 +142,20 @@ final class GroupCommands {
         throw new CommandException(
             "--generation is " + generation + ", expected 1 to " + Histories.MAX_GENERATION);
       }
+      if (archiveDirectory != null && !Files.isDirectory(archiveDirectory)) {
+        throw new CommandException(archiveDirectory + " is not a directory");
+      }
+      if (toCsn != null && (archiveDirectory == null || toCsn < 1)) {
+        throw new CommandException("--to-csn needs --archive, and a CSN of at least 1");
+      }
       var restore =
           GroupFounder.restoreMember(
               founder.readTopology(),
               founder.getEmptyDataDirectory("stop the node and move the directory away first"),
               backupDirectory.toAbsolutePath(),
+              archiveDirectory == null
+                  ? null
+                  : new ArchiveReplay(archiveDirectory, toCsn == null ? 0 : toCsn),
               generation);
       String history = HexFormat.of().toHexDigits(restore.historyId());
       output.printResult(
@@ -175,15 +198,25 @@ final class GroupCommands {
     @Parameters(paramLabel = "DIRECTORY", description = "A new directory on that node's machine.")
     private Path directory;
 
+    @Option(
+        names = "--base",
+        paramLabel = "DIR",
+        description =
+            "An earlier backup on the same file system. Unchanged files become hard links to it.")
+    private @Nullable Path baseDirectory;
+
     @Mixin private Connection connection;
     @Mixin private Output output;
 
     @Override
     public void run() {
+      String target = directory.toAbsolutePath().toString();
       runCommand(
           connection.createSingleNodeOptions(),
           "backup",
-          Map.of("directory", directory.toAbsolutePath().toString()),
+          baseDirectory == null
+              ? Map.of("directory", target)
+              : Map.of("directory", target, "base", baseDirectory.toAbsolutePath().toString()),
           output);
     }
   }

@@ -1,13 +1,16 @@
 package io.oxbow.cluster.fleet;
 
+import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.PendingRestore;
+import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.server.config.Topology;
 import io.oxbow.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares the empty data directories of a commit group's founding members, while they are stopped.
@@ -29,11 +32,15 @@ public final class GroupFounder {
 
   /** {@code generation} is 0 to claim one from the sites when the member starts. */
   public static PendingRestore restoreMember(
-      Topology topology, Path dataDirectory, Path backupDirectory, int generation)
+      Topology topology,
+      Path dataDirectory,
+      Path backupDirectory,
+      @Nullable ArchiveReplay replay,
+      int generation)
       throws IOException {
     try (LocalDisk disk = LocalDisk.open(dataDirectory)) {
-      return CommitNode.restoreGroup(
-          disk, backupDirectory, listMembers(topology), generateHistoryId(), generation);
+      return Backups.restoreBackup(
+          backupDirectory, replay, disk, listMembers(topology), generateHistoryId(), generation);
     }
   }
 

@@ -101,6 +101,11 @@ final class CommandJob {
 
   /** Runs the final pass after the applied state, and adds its changes to {@code generation}. */
   CommandOutcome commit(Generation generation, ExecutionMetrics metrics) {
+    return commitThrough(Long.MAX_VALUE, generation, metrics);
+  }
+
+  /** Like {@link #commit}, but leaves out what would get a CSN above {@code maxCsn}. */
+  CommandOutcome commitThrough(long maxCsn, Generation generation, ExecutionMetrics metrics) {
     AppliedState applied = state.getApplied();
     records.endSpeculation();
     runner.prefetchExecutions(allWrites);
@@ -114,6 +119,7 @@ final class CommandJob {
             verdicts,
             applied.catalog(),
             applied.csn());
+    pass.limitCsn(maxCsn);
     pass.run(sections);
     audits.forEach(audit -> audit.checkCommittedValues(records));
     records.install(generation);

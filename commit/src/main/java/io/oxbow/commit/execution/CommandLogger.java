@@ -4,10 +4,15 @@ import io.oxbow.commit.log.BatchWriter;
 import io.oxbow.commit.log.LoggedSection;
 import io.oxbow.commit.log.RunReference;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictDeltas;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -52,15 +57,7 @@ final class CommandLogger {
   private void encodeCommand(long fromCsn, Command command, CommandOutcome outcome) {
     BatchWriter writer = batch == null ? new BatchWriter(state.getWriteLog(), fromCsn) : batch;
     batch = writer;
-    long csn = fromCsn;
-    int sectionCount = command.sections().size();
-    for (int index = 0; index < sectionCount; index++) {
-      VerdictDeltas verdicts = encodeVerdicts(csn, outcome.decodedSections().get(index));
-      long toCsn = index == sectionCount - 1 ? outcome.csn() : verdicts.getLastCsn();
-      writer.addSection(
-          new LoggedSection(csn, toCsn, index, command.selectSection(index), verdicts.encode()));
-      csn = toCsn;
-    }
+    var _ = appendCommand(writer, fromCsn, command, outcome);
     for (VerdictWriter.DerivableRun run : outcome.derivableRuns()) {
       Effect record = run.record();
       if (record.getLiveValue().length >= state.getWriteLogSettings().minRunBytes()) {
@@ -76,6 +73,24 @@ final class CommandLogger {
     }
   }
 
+  /** Adds a command's sections and changed keys to {@code writer}, and returns the sections. */
+  static List<LoggedSection> appendCommand(
+      BatchWriter writer, long fromCsn, Command command, CommandOutcome outcome) {
+    int sectionCount = command.sections().size();
+    List<LoggedSection> sections = new ArrayList<>(sectionCount);
+    long csn = fromCsn;
+    for (int index = 0; index < sectionCount; index++) {
+      VerdictDeltas verdicts = encodeVerdicts(writer, csn, outcome.decodedSections().get(index));
+      long toCsn = index == sectionCount - 1 ? outcome.csn() : verdicts.getLastCsn();
+      sections.add(
+          new LoggedSection(csn, toCsn, index, command.selectSection(index), verdicts.encode()));
+      writer.addSection(sections.getLast());
+      csn = toCsn;
+    }
+    writer.finishCommand();
+    return sections;
+  }
+
   private void finishRecord() {
     isTimerSet = false;
     if (batch != null) {
@@ -83,7 +98,8 @@ final class CommandLogger {
     }
   }
 
-  private static VerdictDeltas encodeVerdicts(long fromCsn, DecodedSection section) {
+  private static VerdictDeltas encodeVerdicts(
+      BatchWriter writer, long fromCsn, DecodedSection section) {
     List<List<PendingWrite>> groups =
         switch (section) {
           case DecodedSection.Upload upload ->
@@ -97,10 +113,25 @@ final class CommandLogger {
       for (PendingWrite pending : writes) {
         if (pending.verdict != null) {
           verdicts.addVerdict(writeIndex, pending.write, pending.verdict);
+          indexChanges(writer, pending.verdict, pending.execution);
         }
         writeIndex++;
       }
     }
     return verdicts;
+  }
+
+  /** A write that a dependency rejected may still hold the execution of a speculative pass. */
+  private static void indexChanges(
+      BatchWriter writer, Verdict verdict, @Nullable Execution execution) {
+    if (execution == null || verdict.outcome() == Outcome.CONFLICT) {
+      return;
+    }
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      RecordKey key = execution.getEffectKey(index);
+      if (!key.isInternal()) {
+        writer.addChange(key, verdict.csn());
+      }
+    }
   }
 }

@@ -56,6 +56,7 @@ final class CommandPass {
   private List<VerdictWriter.DerivableRun> derivableRuns = List.of();
   private Catalog catalog;
   private long csn;
+  private long maxCsn = Long.MAX_VALUE;
   private int verdictCount;
   private int duplicateCount;
 
@@ -74,6 +75,11 @@ final class CommandPass {
     this.verdicts = verdicts;
     this.catalog = catalog;
     this.csn = csn;
+  }
+
+  /** Interrupts the section in which the CSN reaches {@code limit}. Only a restore does so. */
+  void limitCsn(long limit) {
+    maxCsn = limit;
   }
 
   CommandOutcome createOutcome() {
@@ -190,11 +196,16 @@ final class CommandPass {
 
   /** Returns false if a budget ended before the entry did. */
   private boolean runEntry(Source source, StampedWrites entry) {
+    if (csn >= maxCsn) {
+      return false;
+    }
     if (entry.writes().isEmpty()) {
       csn++;
     }
     for (PendingWrite pending : entry.writes()) {
-      if (records.getBudget().isExhausted() || steps.isExhausted(source.replicaSet())) {
+      if (csn >= maxCsn
+          || records.getBudget().isExhausted()
+          || steps.isExhausted(source.replicaSet())) {
         return false;
       }
       runStampedWrite(source, pending);
@@ -219,7 +230,7 @@ final class CommandPass {
     List<WriteResult> results = new ArrayList<>(direct.writes().size());
     Set<SessionProgress> refusedSessions = new HashSet<>();
     for (PendingWrite pending : direct.writes()) {
-      if (steps.isExhausted(direct.source().replicaSet())) {
+      if (csn >= maxCsn || steps.isExhausted(direct.source().replicaSet())) {
         // The pass that completes the batch reports the stored verdicts of its earlier writes.
         return Status.INTERRUPTED;
       }
@@ -324,6 +335,9 @@ final class CommandPass {
   }
 
   private void runExpiry(DecodedSection.Expiry expiry) {
+    if (csn >= maxCsn) {
+      return;
+    }
     csn++;
     for (Effect replacement : expiry.replacements()) {
       records.write(records.getSlot(replacement.key()), csn, replacement.value());

@@ -7,8 +7,8 @@ import java.util.stream.LongStream;
 
 /**
  * The last record of a batch of the write log. It has the position of the list of referenced runs,
- * and then the last CSN and the position of each record of sections, as distances from the previous
- * ones.
+ * the {@link HistoryRun}, and then the last CSN and the position of each record of sections, as
+ * distances from the previous ones.
  */
 final class BatchDirectory {
   private static final int FORMAT_VERSION = 1;
@@ -25,20 +25,24 @@ final class BatchDirectory {
     lastPosition = startPosition;
   }
 
-  /**
-   * Returns the position of the first record that ends after {@code afterCsn}, as {@code batch}
-   * does.
-   */
-  static long findPosition(IndexedLog log, Batch batch, long afterCsn) {
+  /** Returns the first record that ends after {@code afterCsn}, as {@code batch} does. */
+  static WriteLog.EncodedRecord readRecordAfter(IndexedLog log, Batch batch, long afterCsn) {
     ByteReader input = openDirectory(log, batch);
     var _ = input.readVarint();
+    var _ = input.skip(input.readLength());
     long csn = batch.fromCsn();
     long position = batch.startPosition();
     do {
       csn += input.readVarint();
       position += input.readVarint();
     } while (csn <= afterCsn);
-    return position;
+    return new WriteLog.EncodedRecord(csn, log.readRecord(position));
+  }
+
+  static HistoryRun readHistoryRun(IndexedLog log, Batch batch) {
+    ByteReader input = openDirectory(log, batch);
+    var _ = input.readVarint();
+    return HistoryRun.decode(input.readBytes());
   }
 
   /**
@@ -54,10 +58,6 @@ final class BatchDirectory {
     return csns.build().toArray();
   }
 
-  long getLastCsn() {
-    return lastCsn;
-  }
-
   void addRecord(long toCsn, long position) {
     entries.writeVarint(toCsn - lastCsn);
     entries.writeVarint(position - lastPosition);
@@ -71,10 +71,11 @@ final class BatchDirectory {
   }
 
   /** Appends the list of runs and then the directory, and returns the position of the latter. */
-  long appendTo(IndexedLog log) {
+  long appendTo(IndexedLog log, HistoryRun historyRun) {
     ByteWriter output = new ByteWriter(entries.getLength() + 16);
     output.writeByte(FORMAT_VERSION);
     output.writeVarint(log.appendRecord(runCsns.toByteArray()));
+    output.writeBytes(historyRun.encode());
     output.writeRaw(entries.getBuffer(), 0, entries.getLength());
     return log.appendRecord(output.toByteArray());
   }

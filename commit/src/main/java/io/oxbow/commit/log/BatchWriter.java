@@ -1,5 +1,6 @@
 package io.oxbow.commit.log;
 
+import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Invariants;
 import java.util.HashMap;
@@ -29,6 +30,8 @@ public final class BatchWriter {
   private final BatchDirectory directory;
   private final Map<Long, Effect> referencesByVersion = new HashMap<>();
   private @Nullable SectionRecords openRecord;
+  private final Postings postings = new Postings();
+  private int publishedPostingCount;
   private long toCsn;
 
   public BatchWriter(WriteLog log, long fromCsn) {
@@ -50,7 +53,23 @@ public final class BatchWriter {
     }
     openRecord.addSection(section);
     toCsn = section.getToCsn();
-    if (openRecord.getRawBytes() >= RECORD_BYTES) {
+  }
+
+  /**
+   * Records that the write at {@code csn}, which is not below earlier ones, changed {@code key}.
+   */
+  public void addChange(RecordKey key, long csn) {
+    postings.add(Postings.hashKey(key), csn);
+  }
+
+  /** Adds the changes that {@link HistoryIndex#exportPostings} returned for the next CSNs. */
+  public void addPostings(byte[] exported) {
+    postings.addAll(Postings.decode(exported, 0));
+  }
+
+  /** Ends a command. A record holds whole commands, because an archive replays them as units. */
+  public void finishCommand() {
+    if (openRecord != null && openRecord.getRawBytes() >= RECORD_BYTES) {
       finishRecord();
     }
   }
@@ -60,17 +79,16 @@ public final class BatchWriter {
     referencesByVersion.put(reference.version(), reference);
   }
 
-  /** Makes the sections added so far readable. */
+  /** Makes the commands added so far readable. */
   public void finishRecord() {
     if (openRecord == null) {
       return;
     }
     long position = log.getBatches().appendRecord(openRecord.encode());
     openRecord = null;
-    if (toCsn > directory.getLastCsn()) {
-      directory.addRecord(toCsn, position);
-      log.publishRecord(toCsn, position);
-    }
+    directory.addRecord(toCsn, position);
+    log.publishRecord(toCsn, position, postings.slice(publishedPostingCount));
+    publishedPostingCount = postings.size();
   }
 
   public Result finishBatch() {
@@ -79,7 +97,12 @@ public final class BatchWriter {
         .mapToLong(Long::longValue)
         .sorted()
         .forEach(directory::addRun);
+    HistoryRun historyRun = log.getHistoryIndex().appendRun(log.getBatches(), fromCsn, postings);
     return new Result(
-        fromCsn, toCsn, startPosition, directory.appendTo(log.getBatches()), referencesByVersion);
+        fromCsn,
+        toCsn,
+        startPosition,
+        directory.appendTo(log.getBatches(), historyRun),
+        referencesByVersion);
   }
 }

@@ -111,6 +111,12 @@ public final class IndexedLog implements AutoCloseable {
     return last == null ? null : last.getValue();
   }
 
+  /** Returns the last batch that ends at or before {@code csn}, or null. */
+  @Nullable Batch findLastBatchThrough(long csn) {
+    Map.Entry<Long, Batch> last = batchesByToCsn.floorEntry(csn);
+    return last == null ? null : last.getValue();
+  }
+
   /** Returns the first batch that ends after {@code csn}, or null. */
   public @Nullable Batch findBatchAfter(long csn) {
     Map.Entry<Long, Batch> next = batchesByToCsn.higherEntry(csn);

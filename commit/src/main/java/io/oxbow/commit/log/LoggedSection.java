@@ -5,6 +5,7 @@ import io.oxbow.replication.LoggedWrite;
 import io.oxbow.replication.VerdictDeltas;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,31 @@ public final class LoggedSection {
 
   public long getToCsn() {
     return toCsn;
+  }
+
+  public int getSectionIndex() {
+    return sectionIndex;
+  }
+
+  /** Returns the command with this section alone. */
+  public Command getCommand() {
+    return command;
+  }
+
+  /** Returns whether the same writes got the same verdicts at the same CSNs in {@code other}. */
+  public boolean hasSameVerdicts(LoggedSection other) {
+    return toCsn == other.toCsn && Arrays.equals(verdictDeltas, other.verdictDeltas);
+  }
+
+  /** Returns the write that was executed at {@code csn}. */
+  LoggedWrite getWrite(long csn) {
+    List<LoggedWrite> executed = listWrites();
+    // CSNs ascend by 1 or more, so the write is at this index or before it.
+    int index = (int) Math.min(executed.size() - 1, csn - executed.getFirst().verdict().csn());
+    while (executed.get(index).verdict().csn() != csn) {
+      index--;
+    }
+    return executed.get(index);
   }
 
   public String getReplicaSet() {

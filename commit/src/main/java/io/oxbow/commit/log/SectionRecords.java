@@ -23,9 +23,18 @@ final class SectionRecords {
     this.fromCsn = fromCsn;
   }
 
-  static List<LoggedSection> decode(byte[] record) {
+  static long readFromCsn(byte[] record) {
+    return openHeader(record).readVarint();
+  }
+
+  private static ByteReader openHeader(byte[] record) {
     ByteReader header = new ByteReader(record);
     header.expectVersion(FORMAT_VERSION, "write log record");
+    return header;
+  }
+
+  static List<LoggedSection> decode(byte[] record) {
+    ByteReader header = openHeader(record);
     long csn = header.readVarint();
     byte[] body = new byte[Math.toIntExact(header.readVarint())];
     var _ =

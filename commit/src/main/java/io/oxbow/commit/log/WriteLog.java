@@ -7,6 +7,7 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -31,10 +32,25 @@ public final class WriteLog implements AutoCloseable {
     public static final Range EMPTY = new Range(0, 0);
   }
 
-  private final IndexedLog log;
+  /** Whole commands through {@code toCsn}, in the format of {@link SectionRecords}. */
+  public record EncodedRecord(long toCsn, byte[] bytes) {
+    public long getFromCsn() {
+      return SectionRecords.readFromCsn(bytes);
+    }
 
-  /** The positions of the records that are in no committed batch yet. */
-  private final NavigableMap<Long, Long> recentPositionsByToCsn = new ConcurrentSkipListMap<>();
+    public List<LoggedSection> decodeSections() {
+      return SectionRecords.decode(bytes);
+    }
+  }
+
+  private record RecentRecord(long position, Postings postings) {}
+
+  private final IndexedLog log;
+  private final HistoryIndex historyIndex = new HistoryIndex();
+
+  /** The records that are in no committed batch yet. */
+  private final NavigableMap<Long, RecentRecord> recentRecordsByToCsn =
+      new ConcurrentSkipListMap<>();
 
   private final Metrics.Counter resolvedRuns;
   private volatile Range range;
@@ -78,7 +94,7 @@ public final class WriteLog implements AutoCloseable {
 
   /** Returns the CSN through which the log can be read, durable or not; 0 if it is empty. */
   public long getReadableCsn() {
-    Map.Entry<Long, Long> last = recentPositionsByToCsn.lastEntry();
+    Map.Entry<Long, RecentRecord> last = recentRecordsByToCsn.lastEntry();
     return last == null ? range.endCsn() : last.getKey();
   }
 
@@ -99,7 +115,7 @@ public final class WriteLog implements AutoCloseable {
         batch.directoryPosition());
     range =
         new Range(range.equals(Range.EMPTY) ? batch.fromCsn() : range.startCsn(), batch.toCsn());
-    recentPositionsByToCsn.headMap(batch.toCsn(), true).clear();
+    recentRecordsByToCsn.headMap(batch.toCsn(), true).clear();
   }
 
   /** Drops what precedes the range and no view holds. The store must be durable. */
@@ -126,8 +142,19 @@ public final class WriteLog implements AutoCloseable {
     range = storedRange;
   }
 
-  void publishRecord(long toCsn, long position) {
-    recentPositionsByToCsn.put(toCsn, position);
+  HistoryIndex getHistoryIndex() {
+    return historyIndex;
+  }
+
+  /** Returns the postings of the records that are in no committed batch, newest first. */
+  List<Postings> listRecentPostings() {
+    return recentRecordsByToCsn.descendingMap().values().stream()
+        .map(RecentRecord::postings)
+        .toList();
+  }
+
+  void publishRecord(long toCsn, long position, Postings postings) {
+    recentRecordsByToCsn.put(toCsn, new RecentRecord(position, postings));
   }
 
   void countResolvedRun() {
@@ -135,17 +162,19 @@ public final class WriteLog implements AutoCloseable {
   }
 
   /** Returns the first record of sections that ends after {@code csn}, or null. */
-  byte @Nullable [] readRecordAfter(long csn) {
-    return log.<byte @Nullable []>readBatches(
+  public @Nullable EncodedRecord readRecordAfter(long csn) {
+    return log.<@Nullable EncodedRecord>readBatches(
         csn,
         _ -> {
           // A record enters its batch before it leaves the recent ones, so this order misses none.
-          Map.Entry<Long, Long> recent = recentPositionsByToCsn.higherEntry(csn);
+          Map.Entry<Long, RecentRecord> recent = recentRecordsByToCsn.higherEntry(csn);
           Batch batch = log.findBatchAfter(csn);
           if (batch != null) {
-            return log.readRecord(BatchDirectory.findPosition(log, batch, csn));
+            return BatchDirectory.readRecordAfter(log, batch, csn);
           }
-          return recent == null ? null : log.readRecord(recent.getValue());
+          return recent == null
+              ? null
+              : new EncodedRecord(recent.getKey(), log.readRecord(recent.getValue().position()));
         });
   }
 }

@@ -79,15 +79,17 @@ public final class WriteLogReader {
     return new Effect(record.key(), record.version(), value);
   }
 
+  /**
+   * Returns the write that was executed at {@code csn}, or null if the log no longer has that CSN.
+   */
+  public @Nullable LoggedWrite findWrite(long csn) {
+    LoggedSection section = findSectionAfter(csn - 1);
+    return section == null || section.getFromCsn() >= csn ? null : section.getWrite(csn);
+  }
+
   /** Returns the key of the verdict run that ends with the write at {@code csn}. */
   RecordKey getRunKey(long csn) {
-    List<LoggedWrite> writes = getSection(csn).listWrites();
-    // CSNs ascend by 1 or more, so the write is at this index or before it.
-    int index = (int) Math.min(writes.size() - 1, csn - writes.getFirst().verdict().csn());
-    while (writes.get(index).verdict().csn() != csn) {
-      index--;
-    }
-    LoggedWrite last = writes.get(index);
+    LoggedWrite last = getSection(csn).getWrite(csn);
     return new SetRecords(last.replicaSet())
         .createVerdictRunKey(last.write().getSessionKey(), last.verdict().sequence());
   }
@@ -108,14 +110,14 @@ public final class WriteLogReader {
         return sections;
       }
     }
-    byte[] record = log.readRecordAfter(afterCsn);
+    WriteLog.EncodedRecord record = log.readRecordAfter(afterCsn);
     if (record == null) {
       return List.of();
     }
     if (cachedRecords.size() == MAX_CACHED_RECORDS) {
       cachedRecords.removeLast();
     }
-    cachedRecords.addFirst(SectionRecords.decode(record));
+    cachedRecords.addFirst(record.decodeSections());
     return cachedRecords.getFirst();
   }
 }

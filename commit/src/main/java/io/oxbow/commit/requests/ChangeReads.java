@@ -73,19 +73,23 @@ public final class ChangeReads {
         false,
         0,
         responder,
-        (view, token, mayWait) ->
-            _ ->
-                readAfter(
-                    new Request(
-                        context.caller().principal(),
-                        partition,
-                        afterCsn,
-                        maxBytes,
-                        deadlineMillis,
-                        token,
-                        responder),
-                    afterCsn,
-                    new ChangePageBuilder(afterCsn)));
+        (view, token, mayWait) -> {
+          Refusal unknown = CommittedReads.checkPartition(view, reads.getCatalog(), partition);
+          return unknown != null
+              ? Answer.createRefusal(unknown)
+              : _ ->
+                  readAfter(
+                      new Request(
+                          context.caller().principal(),
+                          partition,
+                          afterCsn,
+                          maxBytes,
+                          deadlineMillis,
+                          token,
+                          responder),
+                      afterCsn,
+                      new ChangePageBuilder(afterCsn));
+        });
   }
 
   /** Reads on from {@code csn}, up to which {@code builder} has the request's changes. */

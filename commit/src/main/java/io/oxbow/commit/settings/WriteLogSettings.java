@@ -10,10 +10,20 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  * @param retentionMillis writes are truncated once they are older than this
  * @param minRunBytes a verdict run of this size is stored as a reference to the log. A smaller run
  *     would save little beside its key, and would make each read of it decode a record of the log
+ * @param archiveDirectory an existing directory, on the same storage at every member, to which the
+ *     log is copied continuously, so that a restore loses seconds in place of everything since the
+ *     backup. It is empty, and archiving off, because only the operator knows storage that outlives
+ *     the members. Set it in production (journal/write-log.md)
  */
-public record WriteLogSettings(long retentionBytes, long retentionMillis, int minRunBytes) {
+public record WriteLogSettings(
+    long retentionBytes, long retentionMillis, int minRunBytes, String archiveDirectory) {
   public static final WriteLogSettings DEFAULTS =
       new WriteLogSettings(64L << 30, 14 * 86_400_000L, 512);
+
+  /** Settings without an archive. */
+  public WriteLogSettings(long retentionBytes, long retentionMillis, int minRunBytes) {
+    this(retentionBytes, retentionMillis, minRunBytes, "");
+  }
 
   public WriteLogSettings {
     checkRange("retentionBytes", retentionBytes, 0, Long.MAX_VALUE);

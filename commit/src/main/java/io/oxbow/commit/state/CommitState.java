@@ -6,9 +6,12 @@ import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SessionMarks;
 import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.storage.Disk;
@@ -66,6 +69,15 @@ public final class CommitState implements AutoCloseable {
         disk.openStore(
             STORE_NAME,
             StoreOptions.forCommitNode(settings.storeMemoryBytes(), settings.flushThreadCount())));
+  }
+
+  /** Durably moves a backup's state to the start of the history that {@code restore} describes. */
+  public static void applyRestore(CommittedStore store, RestoreRecord restore) {
+    long startCsn = restore.getStartCsn();
+    store.apply(
+        List.of(new Effect(restore.createKey(), startCsn, restore.encode())),
+        Position.newBuilder().setHistoryId(restore.historyId()).setCsn(startCsn).build());
+    store.flush();
   }
 
   public AppliedState getApplied() {

@@ -18,7 +18,6 @@ import io.oxbow.server.security.TlsContexts;
 import io.oxbow.service.NodeStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -183,13 +182,7 @@ final class OperatorEndpoints {
       JsonGenerator json, ExceptionRecord exception, boolean isReadable) throws IOException {
     Write write = exception.write();
     json.writeStartObject();
-    json.writeNumberField("csn", exception.verdict().csn());
-    json.writeStringField("principal", write.getSessionKey().getPrincipal());
-    json.writeStringField("session", write.getSessionKey().getSession());
-    json.writeNumberField("sequence", write.getSequence());
-    json.writeStringField("site", write.getSite());
-    json.writeStringField(
-        "accepted_at", Instant.ofEpochMilli(write.getAcceptTimeMillis()).toString());
+    ResponseJson.writeOriginFields(json, exception.verdict().csn(), write);
     if (!write.isInline()) {
       json.writeStringField("procedure", write.getProcedure());
       ResponseJson.writeValueField(

@@ -126,7 +126,7 @@ final class QueryParameters {
     };
   }
 
-  private long getLong(String name, long defaultValue, long minimum, long maximum) {
+  long getLong(String name, long defaultValue, long minimum, long maximum) {
     String text = getText(name);
     return text == null ? defaultValue : parseLong(text, name, minimum, maximum);
   }

@@ -32,8 +32,7 @@ final class RecordEndpoints {
   }
 
   void getRecord(Exchange exchange) {
-    String partition = checkPartition(exchange, exchange.getPathParameter(0));
-    RecordKey key = RecordKey.of(partition, checkKeyLength(exchange.getPathParameter(1), "key"));
+    RecordKey key = parseRecordKey(exchange);
     View view = exchange.getQuery().getView();
     exchange.<RecordResult>callService(
         responder -> service.getRecord(exchange.getContext(), key, view, responder),
@@ -94,7 +93,13 @@ final class RecordEndpoints {
     }
   }
 
-  private static String checkPartition(Exchange exchange, @Nullable String partition) {
+  /** Returns the record that the path's parameters name. */
+  static RecordKey parseRecordKey(Exchange exchange) {
+    String partition = checkPartition(exchange, exchange.getPathParameter(0));
+    return RecordKey.of(partition, checkKeyLength(exchange.getPathParameter(1), "key"));
+  }
+
+  static String checkPartition(Exchange exchange, @Nullable String partition) {
     if (partition == null
         || partition.isEmpty()
         || partition.indexOf(0) >= 0

@@ -30,6 +30,7 @@ final class RequestDispatcher {
   private final WriteEndpoints writes;
   private final SessionEndpoints sessions;
   private final RecordEndpoints records;
+  private final LogEndpoint writeLog;
   private final OperatorEndpoints operators;
   private final StaticFiles staticFiles;
   private final Map<Route, Metrics.Counter> requestCounters = new EnumMap<>(Route.class);
@@ -47,6 +48,7 @@ final class RequestDispatcher {
     writes = new WriteEndpoints(api);
     sessions = new SessionEndpoints(api, authenticator);
     records = new RecordEndpoints(api.service(), pages);
+    writeLog = new LogEndpoint(api, authenticator);
     operators = new OperatorEndpoints(api, authenticator);
     staticFiles = new StaticFiles(api);
   }
@@ -188,6 +190,8 @@ final class RequestDispatcher {
       case GET_RECORD -> records.getRecord(exchange);
       case SCAN_RECORDS -> records.scanRecords(exchange);
       case LIST_CHANGES -> records.listChanges(exchange);
+      case READ_LOG -> writeLog.readLog(exchange);
+      case READ_HISTORY -> writeLog.readHistory(exchange);
       case LIST_EXCEPTIONS -> operators.listExceptions(exchange);
       case LIST_DEVICES -> operators.listDevices(exchange);
       case GET_STATUS -> operators.getStatus(exchange);

@@ -6,11 +6,14 @@ import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteStatus;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +77,18 @@ final class ResponseJson {
       writeWriteStatus(json, status, false);
     }
     json.writeEndArray();
+  }
+
+  /** Writes the id of the write that ran at {@code csn}, and where and when it was accepted. */
+  static void writeOriginFields(JsonGenerator json, long csn, Write write) throws IOException {
+    SessionKey session = write.getSessionKey();
+    json.writeNumberField("csn", csn);
+    json.writeStringField("principal", session.getPrincipal());
+    json.writeStringField("session", session.getSession());
+    json.writeNumberField("sequence", write.getSequence());
+    json.writeStringField("site", write.getSite());
+    json.writeStringField(
+        "accepted_at", Instant.ofEpochMilli(write.getAcceptTimeMillis()).toString());
   }
 
   static void writeOutcomeFields(JsonGenerator json, Outcome outcome, byte @Nullable [] detail)

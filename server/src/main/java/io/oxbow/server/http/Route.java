@@ -16,6 +16,9 @@ enum Route {
   GET_SESSION("GET", "/v1/sessions/{session}", Role.READER),
   LIST_VERDICTS("GET", "/v1/sessions/{session}/verdicts", Role.READER, "after", "limit", "wait_ms"),
   LIST_CHANGES("GET", "/v1/changes", Role.READER, "partition", "after", "limit", "wait_ms"),
+  READ_LOG(
+      "GET", "/v1/log", Role.READER, "after", "limit", "wait_ms", "partition", "site", "principal"),
+  READ_HISTORY("GET", "/v1/history/{partition}/{key}", Role.READER, "before", "limit"),
   LIST_EXCEPTIONS("GET", "/v1/exceptions", Role.SUPERVISOR, "after", "limit"),
   CLEAR_EXCEPTION("DELETE", "/v1/exceptions/{csn}", Role.SUPERVISOR, "wait_ms"),
   LIST_DEVICES("GET", "/v1/devices", Role.SUPERVISOR),

@@ -1,6 +1,5 @@
 package io.oxbow.server.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.service.NodeService;
@@ -12,8 +11,6 @@ import java.util.List;
 final class SessionEndpoints {
   /** The largest integer that a JavaScript client represents exactly. */
   static final long MAX_SEQUENCE = (1L << 53) - 1;
-
-  private static final String LAST_EVENT_ID = "Last-Event-ID";
 
   private final ApiContext api;
   private final NodeService service;
@@ -67,13 +64,8 @@ final class SessionEndpoints {
   void listVerdicts(Exchange exchange) {
     String session = checkSessionName(exchange.getPathParameter(0));
     long after = exchange.getQuery().getAfter();
-    String accept = exchange.getHeader(HttpHeaderNames.ACCEPT);
-    if (accept != null && accept.contains(VerdictStream.CONTENT_TYPE)) {
-      String lastEventId = exchange.getHeader(LAST_EVENT_ID);
-      long resumeAfter =
-          lastEventId == null || lastEventId.isEmpty()
-              ? after
-              : QueryParameters.parseLong(lastEventId, LAST_EVENT_ID, 0, MAX_SEQUENCE);
+    if (EventStream.isRequested(exchange)) {
+      long resumeAfter = EventStream.getResumeId(exchange, MAX_SEQUENCE);
       new VerdictStream(api, authenticator, exchange, session, resumeAfter).start();
       return;
     }

@@ -1,0 +1,125 @@
+package io.oxbow.commit.archive;
+
+import io.oxbow.commit.execution.CommandReplayer;
+import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.Histories;
+import io.oxbow.engine.RestoreRecord;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.wire.Position;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.LocalDisk;
+import io.oxbow.storage.UnusableDirectoryException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Advances a restored backup by the commands in an archive, also across earlier restores.
+ *
+ * @param toCsn the last CSN to keep, or 0 for the end of the latest history
+ */
+public record ArchiveReplay(Path directory, long toCsn) {
+  /**
+   * The CSNs to replay from one history, and the restore that started it unless it is the backup's.
+   */
+  private record Leg(ArchivedHistory history, @Nullable RestoreRecord restore, long toCsn) {}
+
+  /**
+   * Replays onto the closed store of {@code disk}, which is at {@code backup}. It blocks.
+   *
+   * @throws UnusableDirectoryException if the archive does not lead from the backup to {@code
+   *     toCsn}
+   */
+  public void replayOnto(Disk disk, Position backup) {
+    try (Disk archive = LocalDisk.openReadOnly(directory)) {
+      for (Leg leg : planLegs(archive, backup)) {
+        if (leg.restore() != null) {
+          try (CommittedStore store = CommitState.openStore(disk, PipelineSettings.DEFAULTS)) {
+            CommitState.applyRestore(store, leg.restore());
+          }
+        }
+        try (CommandReplayer replayer = new CommandReplayer(disk)) {
+          replayLeg(archive, leg, replayer);
+          replayer.finishReplay();
+        }
+      }
+    }
+  }
+
+  /** Follows the fork points back from the target to the backup. */
+  private List<Leg> planLegs(Disk archive, Position backup) {
+    List<ArchivedHistory> histories = ArchivedHistory.listHistories(archive, backup.getHistoryId());
+    long csn = toCsn;
+    if (csn == 0) {
+      csn = histories.stream().mapToLong(history -> history.readEnd(archive).csn()).max().orElse(0);
+      if (csn == 0) {
+        throw new UnusableDirectoryException(
+            directory + " holds no archive of this backup's fleet");
+      }
+      csn = Math.max(csn, backup.getCsn());
+    }
+    long targetCsn = csn;
+    List<Leg> legs = new ArrayList<>();
+    int backupGeneration = Histories.getGeneration(backup.getCsn());
+    while (Histories.getGeneration(csn) > backupGeneration) {
+      int generation = Histories.getGeneration(csn);
+      List<ArchivedHistory> candidates =
+          histories.stream()
+              .filter(
+                  history ->
+                      history.generation() == generation && history.readEnd(archive).csn() > 0)
+              .toList();
+      if (candidates.size() != 1) {
+        throw new UnusableDirectoryException(
+            "the archive has %d histories of generation %d, expected 1"
+                .formatted(candidates.size(), generation));
+      }
+      ArchivedHistory history = candidates.getFirst();
+      long forkCsn = history.readEnd(archive).forkCsn();
+      legs.addFirst(
+          new Leg(
+              history,
+              new RestoreRecord(generation, history.historyId(), forkCsn, /* authorized= */ false),
+              csn));
+      csn = forkCsn;
+    }
+    if (csn < backup.getCsn()) {
+      throw new UnusableDirectoryException(
+          "CSN %d does not descend from this backup, which is at CSN %d; use a backup at or before CSN %d"
+              .formatted(targetCsn, backup.getCsn(), csn));
+    }
+    legs.addFirst(new Leg(new ArchivedHistory(backupGeneration, backup.getHistoryId()), null, csn));
+    return legs;
+  }
+
+  /**
+   * Files overlap, and one may end early, so each step tries the unread one that starts last before
+   * the state.
+   */
+  private static void replayLeg(Disk archive, Leg leg, CommandReplayer replayer) {
+    List<ArchiveFile> unreadFiles = new ArrayList<>(leg.history().listFiles(archive));
+    while (replayer.getCsn() < leg.toCsn()) {
+      ArchiveFile next =
+          unreadFiles.stream()
+              .filter(file -> file.fromCsn() <= replayer.getCsn())
+              .max(Comparator.comparingLong(ArchiveFile::fromCsn))
+              .orElseThrow(
+                  () ->
+                      new UnusableDirectoryException(
+                          "the archive has no intact record after CSN %d, so it cannot reach CSN %d; use a later backup, or --to-csn %d"
+                              .formatted(replayer.getCsn(), leg.toCsn(), replayer.getCsn())));
+      unreadFiles.remove(next);
+      next.readRecords(
+          archive,
+          record -> {
+            if (record.toCsn() > replayer.getCsn()) {
+              replayer.replayRecord(record, leg.toCsn());
+            }
+            return replayer.getCsn() < leg.toCsn();
+          });
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package io.oxbow.commit.requests;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.LogFilter;
+import io.oxbow.commit.log.HistoryIndex;
+import io.oxbow.commit.log.WriteLog;
+import io.oxbow.commit.log.WriteLogReader;
+import io.oxbow.commit.requests.ViewReads.Answer;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.Catalog;
+import io.oxbow.replication.LoggedWrite;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.service.CommittedReads;
+import io.oxbow.service.HistoryPage;
+import io.oxbow.service.HistoryRequest;
+import io.oxbow.service.LogPage;
+import io.oxbow.service.LogRequest;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.RoundRobinQueue;
+import io.oxbow.service.SessionToken;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the write log. Pages are read and encoded on a few threads of low priority, in turn
+ * between principals, and never cause a flush or hold back truncation. Owned by the main loop.
+ */
+public final class LogReads {
+  private static final long POLL_MILLIS = 20;
+  private static final int THREAD_COUNT = 2;
+
+  private final Clock clock;
+  private final EventLoop loop;
+  private final Executor threads;
+  private final ViewReads reads;
+  private final CommitState state;
+  private final RoundRobinQueue<Runnable> waitingScans = new RoundRobinQueue<>();
+  private int runningScanCount;
+
+  public LogReads(Environment environment, ViewReads reads, CommitState state) {
+    this.clock = environment.getClock();
+    this.loop = environment.getMainLoop();
+    this.threads = environment.createBackgroundPool("commit-log-reader", THREAD_COUNT);
+    this.reads = reads;
+    this.state = state;
+  }
+
+  /** Implements {@link io.oxbow.service.NodeService#readLog}. */
+  public <T> void readLog(
+      RequestContext context,
+      LogRequest request,
+      Function<LogPage, T> encoder,
+      Responder<T> responder) {
+    long deadlineMillis = clock.getMonotonicMillis() + request.waitMillis();
+    reads.read(
+        context.token().advanceCsn(request.afterCsn()),
+        false,
+        0,
+        responder,
+        (view, token, _) -> {
+          Refusal refusal = checkFilter(view, request.filter());
+          return refusal != null
+              ? Answer.createRefusal(refusal)
+              : _ ->
+                  new PageRead<>(
+                          context.caller().principal(),
+                          request,
+                          token,
+                          deadlineMillis,
+                          encoder,
+                          responder)
+                      .scanWhenReadable();
+        });
+  }
+
+  /** Implements {@link io.oxbow.service.NodeService#readHistory}. */
+  public <T> void readHistory(
+      RequestContext context,
+      HistoryRequest request,
+      Function<HistoryPage, T> encoder,
+      Responder<T> responder) {
+    reads.read(
+        context.token(),
+        false,
+        0,
+        responder,
+        (view, token, _) -> {
+          Refusal refusal =
+              CommittedReads.checkPartition(view, reads.getCatalog(), request.key().getPartition());
+          Supplier<Runnable> scan =
+              () -> {
+                T page =
+                    encoder.apply(
+                        state.useStore(
+                            store -> findHistory(request, store.getPosition().getCsn())));
+                return () -> responder.respond(page, token);
+              };
+          return refusal != null
+              ? Answer.createRefusal(refusal)
+              : _ -> scheduleScan(context.caller().principal(), token::csn, scan);
+        });
+  }
+
+  private HistoryPage findHistory(HistoryRequest request, long flushedCsn) {
+    WriteLog log = state.getWriteLog();
+    WriteLogReader reader = new WriteLogReader(log);
+    List<LoggedWrite> writes = new ArrayList<>();
+    long sizeBytes = 0;
+    boolean hasMore = false;
+    for (long csn :
+        HistoryIndex.findCsns(log, request.key(), request.beforeCsn(), request.limit() + 1)) {
+      LoggedWrite logged = reader.findWrite(csn);
+      hasMore =
+          logged != null
+              && (writes.size() == request.limit() || sizeBytes >= CommittedReads.MAX_PAGE_BYTES);
+      if (logged == null || hasMore) {
+        break;
+      }
+      writes.add(logged);
+      sizeBytes += logged.write().getLength() + Verdict.estimateBytes(logged.verdict().detail());
+    }
+    WriteLog.Range range = log.getRange();
+    return new HistoryPage(
+        writes, hasMore, range.equals(WriteLog.Range.EMPTY) ? flushedCsn : range.startCsn());
+  }
+
+  /**
+   * Runs {@code scan} on a thread once the log is readable through {@code neededCsn}, and then its
+   * result on the main loop.
+   */
+  private void scheduleScan(String principal, LongSupplier neededCsn, Supplier<Runnable> scan) {
+    if (getReadableCsn() < neededCsn.getAsLong()) {
+      loop.schedule(POLL_MILLIS, () -> scheduleScan(principal, neededCsn, scan));
+      return;
+    }
+    waitingScans.add(
+        principal,
+        () -> {
+          Runnable continuation = scan.get();
+          loop.execute(
+              () -> {
+                runningScanCount--;
+                startScans();
+                continuation.run();
+              });
+        });
+    startScans();
+  }
+
+  private long getReadableCsn() {
+    return Math.max(state.getStore().getPosition().getCsn(), state.getWriteLog().getReadableCsn());
+  }
+
+  private @Nullable Refusal checkFilter(StateView view, LogFilter filter) {
+    Catalog catalog = reads.getCatalog();
+    String site = filter.site();
+    if (site != null
+        && !site.equals(Catalog.HEADQUARTERS)
+        && catalog.getSite(site) == null
+        && catalog.getRetiredSite(site) == null) {
+      return new Refusal(ErrorCode.NOT_FOUND, "there is no site " + site, "site", 0);
+    }
+    return filter.partition() == null
+        ? null
+        : CommittedReads.checkPartition(view, catalog, filter.partition());
+  }
+
+  private void startScans() {
+    while (runningScanCount < THREAD_COUNT && !waitingScans.isEmpty()) {
+      runningScanCount++;
+      threads.execute(waitingScans.remove());
+    }
+  }
+
+  /** A request whose token has been resolved. */
+  private final class PageRead<T> {
+    private final String principal;
+    private final SessionToken token;
+    private final long deadlineMillis;
+    private final Function<LogPage, T> encoder;
+    private final Responder<T> responder;
+    private final LogScan scan;
+
+    /** The next scan starts once the log is readable through this CSN. */
+    private long awaitedCsn;
+
+    PageRead(
+        String principal,
+        LogRequest request,
+        SessionToken token,
+        long deadlineMillis,
+        Function<LogPage, T> encoder,
+        Responder<T> responder) {
+      this.principal = principal;
+      this.token = token;
+      this.deadlineMillis = deadlineMillis;
+      this.encoder = encoder;
+      this.responder = responder;
+      scan = new LogScan(request);
+    }
+
+    void scanWhenReadable() {
+      scheduleScan(
+          principal,
+          () ->
+              clock.getMonotonicMillis() < deadlineMillis
+                  ? awaitedCsn
+                  : Math.min(awaitedCsn, token.csn()),
+          this::scanLog);
+    }
+
+    private Runnable scanLog() {
+      long readableCsn = getReadableCsn();
+      Refusal refusal =
+          state.<@Nullable Refusal>useStore(
+              store ->
+                  scan.readWrites(
+                      state.getWriteLog(),
+                      store.getPosition().getCsn(),
+                      reads.getCatalog().getRestores()));
+      return refusal == null ? createContinuation(readableCsn) : () -> responder.refuse(refusal);
+    }
+
+    /** A page that is not full includes everything that the token covers. */
+    private Runnable createContinuation(long readableCsn) {
+      if (!scan.isFull() && Math.max(readableCsn, scan.getCsn()) < token.csn()) {
+        // A request that waits must not keep a page in memory.
+        scan.discardWrites();
+        awaitedCsn = token.csn();
+        return this::scanWhenReadable;
+      }
+      if (!scan.isFull() && scan.isEmpty() && clock.getMonotonicMillis() < deadlineMillis) {
+        awaitedCsn = scan.getCsn() + 1;
+        return this::scanWhenReadable;
+      }
+      T page = encoder.apply(scan.createPage(token.csn()));
+      return () -> responder.respond(page, token.advanceCsn(scan.getCsn()));
+    }
+  }
+}

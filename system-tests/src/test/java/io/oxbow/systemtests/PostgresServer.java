@@ -1,0 +1,92 @@
+package io.oxbow.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.cluster.PortRanges;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A PostgreSQL server from Debian's package, on a free loopback port, with its files in {@code
+ * directory}.
+ */
+final class PostgresServer implements AutoCloseable {
+  private final Path directory;
+  private final int port = PortRanges.findFreeRange(1);
+
+  PostgresServer(Path directory) throws IOException, InterruptedException {
+    this.directory = directory;
+    if (isRoot()) {
+      Files.setOwner(
+          directory,
+          directory
+              .getFileSystem()
+              .getUserPrincipalLookupService()
+              .lookupPrincipalByName("postgres"));
+    }
+    runProgram(
+        "initdb", "--no-sync", "--auth=trust", "--username=oxbow", "--encoding=UTF8", "--locale=C");
+    runProgram("pg_ctl", "start", "--log=server.log", "--options=-h 127.0.0.1 -k '' -p " + port);
+  }
+
+  String getUrl() {
+    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=oxbow";
+  }
+
+  List<Long> queryLongs(String query) {
+    try (Connection connection = DriverManager.getConnection(getUrl());
+        ResultSet rows = connection.createStatement().executeQuery(query)) {
+      List<Long> values = new ArrayList<>();
+      while (rows.next()) {
+        values.add(rows.getLong(1));
+      }
+      return values;
+    } catch (SQLException e) {
+      throw new AssertionError(query, e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      runProgram("pg_ctl", "stop", "--mode=immediate");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** The server refuses to run as root. */
+  private static boolean isRoot() {
+    return System.getProperty("user.name").equals("root");
+  }
+
+  private void runProgram(String name, String... arguments)
+      throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(isRoot() ? List.of("/sbin/runuser", "-u", "postgres", "--") : List.of());
+    try (Stream<Path> versions = Files.list(Path.of("/usr/lib/postgresql"))) {
+      command.add(
+          versions
+              .map(version -> version.resolve("bin/" + name))
+              .filter(Files::exists)
+              .max(Comparator.naturalOrder())
+              .orElseThrow()
+              .toString());
+    }
+    command.add("--pgdata=data");
+    command.addAll(List.of(arguments));
+    Commands.Result result =
+        Commands.runProcess(
+            new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true));
+    assertThat(result.exitCode()).as("%s: %s", command, result.output()).isZero();
+  }
+}

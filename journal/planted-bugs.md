@@ -23,6 +23,25 @@ simulator changes them. Seeds ran in parallel, so each is the first that reporte
 | `skip-upload-block-base-check` | 76 | `ConsistentView`, on a commit node |
 | `latest-read-without-read-index` | 16 | `CommitIsDurable` |
 
+## With the view oracle, the client's core and shorter fault phases
+
+The bugs were planted again at commit 3ce0048, where seeds 1 to 24 and 29 pass without them. Eight of eleven seeds now inject faults for 10 s instead of 20 s.
+
+| Bug | Seed | First violation |
+| --- | --- | --- |
+| `empty-members-admit-each-other` | 1 | `CommitIsDurable` |
+| `empty-member-is-not-flagged` | 8 | `ConsistentView`, in a change feed |
+| `binding-conflict-on-a-lagging-view` | 1 | `ConsistentView` |
+| `verdict-in-token-is-ignored` | 1 | `ExactlyOneVerdict`: a final status became tentative |
+| `one-session-for-every-opening` | 1 | `AlwaysWritable`: `sequence_reused` |
+| `refuse-a-write-that-another-site-holds` | 1 | `AcknowledgedWriteSurvives` |
+| `no-invalidation-of-contended-keys` | 1 | `ConsistentView`: the view oracle |
+| `pick-any-holding-with-the-id` | 3 | The check of the goods |
+| `create-moved-pallet-again` | 2 | The check of the goods |
+| `judge-rights-at-commit` | 1 | `AcknowledgedWriteSurvives` |
+
+Of the first fifteen, `one-disk-counts-as-replicated` now takes 13 seeds, `truncate-commit-log-before-flush` 17 and `reuse-origin-id` 29. The other twelve are caught within seven seeds.
+
 ## What the misses taught
 
 With faults at random times only, the first three bugs each passed 20 seeds. Their windows are short, or need three faults in one order. The

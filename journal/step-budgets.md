@@ -18,6 +18,19 @@ A third run of 0.1.0 ended with HTTP 504. The changes below were measured only t
 
 The first batch of bookings misses the aim of 100 ms, probably because its code is not compiled yet. The costly batch itself got all its verdicts in 22 to 25 s, against 25 to 37 s.
 
+On three idle 8-core machines, each ran 0.1.0 and commit 3ce0048 once, one of them in reverse order:
+
+| Batch of 1,000 | Wait | 0.1.0 | Now |
+| --- | --- | --- | --- |
+| 3,000,000 steps each | Acknowledgement | 7,065; 17,012; 17,182 | 49; 79; 120 |
+| | Verdict | 9,792; 15,731; 15,213 | 61; 114; 107 |
+| `book_dock`, third batch | Acknowledgement | 247; 270; 427 | 30; 60; 59 |
+| | Verdict | 302; 374; 358 | 242; 162; 148 |
+| `book_dock`, first batch | Acknowledgement | 518; 700; 771 | 184; 196; 252 |
+| | Verdict | 424; 551; 513 | 472; 928; 512 |
+
+The first batch's verdicts did not improve there.
+
 ## At a site
 
 A write's cost is its steps plus one step for 16 allocated bytes. Accepting, receiving and replaying yield after 250,000 steps, and then pause for about a quarter of the slice,

@@ -17,6 +17,15 @@ Only the last was built. Batches are pulled only between the loop's tasks: an ac
 
 `TailMergeTest`, with 40,000 writes a side, had 144,952 replays before and has at most 40,000 now.
 
+`bench/scripts/site_stalls.py` ran with 0.1.0 and with commit 3ce0048, once each on three idle 8-core machines:
+
+| Figure | 0.1.0 | Now |
+| --- | --- | --- |
+| Merge of 400,000 writes a side, in s | 95.3; 110.5; 119.9 | 17.1; 17.7; 19.1 |
+| First listing after 400,000 cleared exceptions, in ms | 155; 242; 239 | 204; 182; 322, in slices |
+| The next four listings, in ms | 130 to 305 | 0 to 2 |
+| `latest` scan of a full page at 5 Mbit/s | HTTP 503 after 3.0 s | 1,000 records in 6.3 s |
+
 ## Open
 
 While the pass runs, a node cannot append its peers' newer writes, which may depend on the merged ones. Cross-node reads wait for that one pass.

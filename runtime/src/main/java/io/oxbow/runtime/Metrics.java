@@ -13,6 +13,11 @@ public interface Metrics {
         }
 
         @Override
+        public Histogram getHistogram(String name, String description) {
+          return _ -> {};
+        }
+
+        @Override
         public void registerGauge(String name, String description, DoubleSupplier value) {}
       };
 
@@ -21,6 +26,14 @@ public interface Metrics {
 
   /** Registers a gauge. {@code value} is read on the main loop. */
   void registerGauge(String name, String description, DoubleSupplier value);
+
+  /** Returns the histogram of durations of that name, creating it on first use. */
+  Histogram getHistogram(String name, String description);
+
+  /** A distribution of durations. */
+  interface Histogram {
+    void recordNanos(long nanos);
+  }
 
   /** A count that only grows. */
   interface Counter {

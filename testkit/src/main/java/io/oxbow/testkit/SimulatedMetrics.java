@@ -16,6 +16,17 @@ public final class SimulatedMetrics implements Metrics {
     return amount -> counts.merge(name, amount, Long::sum);
   }
 
+  /** Adds to the counts {@code name_count} and {@code name_nanos}. */
+  @Override
+  public Histogram getHistogram(String name, String description) {
+    Counter sampleCount = getCounter(name + "_count", description);
+    Counter totalNanos = getCounter(name + "_nanos", description);
+    return nanos -> {
+      sampleCount.increment();
+      totalNanos.add(nanos);
+    };
+  }
+
   @Override
   public void registerGauge(String name, String description, DoubleSupplier value) {
     gauges.put(name, value);

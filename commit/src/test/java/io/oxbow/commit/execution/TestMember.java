@@ -101,6 +101,11 @@ final class TestMember implements Metrics, AutoCloseable {
   }
 
   @Override
+  public Histogram getHistogram(String name, String description) {
+    return _ -> {};
+  }
+
+  @Override
   public void registerGauge(String name, String description, DoubleSupplier value) {}
 
   @Override

@@ -1,25 +1,55 @@
 package io.oxbow.server.process;
 
 import io.oxbow.runtime.Metrics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A node's counters and gauges. They are plain values until {@link PrometheusExporter} reads them,
- * so a node that is never scraped never loads Micrometer. Thread-safe.
+ * A node's metrics. They are plain values until {@link PrometheusExporter} reads them, so a node
+ * that is never scraped never loads Micrometer. Thread-safe.
  */
 public final class NodeMetrics implements Metrics {
   private final Map<Series, LongAdder> counters = new ConcurrentHashMap<>();
   private final Map<Series, DoubleSupplier> sources = new ConcurrentHashMap<>();
+  private final Map<String, ForwardingHistogram> histograms = new ConcurrentHashMap<>();
 
   /** A time series. {@code labels} alternates names and values. */
   record Series(String name, String description, boolean isCounter, List<String> labels) {}
 
-  /** A series' value at one scrape. */
-  public record Sample(Series series, double value) {}
+  /** What the exporter gets for one series at a scrape. */
+  public sealed interface Sample {}
+
+  record Value(Series series, double value) implements Sample {}
+
+  /** A histogram that discards its durations until the first scrape gives it a target. */
+  static final class ForwardingHistogram implements Histogram, Sample {
+    final String name;
+    final String description;
+    volatile @Nullable Histogram target;
+
+    private ForwardingHistogram(String name, String description) {
+      this.name = name;
+      this.description = description;
+    }
+
+    @Override
+    public void recordNanos(long nanos) {
+      Histogram current = target;
+      if (current != null) {
+        current.recordNanos(nanos);
+      }
+    }
+  }
+
+  @Override
+  public Histogram getHistogram(String name, String description) {
+    return histograms.computeIfAbsent(name, _ -> new ForwardingHistogram(name, description));
+  }
 
   @Override
   public Counter getCounter(String name, String description) {
@@ -41,8 +71,8 @@ public final class NodeMetrics implements Metrics {
 
   /** Reads every series. Call it on the main loop, which owns the state behind the gauges. */
   public List<Sample> readSamples() {
-    return sources.entrySet().stream()
-        .map(source -> new Sample(source.getKey(), source.getValue().getAsDouble()))
-        .toList();
+    List<Sample> samples = new ArrayList<>(histograms.values());
+    sources.forEach((series, source) -> samples.add(new Value(series, source.getAsDouble())));
+    return samples;
   }
 }

@@ -40,13 +40,9 @@ public final class PrometheusExporter {
     registerIoCounter("process_disk_written_bytes", "write_bytes", "Bytes written to files");
     registerIoCounter("process_file_read_bytes", "rchar", "Bytes read, the page cache included");
     acknowledgementLatency =
-        Timer.builder(PREFIX + "http_acknowledgement")
-            .description("Time from a write request to its response, for requests without wait_ms")
-            .serviceLevelObjectives(
-                LongStream.of(1, 2, 5, 10, 20, 50, 100, 500, 2000)
-                    .mapToObj(Duration::ofMillis)
-                    .toArray(Duration[]::new))
-            .register(registry);
+        registerTimer(
+            "http_acknowledgement",
+            "Time from a write request to its response, for requests without wait_ms");
   }
 
   /** Records one write request's latency. Any thread may call this. */
@@ -56,11 +52,31 @@ public final class PrometheusExporter {
 
   public String formatSamples(List<NodeMetrics.Sample> samples) {
     for (NodeMetrics.Sample sample : samples) {
-      if (values.put(sample.series(), sample.value()) == null) {
-        registerSeries(sample.series());
+      switch (sample) {
+        case NodeMetrics.Value(NodeMetrics.Series series, double value) -> {
+          if (values.put(series, value) == null) {
+            registerSeries(series);
+          }
+        }
+        case NodeMetrics.ForwardingHistogram histogram -> {
+          if (histogram.target == null) {
+            Timer timer = registerTimer(histogram.name, histogram.description);
+            histogram.target = nanos -> timer.record(nanos, TimeUnit.NANOSECONDS);
+          }
+        }
       }
     }
     return registry.scrape();
+  }
+
+  private Timer registerTimer(String name, String description) {
+    return Timer.builder(PREFIX + name)
+        .description(description)
+        .serviceLevelObjectives(
+            LongStream.of(1, 2, 5, 10, 20, 50, 100, 500, 2000)
+                .mapToObj(Duration::ofMillis)
+                .toArray(Duration[]::new))
+        .register(registry);
   }
 
   private void registerIoCounter(String name, String field, String description) {

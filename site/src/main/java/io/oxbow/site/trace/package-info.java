@@ -1,0 +1,2 @@
+/** Measures the stages in which acknowledgements, reads and verdicts spend their time. */
+package io.oxbow.site.trace;

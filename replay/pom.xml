@@ -20,5 +20,11 @@
       <artifactId>oxbow-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.oxbow</groupId>
+      <artifactId>oxbow-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

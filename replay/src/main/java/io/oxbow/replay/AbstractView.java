@@ -4,6 +4,7 @@ import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,12 @@ abstract class AbstractView implements TentativeView {
 
   /** Does one bounded piece of optional work, or returns false if there is none. */
   abstract boolean reclaimSpace();
+
+  /** Saves or loads the state of a view that is not rebasing. */
+  void transferState(Archive archive) {
+    Invariants.check(rebase == null, "a checkpoint began during a rebase");
+    greatestStamp = archive.transferStamp(greatestStamp);
+  }
 
   final RecordReader getPublishedBase() {
     return publishedBase;

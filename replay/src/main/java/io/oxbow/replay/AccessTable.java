@@ -4,6 +4,7 @@ import static io.oxbow.replay.ValueTable.NONE;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.Stamp;
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.PagedHeap;
 import io.oxbow.replay.memory.Treap;
@@ -225,5 +226,9 @@ final class AccessTable {
       return first == NULL ? second : first;
     }
     return writes.compareNodes(getWriteNode(first), getWriteNode(second)) < 0 ? first : second;
+  }
+
+  void transferState(Archive archive) {
+    values.transferState(archive);
   }
 }

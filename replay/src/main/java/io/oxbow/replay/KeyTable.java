@@ -5,6 +5,7 @@ import static io.oxbow.replay.memory.OrderedIndex.NO_ENTRY;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.HashIndex;
 import io.oxbow.replay.memory.OrderedIndex;
@@ -229,6 +230,15 @@ final class KeyTable implements OrderedIndex.Owner {
   /** Does one bounded piece of work on the ordered index, or returns false if there is none. */
   boolean reclaimSpace() {
     return orderedIndex.reclaimSpace();
+  }
+
+  void transferState(Archive archive) {
+    allocator.transferState(archive);
+    values.transferState(archive);
+    hashIndex.transferState(archive);
+    orderedIndex.transferState(archive);
+    baseEpoch = archive.transferInt(baseEpoch);
+    firstFrozen = archive.transferInt(firstFrozen);
   }
 
   private void freeNode(int node) {

@@ -1,9 +1,6 @@
 package io.oxbow.replay;
 
-import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PageCacheLimits;
-import io.oxbow.storage.Disk;
-import java.util.concurrent.Executor;
 
 /**
  * The memory of a {@link ScopedView}. It caches an eighth of the tail and its index, within these
@@ -11,16 +8,32 @@ import java.util.concurrent.Executor;
  *
  * @param minCacheBytes the size up to which the tail stays wholly in memory, at least 4096
  * @param maxCacheBytes the most memory that the pages ever use
+ * @param checkpointWrites the least number of writes between two checkpoints of a site's view
  */
-public record ReplaySettings(long minCacheBytes, long maxCacheBytes) {
-  public static final ReplaySettings DEFAULTS = new ReplaySettings(128L << 20, 1L << 30);
+public record ReplaySettings(long minCacheBytes, long maxCacheBytes, long checkpointWrites) {
+  public static final ReplaySettings DEFAULTS = new ReplaySettings(128L << 20, 1L << 30, 1 << 16);
+
+  private static final long MIN_INDEX_CACHE_BYTES = 8 << 20;
 
   public ReplaySettings {
     PageCacheLimits.checkBounds(minCacheBytes, maxCacheBytes);
+    if (checkpointWrites < 1) {
+      throw new IllegalArgumentException(
+          "replay.checkpoint_writes is " + checkpointWrites + ", minimum 1");
+    }
   }
 
-  /** {@code releaser} frees unused memory and deletes unused files, which takes milliseconds. */
-  public PageCache createCache(Disk disk, Executor releaser) {
-    return new PageCache(disk, new PageCacheLimits(minCacheBytes, maxCacheBytes), releaser);
+  /** Returns these settings with other bounds of the cache. */
+  public ReplaySettings withCacheBytes(long minBytes, long maxBytes) {
+    return new ReplaySettings(minBytes, maxBytes, checkpointWrites);
+  }
+
+  public PageCacheLimits getViewLimits() {
+    return new PageCacheLimits(minCacheBytes, maxCacheBytes);
+  }
+
+  /** Returns the limits for the indexes of a site's logs, which no checkpoint includes. */
+  public PageCacheLimits getLogIndexLimits() {
+    return new PageCacheLimits(Math.min(minCacheBytes, MIN_INDEX_CACHE_BYTES), maxCacheBytes);
   }
 }

@@ -9,6 +9,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.OrderedIndex;
 import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PagedHeap;
@@ -43,7 +44,7 @@ public final class ScopedView extends AbstractView {
       PredictionListener listener,
       Disk disk,
       ReplaySettings settings) {
-    this(runner, base, listener, settings.createCache(disk, Runnable::run));
+    this(runner, base, listener, new PageCache(disk, settings.getViewLimits()));
   }
 
   /**
@@ -68,6 +69,18 @@ public final class ScopedView extends AbstractView {
         pages.getScratchBytes(),
         pages.getLoadCount(),
         heap.getObjectCount());
+  }
+
+  /**
+   * Saves or loads all that a checkpoint needs besides the pages. The view must not be rebasing,
+   * and a loading view needs a base that equals that of the saved one.
+   */
+  @Override
+  public void transferState(Archive archive) {
+    super.transferState(archive);
+    tables.transferState(archive);
+    heap.transferState(archive);
+    writeCount = archive.transferLong(writeCount);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.oxbow.replay;
 
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PagedHeap;
@@ -14,6 +15,7 @@ record TailTables(
     WriteTable writes,
     AccessTable accesses,
     KeyTable keys,
+    VersionTable versions,
     ValueTable passValues) {
   static TailTables create(PageCache pages, PagedHeap heap) {
     // A write and its accesses are always visited together, so they share pages.
@@ -23,6 +25,19 @@ record TailTables(
     WriteTable writes = new WriteTable(pages, heap, nodeAllocator);
     AccessTable accesses = new AccessTable(heap, nodeAllocator, versions, passValues, writes);
     return new TailTables(
-        pages, writes, accesses, new KeyTable(pages, heap, versions, accesses), passValues);
+        pages,
+        writes,
+        accesses,
+        new KeyTable(pages, heap, versions, accesses),
+        versions,
+        passValues);
+  }
+
+  void transferState(Archive archive) {
+    versions.transferState(archive);
+    passValues.transferState(archive);
+    writes.transferState(archive);
+    accesses.transferState(archive);
+    keys.transferState(archive);
   }
 }

@@ -1,5 +1,6 @@
 package io.oxbow.replay;
 
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.Blobs;
 import io.oxbow.replay.memory.PagedHeap;
 import java.util.Arrays;
@@ -78,6 +79,10 @@ final class ValueTable {
     } else if (versions.isVersion(handle)) {
       versions.free(handle);
     }
+  }
+
+  void transferState(Archive archive) {
+    blobs.transferState(archive);
   }
 
   private boolean isBlob(int handle) {

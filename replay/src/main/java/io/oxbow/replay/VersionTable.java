@@ -2,6 +2,7 @@ package io.oxbow.replay;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.Blobs;
 import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.PagedHeap;
@@ -39,6 +40,11 @@ final class VersionTable {
     this.heap = heap;
     allocator = new BumpAllocator(heap, /* isTagging= */ true);
     contents = new Blobs(heap);
+  }
+
+  void transferState(Archive archive) {
+    allocator.transferState(archive);
+    contents.transferState(archive);
   }
 
   boolean isVersion(int address) {

@@ -5,6 +5,7 @@ import static io.oxbow.replay.memory.PagedHeap.NULL;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.Blobs;
 import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.PageCache;
@@ -261,5 +262,20 @@ final class WriteTable {
       firstModified = heap.getInt(node, NEXT_MODIFIED);
     }
     return node;
+  }
+
+  /** The visit queue is empty between passes. */
+  void transferState(Archive archive) {
+    allocator.transferState(archive);
+    ownerAllocator.transferState(archive);
+    bodies.transferState(archive);
+    predictions.transferState(archive);
+    firstModified = archive.transferInt(firstModified);
+    lastModified = archive.transferInt(lastModified);
+    long[] originIds = archive.transferNumbers(ownersByOriginId.keySet());
+    for (long originId : originIds) {
+      ownersByOriginId.put(
+          originId, archive.transferInt(ownersByOriginId.getOrDefault(originId, NULL)));
+    }
   }
 }

@@ -8,6 +8,10 @@ import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
+import io.oxbow.replay.memory.Archive;
+import io.oxbow.replay.memory.PageCacheLimits;
+import io.oxbow.replay.memory.PageCheckpoints;
+import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.Disk;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +29,9 @@ final class RandomHistory implements AutoCloseable {
 
   private final SplittableRandom random;
   private final RandomProgram program;
-  private final ScopedView view;
+  private final Disk disk;
+  private final String directory;
+  private final PageCacheLimits limits;
   private final TextbookView oracle;
   private final long initialObjectCount;
   private final int maxBatchSize;
@@ -38,9 +44,14 @@ final class RandomHistory implements AutoCloseable {
   private final List<Long> actualRuns = new ArrayList<>();
   private final List<List<Object>> expectedNotifications = new ArrayList<>();
   private final List<List<Object>> actualNotifications = new ArrayList<>();
+  private PageCheckpoints checkpoints;
+  private ScopedView view;
   private MapBase base = new MapBase();
   private VersionVector committedVector = VersionVector.EMPTY;
   private boolean isPredicting;
+  private long restartCount;
+  private long closedReplayCount;
+  private long closedPageLoadCount;
   private long clock;
   private long lastSequence;
 
@@ -49,14 +60,10 @@ final class RandomHistory implements AutoCloseable {
     program = new RandomProgram(seed, 2 << random.nextInt(10), 1 + random.nextInt(6));
     maxBatchSize = 2 << random.nextInt(seed % 32 == 0 ? 3 : 6);
     long cacheBytes = seed % 8 == 0 ? 16_384L << (seed % 32 == 0 ? 2 : 6) : 1 << 24;
-    view =
-        new ScopedView(
-            this::runInView,
-            base,
-            (stamp, write, prediction) ->
-                actualNotifications.add(List.of(stamp, write.getSequence(), prediction)),
-            disk,
-            new ReplaySettings(cacheBytes, cacheBytes));
+    this.disk = disk;
+    directory = "view-" + seed;
+    limits = new PageCacheLimits(cacheBytes, cacheBytes);
+    openView();
     oracle =
         new TextbookView(
             this::runInOracle,
@@ -66,8 +73,63 @@ final class RandomHistory implements AutoCloseable {
     initialObjectCount = view.getSpaceUsage().objectCount();
   }
 
-  ScopedView getView() {
-    return view;
+  long getReplayCount() {
+    return closedReplayCount + view.getCounters().replayCount();
+  }
+
+  long getPageLoadCount() {
+    return closedPageLoadCount + view.getSpaceUsage().pageLoadCount();
+  }
+
+  long getRestartCount() {
+    return restartCount;
+  }
+
+  private void openView() {
+    checkpoints = new PageCheckpoints(disk, directory, limits, Runnable::run, Runnable::run);
+    view =
+        new ScopedView(
+            this::runInView,
+            base,
+            (stamp, write, prediction) ->
+                actualNotifications.add(List.of(stamp, write.getSequence(), prediction)),
+            checkpoints.getPages());
+  }
+
+  /** The writes that follow the checkpoint's start change its pages, and the restart loses them. */
+  private void restartFromCheckpoint() {
+    ByteWriter output = new ByteWriter(1024);
+    view.transferState(Archive.createForSaving(output));
+    checkpoints.beginCheckpoint(output.toByteArray());
+    do {
+      appendLostWrite();
+    } while (!checkpoints.writePages(random.nextInt(3)));
+    checkpoints.commitCheckpoint();
+    for (int count = random.nextInt(maxBatchSize); count > 0; count--) {
+      appendLostWrite();
+    }
+    closedReplayCount += view.getCounters().replayCount();
+    closedPageLoadCount += view.getSpaceUsage().pageLoadCount();
+    view.close();
+
+    openView();
+    boolean isRestored =
+        checkpoints.restoreCheckpoint(
+            input -> {
+              view.transferState(Archive.createForLoading(input));
+              return true;
+            });
+    assertThat(isRestored).isTrue();
+    restartCount++;
+    compareEverything();
+  }
+
+  private void appendLostWrite() {
+    Write write = RandomProgram.createWrite(++lastSequence);
+    isPredicting = true;
+    var _ = view.predict(write);
+    isPredicting = false;
+    view.appendPredicted(new Stamp(++clock, LOCAL_ORIGIN, 0), write);
   }
 
   private Execution runInView(Write write, RecordReader reader) {
@@ -105,6 +167,9 @@ final class RandomHistory implements AutoCloseable {
       runRebase(random.nextInt(maxBatchSize), false);
       if (random.nextInt(4) == 0) {
         compareEverything();
+      }
+      if (random.nextInt(8) == 0) {
+        restartFromCheckpoint();
       }
     }
   }

@@ -16,19 +16,22 @@ class ScopedViewPropertyTest {
   void matchesTextbookReplayOnRandomHistories(@TempDir Path directory) {
     long replayCount = 0;
     long pageLoadCount = 0;
+    long restartCount = 0;
     try (Disk disk = LocalDisk.open(directory)) {
       for (long seed = 0; seed < SEED_COUNT; seed++) {
         try (RandomHistory history = new RandomHistory(seed, disk)) {
           history.runRounds(25);
           history.drainTail();
-          replayCount += history.getView().getCounters().replayCount();
-          pageLoadCount += history.getView().getSpaceUsage().pageLoadCount();
+          replayCount += history.getReplayCount();
+          restartCount += history.getRestartCount();
+          pageLoadCount += history.getPageLoadCount();
         } catch (AssertionError | RuntimeException failure) {
           throw new AssertionError("history with seed " + seed + " failed", failure);
         }
       }
     }
     assertThat(replayCount).isGreaterThan(5_000);
+    assertThat(restartCount).isGreaterThan(100);
     assertThat(pageLoadCount).isGreaterThan(1_000);
   }
 }

@@ -42,7 +42,7 @@ class ScopedViewTest {
             base,
             (_, _, _) -> {},
             disk,
-            new ReplaySettings(1 << 18, 1 << 18));
+            ReplaySettings.DEFAULTS.withCacheBytes(1 << 18, 1 << 18));
   }
 
   @AfterEach

@@ -47,9 +47,18 @@ final class RandomSettings {
         drawLimit(1, defaults.siteIdleSessions()),
         "",
         drawSnapshotSettings(),
-        // A cache of a few pages triples the cost of a run.
-        random.nextInt(8) > 0 ? defaults.replay() : new ReplaySettings(16 << 10, 32 << 10),
+        drawReplaySettings(),
         drawDigestSettings());
+  }
+
+  private ReplaySettings drawReplaySettings() {
+    ReplaySettings defaults = ReplaySettings.DEFAULTS;
+    // A cache of a few pages triples the cost of a run.
+    boolean isCacheSmall = random.nextInt(8) == 0;
+    return new ReplaySettings(
+        isCacheSmall ? 16 << 10 : defaults.minCacheBytes(),
+        isCacheSmall ? 32 << 10 : defaults.maxCacheBytes(),
+        1L << random.nextInt(6));
   }
 
   CommitSettings drawCommitSettings() {

@@ -50,6 +50,8 @@ public final class SimulationRun {
           "site_installed_snapshots",
           "snapshot_resumed_rounds",
           "site_repairs",
+          "site_view_checkpoints",
+          "site_restored_writes",
           "commit_repairs",
           "commit_referenced_verdict_runs",
           "commit_resolved_verdict_runs",

@@ -78,7 +78,8 @@ final class LongTailTest {
   @Test
   void quotaCountsScratchFilesUntilTheTailDrains() {
     long quotaBytes = 12 << 20;
-    startCutSite(createSpillingSettings(quotaBytes));
+    startCutSite(
+        createSettings(quotaBytes, ReplaySettings.DEFAULTS.withCacheBytes(4 << 20, 4 << 20)));
     int writeCount = 0;
     for (; getDetail("scratch_bytes") < quotaBytes; writeCount += BATCH_SIZE) {
       submitWrites(writeCount, BATCH_SIZE, LongTailTest::createOneWriteSession);
@@ -113,7 +114,7 @@ final class LongTailTest {
     return (Long) pair.siteNode.getStatus().details().get(name);
   }
 
-  private static SiteSettings createSpillingSettings(long quotaBytes) {
+  static SiteSettings createSettings(long quotaBytes, ReplaySettings replay) {
     SiteSettings defaults = SiteSettings.DEFAULTS;
     return new SiteSettings(
         defaults.logRetentionBytes(),
@@ -136,7 +137,7 @@ final class LongTailTest {
         defaults.siteIdleSessions(),
         defaults.siteFollowHistoryId(),
         defaults.snapshot(),
-        new ReplaySettings(4 << 20, 4 << 20),
+        replay,
         defaults.digest());
   }
 

@@ -40,9 +40,12 @@ final class RecoveryCluster {
 
   /** Starts the commit group, and registers {@code sites} without starting their nodes. */
   RecoveryCluster(long seed, String... sites) {
+    this(seed, SiteSettings.DEFAULTS, sites);
+  }
+
+  RecoveryCluster(long seed, SiteSettings siteSettings, String... sites) {
     simulation = new Simulation(seed);
-    cluster =
-        new SimulatedCluster(simulation, SiteSettings.DEFAULTS, CommitSettings.DEFAULTS, false);
+    cluster = new SimulatedCluster(simulation, siteSettings, CommitSettings.DEFAULTS, false);
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
     Administrator administrator = new Administrator(cluster);
     for (String site : sites) {

@@ -73,6 +73,7 @@ class SimulationTest {
             "disk_losses",
             "digest_matches",
             "site_repairs",
+            "site_restored_writes",
             "leader_changes",
             "killed_forwarders",
             "commit_resent_blocks",

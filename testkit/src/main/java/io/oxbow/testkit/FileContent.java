@@ -10,6 +10,9 @@ import java.util.random.RandomGenerator;
 final class FileContent {
   private static final int SECTOR_BYTES = 512;
 
+  /** Older changes are written back, which bounds the memory of a file that is never synced. */
+  private static final int MAX_UNSYNCED_CHANGES = 1024;
+
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private Image cached = new Image();
   private Image durable = new Image();
@@ -111,6 +114,9 @@ final class FileContent {
     change.accept(cached);
     if (!scratch) {
       unsyncedChanges.add(change);
+    }
+    if (unsyncedChanges.size() > MAX_UNSYNCED_CHANGES) {
+      unsyncedChanges.removeFirst().accept(durable);
     }
   }
 

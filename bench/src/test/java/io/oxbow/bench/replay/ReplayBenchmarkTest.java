@@ -54,7 +54,7 @@ class ReplayBenchmarkTest {
   }
 
   private static ReplayOptions createOptions(Shape shape, boolean isTextbook) {
-    ReplaySettings settings = new ReplaySettings(1 << 19, 1 << 19);
+    ReplaySettings settings = ReplaySettings.DEFAULTS.withCacheBytes(1 << 19, 1 << 19);
     return new ReplayOptions(
         2_000, shape, isTextbook, true, 10_000, Duration.ofMillis(60), 1_000, 500, 1, settings, 1);
   }

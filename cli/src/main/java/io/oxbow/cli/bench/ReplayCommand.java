@@ -99,7 +99,7 @@ final class ReplayCommand extends ReportCommand {
           foreignRate,
           acceptRate,
           cpuShare,
-          new ReplaySettings(minCacheBytes, maxCacheBytes),
+          ReplaySettings.DEFAULTS.withCacheBytes(minCacheBytes, maxCacheBytes),
           seed);
     } catch (IllegalArgumentException invalid) {
       throw new CommandException(String.valueOf(invalid.getMessage()), invalid);

@@ -2,6 +2,7 @@ package io.oxbow.replay.memory;
 
 import io.oxbow.replay.memory.IndexPage.Entry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -29,9 +30,22 @@ final class BPlusTree {
   private int rootPage;
   private int rootLevel;
 
+  /** Call {@link #createRoot} or load the state, before any other method. */
   BPlusTree(PageCache pages) {
     this.pages = pages;
+  }
+
+  void createRoot() {
     rootPage = createPage(List.of());
+  }
+
+  void transferState(Archive archive) {
+    long[] numbers = archive.transferNumbers(pageNumbers);
+    if (archive.isLoading()) {
+      Arrays.stream(numbers).forEach(number -> pageNumbers.add((int) number));
+    }
+    rootPage = archive.transferInt(rootPage);
+    rootLevel = archive.transferInt(rootLevel);
   }
 
   /** Returns the first value from {@code key} on that satisfies {@code isMatch}, if any. */

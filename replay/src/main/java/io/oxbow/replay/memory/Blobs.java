@@ -98,6 +98,10 @@ public final class Blobs {
     heap.free(blob);
   }
 
+  public void transferState(Archive archive) {
+    allocator.transferState(archive);
+  }
+
   private int getLength(int blob) {
     return isLarge(blob)
         ? heap.getInt(blob, LENGTH)

@@ -49,6 +49,11 @@ public final class BumpAllocator {
     return address;
   }
 
+  public void transferState(Archive archive) {
+    pageAddress = archive.transferInt(pageAddress);
+    usedUnits = archive.transferInt(usedUnits);
+  }
+
   private void startPage(int sizeBytes) {
     if (sizeBytes > MAX_OBJECT_BYTES) {
       throw new IllegalArgumentException("sizeBytes " + sizeBytes + " exceeds " + MAX_OBJECT_BYTES);

@@ -78,6 +78,14 @@ public final class HashIndex {
     }
   }
 
+  public void transferState(Archive archive) {
+    applyRemovals();
+    for (int index = 0; index < tables.length; index++) {
+      tables[index].transferState(archive);
+      entryCounts[index] = archive.transferInt(entryCounts[index]);
+    }
+  }
+
   private void applyRemovals() {
     int count = removedCount;
     if (count == 0) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,14 @@ public final class OrderedIndex {
       this.number = number;
       tree = new BPlusTree(pages);
       slots = new PagedLongs(pages);
+    }
+
+    void transferState(Archive archive) {
+      tree.transferState(archive);
+      slots.transferState(archive);
+      Arrays.setAll(countsByFlags, flags -> archive.transferInt(countsByFlags[flags]));
+      entryCount = archive.transferInt(entryCount);
+      firstSlot = archive.transferInt(firstSlot);
     }
 
     int getAddress(int slot) {
@@ -183,6 +192,20 @@ public final class OrderedIndex {
     return false;
   }
 
+  public void transferState(Archive archive) {
+    List<Integer> numbers =
+        generations.stream().filter(Objects::nonNull).map(each -> each.number).toList();
+    for (long number : archive.transferNumbers(numbers)) {
+      while (generations.size() <= number) {
+        boolean isUsed = generations.size() == number;
+        generations.add(isUsed ? new Generation(generations.size(), pages) : null);
+      }
+      Objects.requireNonNull(generations.get((int) number)).transferState(archive);
+    }
+    newest = generations.get(archive.transferInt(newest == null ? 0 : newest.number));
+    entryCount = archive.transferInt(entryCount);
+  }
+
   private void moveEntries(Generation source) {
     if (source.equals(newest)) {
       newest = null;
@@ -230,6 +253,7 @@ public final class OrderedIndex {
       generations.add(null);
     }
     Generation generation = new Generation(number, pages);
+    generation.tree.createRoot();
     generations.set(number, generation);
     return generation;
   }

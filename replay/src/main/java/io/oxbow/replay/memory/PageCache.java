@@ -1,13 +1,15 @@
 package io.oxbow.replay.memory;
 
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Invariants;
 import io.oxbow.storage.Disk;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.Executor;
 
 /**
- * Numbered pages that live in memory frames and spill to unsynced scratch files, with CLOCK
- * replacement. Owned by one thread.
+ * Numbered pages that live in memory frames and spill to {@link PageFiles}, with CLOCK replacement.
+ * Owned by one thread.
  *
  * <p>Pages are never pinned: a pointer to one is valid only until the next call to the cache. Page
  * 0 is never allocated.
@@ -25,14 +27,22 @@ public final class PageCache implements AutoCloseable {
   private static final int MAX_SECOND_CHANCES = 256;
   private static final int SPARE_FRAME_COUNT = 2 * Slab.FRAME_COUNT;
   private static final int MAX_LOADS_PER_RECLAIM = 16;
+  private static final long RECLAIM_INTERVAL_MILLIS = 1000;
 
   private final PageCacheLimits limits;
   private final Executor releaser;
-  private final ScratchFiles files;
-  private final BitSet fullExtents = new BitSet();
-  private final BitSet emptyExtents = new BitSet();
+  private final PageFiles files;
+  private final BitSet allocatedPages = new BitSet();
   private final BitSet slabsWithRoom = new BitSet();
-  private Extent[] extents = new Extent[0];
+
+  /** The resident pages that {@link #image} lacks. Each is written before it changes or leaves. */
+  private final BitSet unwrittenImagePages = new BitSet();
+
+  private SlotTable image = new SlotTable();
+  private int[] frameByPage = new int[0];
+
+  /** All lower pages are allocated. */
+  private int lowestFreePage = 1;
 
   /** The page table. An access that sets no bit reads nothing else. */
   private long[] mappings = new long[0];
@@ -44,26 +54,19 @@ public final class PageCache implements AutoCloseable {
   private int residentPageCount;
   private long loadCount;
 
-  /** The state of the consecutive pages that share one scratch file. */
-  private static final class Extent {
-    static final int PAGE_BITS = 9;
-    static final int PAGE_COUNT = 1 << PAGE_BITS;
-
-    final int[] frameByPage = new int[PAGE_COUNT];
-    final BitSet allocatedPages = new BitSet(PAGE_COUNT);
-    int allocatedCount;
-    int spilledCount;
-  }
-
   public PageCache(Disk disk, PageCacheLimits limits) {
     this(disk, limits, Runnable::run);
   }
 
   /** {@code releaser} frees unused memory and deletes unused files, which takes milliseconds. */
   public PageCache(Disk disk, PageCacheLimits limits, Executor releaser) {
+    this(new PageFiles(disk, null, releaser), limits, releaser);
+  }
+
+  PageCache(PageFiles files, PageCacheLimits limits, Executor releaser) {
+    this.files = files;
     this.limits = limits;
     this.releaser = releaser;
-    files = new ScratchFiles(disk, releaser);
   }
 
   public long getMemoryBytes() {
@@ -76,7 +79,7 @@ public final class PageCache implements AutoCloseable {
 
   /** Returns an upper bound on the size of the scratch files. */
   public long getScratchBytes() {
-    return (long) files.getFileCount() * Extent.PAGE_COUNT * PAGE_BYTES;
+    return files.getSizeBytes();
   }
 
   /** Returns how many pages were read back from scratch files. */
@@ -84,49 +87,79 @@ public final class PageCache implements AutoCloseable {
     return loadCount;
   }
 
-  /** Returns the lowest free page number, so that high extents empty. The content is undefined. */
+  /** Returns the lowest free page number. The content is undefined. */
   int allocatePage() {
-    int extentIndex = fullExtents.nextClearBit(0);
-    if (extentIndex == extents.length) {
-      addExtent();
-    }
-    Extent extent = extents[extentIndex];
-    int indexInExtent = extent.allocatedPages.nextClearBit(extentIndex == 0 ? 1 : 0);
-    extent.allocatedPages.set(indexInExtent);
-    if (++extent.allocatedCount == Extent.PAGE_COUNT - (extentIndex == 0 ? 1 : 0)) {
-      fullExtents.set(extentIndex);
-    }
-    emptyExtents.clear(extentIndex);
-    allocatedPageCount++;
-    int page = (extentIndex << Extent.PAGE_BITS) + indexInExtent;
+    int page = allocatedPages.nextClearBit(lowestFreePage);
+    lowestFreePage = page + 1;
+    markAllocated(page);
     bindFrame(findFreeFrame(), page, DIRTY);
     return page;
   }
 
-  private void addExtent() {
-    if (extents.length == MAX_PAGE_COUNT >>> Extent.PAGE_BITS) {
+  /** Allocates the pages that the files of a restored checkpoint hold. */
+  void allocateStoredPages() {
+    Invariants.check(allocatedPageCount == 0, "%s pages precede a restore", allocatedPageCount);
+    files.getStoredPages().stream().forEach(this::markAllocated);
+  }
+
+  private void markAllocated(int page) {
+    if (page >= MAX_PAGE_COUNT) {
       throw new IllegalStateException("all " + MAX_PAGE_COUNT + " pages are allocated");
     }
-    extents = Arrays.copyOf(extents, extents.length + 1);
-    extents[extents.length - 1] = new Extent();
-    if (mappings.length < extents.length * Extent.PAGE_COUNT) {
-      mappings = Arrays.copyOf(mappings, Math.max(Extent.PAGE_COUNT, 2 * mappings.length));
+    if (page >= mappings.length) {
+      mappings = Arrays.copyOf(mappings, 2 * page);
+      frameByPage = Arrays.copyOf(frameByPage, mappings.length);
     }
+    allocatedPages.set(page);
+    allocatedPageCount++;
   }
 
   void freePage(int page) {
-    Extent extent = getExtent(page);
-    if (getMapping(page) == 0) {
-      extent.spilledCount--;
-    } else {
-      unbindFrame(extent.frameByPage[getIndexInExtent(page)]);
+    if (getMapping(page) != 0) {
+      unbindFrame(frameByPage[page]);
     }
-    extent.allocatedPages.clear(getIndexInExtent(page));
-    if (--extent.allocatedCount == 0) {
-      emptyExtents.set(page >>> Extent.PAGE_BITS);
-    }
-    fullExtents.clear(page >>> Extent.PAGE_BITS);
+    files.releasePage(page);
+    allocatedPages.clear(page);
+    lowestFreePage = Math.min(lowestFreePage, page);
     allocatedPageCount--;
+  }
+
+  /**
+   * Returns a pinned table that will hold every page as it is now, once {@link #writeImagePages}
+   * has returned true. The dirty pages are marked clean, so that their next change is noticed.
+   */
+  SlotTable beginImage() {
+    for (int page = 0; page < mappings.length; page++) {
+      if ((getMapping(page) & DIRTY) != 0) {
+        setMapping(page, getMapping(page) & ~DIRTY);
+        files.releasePage(page);
+        unwrittenImagePages.set(page);
+      }
+    }
+    image = files.pinTable();
+    return image;
+  }
+
+  boolean writeImagePages(int pageBudget) {
+    int page = unwrittenImagePages.nextSetBit(0);
+    for (int count = 0; count < pageBudget && page >= 0; count++) {
+      writeImagePage(page);
+      page = unwrittenImagePages.nextSetBit(page);
+    }
+    return page < 0;
+  }
+
+  void abandonImage() {
+    unwrittenImagePages.stream().forEach(page -> setMapping(page, getMapping(page) | DIRTY));
+    unwrittenImagePages.clear();
+  }
+
+  private void writeImagePage(int page) {
+    if (unwrittenImagePages.get(page)) {
+      unwrittenImagePages.clear(page);
+      files.writePage(page, getFramePointer(frameByPage[page]));
+      files.pinPage(image, page);
+    }
   }
 
   long getPointerForRead(int page) {
@@ -144,6 +177,8 @@ public final class PageCache implements AutoCloseable {
   private long markPage(int page, long bits) {
     if (getMapping(page) == 0) {
       loadPage(page);
+    } else if ((bits & DIRTY) != 0) {
+      writeImagePage(page);
     }
     setMapping(page, getMapping(page) | bits);
     return getMapping(page);
@@ -155,34 +190,29 @@ public final class PageCache implements AutoCloseable {
    * @return false if nothing was left to do
    */
   public boolean reclaimSpace() {
-    return reclaimScratchFile() || reclaimSlab();
+    return files.deleteEmptyFile() || detachStoredPages() || reclaimSlab();
   }
 
-  private boolean reclaimScratchFile() {
-    if (files.getFileCount() == 0) {
+  /** Calls {@link #reclaimSpace} on the owner's {@code loop} from now on, while it has work. */
+  public void scheduleReclaim(EventLoop loop) {
+    boolean hasReclaimed = mappings.length > 0 && reclaimSpace();
+    loop.schedule(hasReclaimed ? 1 : RECLAIM_INTERVAL_MILLIS, () -> scheduleReclaim(loop));
+  }
+
+  /** Once everything fits with room to spare, a few long-lived pages must not keep their files. */
+  private boolean detachStoredPages() {
+    BitSet storedPages = files.getStoredPages();
+    if (storedPages.isEmpty()
+        || files.hasPinnedTable()
+        || allocatedPageCount > getFrameLimit() / 2) {
       return false;
     }
-    // Once everything fits with room to spare, a few long-lived pages must not keep their files.
-    BitSet candidates = files.copyFileIndexes();
-    if (allocatedPageCount > getFrameLimit() / 2) {
-      candidates.and(emptyExtents);
+    for (int count = 0; count < MAX_LOADS_PER_RECLAIM && !storedPages.isEmpty(); count++) {
+      int page = storedPages.length() - 1;
+      markPage(page, DIRTY);
+      files.releasePage(page);
     }
-    int extentIndex = candidates.length() - 1;
-    if (extentIndex >= 0 && detachFromFile(extentIndex)) {
-      files.deleteFile(extentIndex);
-    }
-    return extentIndex >= 0;
-  }
-
-  /** Makes an extent's pages resident and dirty, and returns whether it reached the last one. */
-  private boolean detachFromFile(int extentIndex) {
-    BitSet allocatedPages = extents[extentIndex].allocatedPages;
-    long loadLimit = loadCount + MAX_LOADS_PER_RECLAIM;
-    int index = allocatedPages.nextSetBit(0);
-    for (; index >= 0 && loadCount < loadLimit; index = allocatedPages.nextSetBit(index + 1)) {
-      markPage((extentIndex << Extent.PAGE_BITS) + index, DIRTY);
-    }
-    return extents[extentIndex].spilledCount == 0 && index < 0;
+    return true;
   }
 
   private boolean reclaimSlab() {
@@ -211,14 +241,12 @@ public final class PageCache implements AutoCloseable {
   }
 
   private void loadPage(int page) {
-    Extent extent = getExtent(page);
-    if (!extent.allocatedPages.get(getIndexInExtent(page))) {
+    if (!allocatedPages.get(page)) {
       throw new IllegalStateException("page " + page + " is not allocated");
     }
     int frame = findFreeFrame();
-    files.read(page >>> Extent.PAGE_BITS, getFileOffset(page), getFramePointer(frame));
+    files.readPage(page, getFramePointer(frame));
     bindFrame(frame, page, 0);
-    extent.spilledCount--;
     loadCount++;
   }
 
@@ -263,9 +291,8 @@ public final class PageCache implements AutoCloseable {
     boolean isDirty = (getMapping(getPageInFrame(frame)) & DIRTY) != 0;
     int page = unbindFrame(frame);
     if (isDirty) {
-      files.write(page >>> Extent.PAGE_BITS, getFileOffset(page), getFramePointer(frame));
+      files.writePage(page, getFramePointer(frame));
     }
-    getExtent(page).spilledCount++;
   }
 
   private void bindFrame(int frame, int page, long bits) {
@@ -275,7 +302,7 @@ public final class PageCache implements AutoCloseable {
     if (slab.usedMask == -1L) {
       slabsWithRoom.clear(frame >>> Slab.FRAME_BITS);
     }
-    getExtent(page).frameByPage[getIndexInExtent(page)] = frame;
+    frameByPage[page] = frame;
     setMapping(page, getFramePointer(frame) | bits);
     residentPageCount++;
   }
@@ -283,6 +310,7 @@ public final class PageCache implements AutoCloseable {
   /** Marks {@code frame} unused and returns the page that it held. */
   private int unbindFrame(int frame) {
     int page = getPageInFrame(frame);
+    writeImagePage(page);
     getSlab(frame).usedMask &= ~(1L << frame);
     slabsWithRoom.set(frame >>> Slab.FRAME_BITS);
     setMapping(page, 0);
@@ -314,19 +342,7 @@ public final class PageCache implements AutoCloseable {
     return slabs[frame >>> Slab.FRAME_BITS];
   }
 
-  private Extent getExtent(int page) {
-    return extents[page >>> Extent.PAGE_BITS];
-  }
-
-  private static int getIndexInExtent(int page) {
-    return page & (Extent.PAGE_COUNT - 1);
-  }
-
-  private static long getFileOffset(int page) {
-    return (long) getIndexInExtent(page) * PAGE_BYTES;
-  }
-
-  /** Frees all memory and deletes the scratch files. */
+  /** Frees all memory and closes the files. */
   @Override
   public void close() {
     // A later access then throws, where a stale mapping would touch freed memory.

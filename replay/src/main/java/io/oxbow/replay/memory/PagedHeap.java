@@ -36,6 +36,13 @@ public final class PagedHeap {
     return objectCount;
   }
 
+  /** Saves or loads the state outside the pages. */
+  public void transferState(Archive archive) {
+    referenceCounts = archive.transferShorts(referenceCounts);
+    archive.transferBits(taggedPages);
+    objectCount = archive.transferLong(objectCount);
+  }
+
   /** Returns the address of a new page without references. */
   int allocatePage() {
     int page = pages.allocatePage();

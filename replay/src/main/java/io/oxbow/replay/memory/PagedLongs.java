@@ -97,6 +97,14 @@ public final class PagedLongs {
     size = 0;
   }
 
+  public void transferState(Archive archive) {
+    heapLongs = archive.transferLongs(heapLongs);
+    pages = archive.transferInts(pages);
+    pageCount = archive.transferInt(pageCount);
+    offset = archive.transferInt(offset);
+    size = archive.transferInt(size);
+  }
+
   private void moveToPage() {
     addPage();
     for (int index = 0; index < size; index++) {

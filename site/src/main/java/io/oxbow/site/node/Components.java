@@ -2,6 +2,7 @@ package io.oxbow.site.node;
 
 import io.oxbow.replay.ScopedView;
 import io.oxbow.replay.memory.PageCache;
+import io.oxbow.replay.memory.PageCheckpoints;
 import io.oxbow.replication.digest.DigestAuditor;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Clock;
@@ -31,6 +32,7 @@ import io.oxbow.site.replica.SealMarkers;
 import io.oxbow.site.replica.SessionTable;
 import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.site.replica.TentativeRunner;
+import io.oxbow.site.replica.ViewCheckpointer;
 import io.oxbow.site.request.PredictionWatchers;
 import io.oxbow.site.request.RequestWaiters;
 import io.oxbow.site.uplink.CommitQueries;
@@ -45,7 +47,6 @@ import java.util.function.Consumer;
 final class Components implements AutoCloseable {
   final EventLoop storeLoop;
   final SiteStorage storage;
-  final PageCache pages;
   final FrameApplier applier;
   final Replica replica;
   final Membership membership;
@@ -64,6 +65,8 @@ final class Components implements AutoCloseable {
   final DemandMonitor demand;
   final RequestWaiters waiters;
   final PredictionWatchers watchers = new PredictionWatchers();
+  private final PageCache viewPages;
+  private final PageCache logIndexPages;
 
   /** The parts call {@code requestRound} after each event that another part may depend on. */
   Components(
@@ -80,11 +83,11 @@ final class Components implements AutoCloseable {
     storeLoop = environment.createLoop("store");
     DirectoryOwnership.claimDirectory(disk, identity);
     storage = SiteRepair.openStorage(disk, settings, environment.getMetrics());
-    pages = settings.replay().createCache(disk, storeLoop);
+    logIndexPages = new PageCache(disk, settings.replay().getLogIndexLimits(), storeLoop);
     CommitLog commitLog =
         new CommitLog(
             storage.getCommitSegments(),
-            pages,
+            logIndexPages,
             storage.getStore().getPosition(),
             clock,
             environment.createUrgentLoop("commit-log"),
@@ -104,26 +107,33 @@ final class Components implements AutoCloseable {
     TentativeLog tail =
         new TentativeLog(
             storage.getTailSegments(),
-            pages,
+            logIndexPages,
             prefix.getSetReader().readCommittedVector().merge(storage.getDiscardedVector()),
             clock,
             environment.createUrgentLoop("tentative-log"),
             mainLoop,
             requestRound);
-    SessionTable sessions = new SessionTable(prefix, pages, settings.siteIdleSessions());
+    PageCheckpoints checkpoints =
+        new PageCheckpoints(
+            disk,
+            ViewCheckpointer.DIRECTORY,
+            settings.replay().getViewLimits(),
+            environment.createLoop("view-files"),
+            mainLoop);
+    viewPages = checkpoints.getPages();
+    SessionTable sessions = new SessionTable(prefix, viewPages, settings.siteIdleSessions());
     TentativeRunner runner = new TentativeRunner(prefix.getCatalog());
-    Replica.Parts parts =
-        new Replica.Parts(
-            tail,
-            commitLog,
-            applier,
-            sessions,
-            runner,
-            new ScopedView(runner, prefix, watchers, pages));
+    ScopedView scopedView = new ScopedView(runner, prefix, watchers, viewPages);
+    Replica.Parts parts = new Replica.Parts(tail, commitLog, applier, sessions, runner, scopedView);
     // A fresh origin at every start means that an old or empty disk never reuses a stamp.
     replica =
         new Replica(
             environment.getRandom().nextLong(), parts, settings.siteRebaseWrites(), waiters);
+    new ViewCheckpointer(
+            environment, checkpoints, replica, scopedView, settings.replay().checkpointWrites())
+        .start();
+    viewPages.scheduleReclaim(mainLoop);
+    logIndexPages.scheduleReclaim(mainLoop);
     watchdog = new DiskWatchdog(storage, replica);
     membership = new Membership(disk, identity);
     List<PeerState> peers = membership.getPeers();
@@ -165,6 +175,10 @@ final class Components implements AutoCloseable {
         .scheduleComparison();
   }
 
+  long getScratchBytes() {
+    return viewPages.getScratchBytes() + logIndexPages.getScratchBytes();
+  }
+
   Map<String, Object> describe() {
     Map<String, Object> details = new LinkedHashMap<>();
     details.put("origin_id", Long.toHexString(replica.getOriginId()));
@@ -183,7 +197,7 @@ final class Components implements AutoCloseable {
     details.put("log_bytes", replica.getCommitLog().getSizeBytes());
     details.put("log_covered_hours", replica.getCommitLog().getCoveredMillis() / 3.6e6);
     details.put("tentative_bytes", replica.getTail().getSizeBytes());
-    details.put("scratch_bytes", pages.getScratchBytes());
+    details.put("scratch_bytes", getScratchBytes());
     details.put("oldest_accept_time_millis", replica.getTail().readOldestAcceptTimeMillis());
     details.put("logs_to_salvage", salvage.getPendingLogCount());
     handoff.describe(details);
@@ -194,6 +208,7 @@ final class Components implements AutoCloseable {
   @Override
   public void close() {
     replica.close();
+    logIndexPages.close();
     storage.close();
   }
 

@@ -278,7 +278,7 @@ public final class SiteNode implements NodeService {
 
   private boolean admitWrites(Responder<?> responder) {
     TentativeLog tail = replica.getTail();
-    if (tail.getSizeBytes() + parts.pages.getScratchBytes() >= settings.siteTailQuotaBytes()) {
+    if (tail.getSizeBytes() + parts.getScratchBytes() >= settings.siteTailQuotaBytes()) {
       responder.refuse(
           new Refusal(
               ErrorCode.DISK_FULL,
@@ -306,7 +306,7 @@ public final class SiteNode implements NodeService {
     TentativeLog tail = replica.getTail();
     metrics.registerGauge("site_tentative_bytes", "Size of the tentative log", tail::getSizeBytes);
     metrics.registerGauge(
-        "site_scratch_bytes", "Size of the replay scratch files", parts.pages::getScratchBytes);
+        "site_scratch_bytes", "Size of the replay scratch files", parts::getScratchBytes);
     metrics.registerGauge(
         "site_oldest_write_age_seconds",
         "Age of the oldest write without a verdict",

@@ -1,11 +1,13 @@
 package io.oxbow.site.recovery;
 
+import io.oxbow.replay.memory.PageCheckpoints;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.log.TailStart;
 import io.oxbow.site.replica.SiteStorage;
+import io.oxbow.site.replica.ViewCheckpointer;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
@@ -39,6 +41,14 @@ public final class SiteRepair {
         metrics.getCounter("site_repairs", "Starts that replaced damaged or diverged data");
     disk.delete(IMPORTED_DIRECTORY);
     String reason = DamageMarker.readReason(disk);
+    if (reason != null && PageCheckpoints.isPageDamage(reason, ViewCheckpointer.DIRECTORY)) {
+      LOG.error(
+          "the view's pages are damaged ({}); rebuilding them from the tentative log", reason);
+      disk.delete(ViewCheckpointer.DIRECTORY);
+      DamageMarker.deleteMarker(disk);
+      repairs.increment();
+      reason = null;
+    }
     if (reason == null) {
       try {
         return new SiteStorage(disk, settings);
@@ -52,6 +62,7 @@ public final class SiteRepair {
             + " its readable writes are imported",
         reason);
     setTailAside(disk, reason);
+    disk.delete(ViewCheckpointer.DIRECTORY);
     disk.delete(SiteStorage.STORE_NAME);
     disk.delete(LogDirectories.COMMIT_LOG_DIRECTORY);
     disk.delete(SnapshotReceiver.STAGING_DIRECTORY);

@@ -4,6 +4,7 @@ import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.HashIndex;
 import io.oxbow.replay.memory.PageCache;
@@ -150,6 +151,15 @@ final class PendingWrites {
       heap.free(row);
       heap.putInt(node, ROW_COUNT, getRowCount(node) - 1);
     }
+  }
+
+  void transferState(Archive archive) {
+    nodesByKey.transferState(archive);
+    nodeAllocator.transferState(archive);
+    rowAllocator.transferState(archive);
+    heap.transferState(archive);
+    firstNode = archive.transferInt(firstNode);
+    lastNode = archive.transferInt(lastNode);
   }
 
   private void linkNodes(int previous, int next) {

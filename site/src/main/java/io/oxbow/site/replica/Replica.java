@@ -10,6 +10,7 @@ import io.oxbow.replay.Prediction;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.WriteRunner;
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.site.log.CommitLog;
@@ -210,11 +211,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         continue;
       }
       // Throws for a malformed write, which must not reach the log.
-      for (Write write : entry.decodeWrites()) {
-        if (write.getAwaitedCsn() > getCsn()) {
-          runner.watchCsn(write.getAwaitedCsn());
-        }
-      }
+      watchAwaitedCsns(entry);
       tail.appendEntry(entry);
     }
   }
@@ -331,6 +328,39 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       listener.onEntriesPublished();
     }
     return writeCount > 0;
+  }
+
+  /** Returns whether neither a rebase nor one of its scans of the sessions is running. */
+  boolean canTransferState() {
+    return pass == null && sessions.stepScans(1);
+  }
+
+  /** Saves or loads the state that goes with a view of the entries in {@code vector}. */
+  void transferState(Archive archive, VersionVector vector) {
+    publishedVector = vector;
+    lastStamp = archive.transferStamp(lastStamp);
+    // The last write of the view may have committed, from an origin that is no longer recent.
+    lastCommittedTimestamp = archive.transferLong(lastCommittedTimestamp);
+    cleaning |= archive.isLoading();
+    sessions.transferState(archive);
+    runner.transferState(archive);
+  }
+
+  /** Does for the entries that follow a restored view what their arrival did. */
+  void watchUnpublishedEntries() {
+    VersionVector cursor = publishedVector;
+    for (Entry entry; (entry = tail.readEntryAfter(cursor)) != null; ) {
+      watchAwaitedCsns(entry);
+      cursor = cursor.advance(entry.originId(), entry.timestamp());
+    }
+  }
+
+  private void watchAwaitedCsns(Entry entry) {
+    for (Write write : entry.decodeWrites()) {
+      if (write.getAwaitedCsn() > getCsn()) {
+        runner.watchCsn(write.getAwaitedCsn());
+      }
+    }
   }
 
   private boolean isSettled(Write write) {

@@ -4,6 +4,7 @@ import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.PageCache;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -101,6 +102,13 @@ public final class SessionTable {
     while (cachedSessions.size() > maxCachedCount) {
       cachedSessions.pollFirstEntry().getValue().saveState();
     }
+  }
+
+  /** Saves or loads the sessions, while no rebase and no scan is running. */
+  void transferState(Archive archive) {
+    cachedSessions.values().forEach(Session::saveState);
+    epoch = archive.transferLong(epoch);
+    pending.transferState(archive);
   }
 
   private void startScan(Target rebase) {

@@ -10,7 +10,9 @@ import io.oxbow.engine.WriteExecutor;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.replay.WriteRunner;
+import io.oxbow.replay.memory.Archive;
 import io.oxbow.replication.Dependencies;
+import java.util.Arrays;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,11 @@ public final class TentativeRunner implements WriteRunner {
   void finishRebase() {
     targetChanges = null;
     awaitedCsns.headSet(targetCsn, true).clear();
+  }
+
+  void transferState(Archive archive) {
+    Arrays.stream(archive.transferNumbers(awaitedCsns)).forEach(awaitedCsns::add);
+    highestAwaitedCsn = archive.transferLong(highestAwaitedCsn);
   }
 
   /** Returns a CSN from which on no view has a write that waits. */

@@ -16,7 +16,7 @@ class LongTableTest {
   @Test
   void matchesSortedMapAcrossPageBoundaries(@TempDir Path directory) {
     try (Disk disk = LocalDisk.open(directory);
-        PageCache pages = ReplaySettings.DEFAULTS.createCache(disk, Runnable::run)) {
+        PageCache pages = new PageCache(disk, ReplaySettings.DEFAULTS.getLogIndexLimits())) {
       compareWithSortedMap(new LongTable(pages, 2));
     }
   }

@@ -192,6 +192,9 @@ public final class CommitBenchmark {
     fleet.waitUntil(sites, site -> site.countTentativeEntries() == 0);
     long finalCsn = fleet.findHighestCsn();
     fleet.waitUntil(sites, site -> site.getCsn() >= finalCsn);
+    if (plan.readsLog()) {
+      new LogReadBenchmark(group, report).run(finalCsn);
+    }
   }
 
   /** Each storm's figures replace those of the previous one in the report. */

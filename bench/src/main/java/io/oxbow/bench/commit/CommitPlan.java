@@ -16,6 +16,7 @@ import java.time.Duration;
  * @param liveWritesPerSecond the rate of each live site
  * @param outage how long the live load runs between building the backlogs and draining them
  * @param isTruncated whether the outage then goes on until the sites are behind every member's log
+ * @param readsLog whether reads of the write log are measured after the drain
  */
 public record CommitPlan(
     Workload workload,
@@ -29,7 +30,8 @@ public record CommitPlan(
     int liveWritesPerSecond,
     UplinkShape uplink,
     Duration outage,
-    boolean isTruncated) {
+    boolean isTruncated,
+    boolean readsLog) {
   private static final int MAX_SKU_BYTES = 128;
 
   /** What the backlogs consist of. */

@@ -103,6 +103,11 @@ final class CommitCommand extends ReportCommand {
           "Extends the outage until the sites are behind every member's log, so that they return by snapshot. Needs a small log.retention_bytes.")
   boolean isTruncated;
 
+  @Option(
+      names = "--read-log",
+      description = "Afterwards reads the whole write log, and the histories of 500 records.")
+  boolean readsLog;
+
   @Mixin UplinkOptions uplinkOptions = new UplinkOptions();
 
   @Mixin LocalOptions localOptions = new LocalOptions();
@@ -157,7 +162,8 @@ final class CommitCommand extends ReportCommand {
               liveWritesPerSecond,
               new UplinkShape(uplinkOptions.roundTrip, uplinkOptions.getBitsPerSecond()),
               outage,
-              isTruncated);
+              isTruncated,
+              readsLog);
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     }

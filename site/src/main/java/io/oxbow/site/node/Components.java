@@ -35,6 +35,7 @@ import io.oxbow.site.replica.TentativeRunner;
 import io.oxbow.site.replica.ViewCheckpointer;
 import io.oxbow.site.request.PredictionWatchers;
 import io.oxbow.site.request.RequestWaiters;
+import io.oxbow.site.trace.SiteTracer;
 import io.oxbow.site.uplink.CommitQueries;
 import io.oxbow.site.uplink.Uplink;
 import io.oxbow.storage.Disk;
@@ -61,6 +62,7 @@ final class Components implements AutoCloseable {
   final CatchUp catchUp;
   final DiskWatchdog watchdog;
   final PacingPolicy policy;
+  final SiteTracer tracer;
   final Readiness readiness;
   final DemandMonitor demand;
   final RequestWaiters waiters;
@@ -78,6 +80,7 @@ final class Components implements AutoCloseable {
       SnapshotHandoff.Listener handoffListener) {
     EventLoop mainLoop = environment.getMainLoop();
     Clock clock = environment.getClock();
+    tracer = new SiteTracer(clock, environment.getMetrics());
     waiters = new RequestWaiters(mainLoop);
     policy = new PacingPolicy(settings.siteHedgeDelayMillis(), settings.siteMaxRebaseDelayMillis());
     storeLoop = environment.createLoop("store");
@@ -155,7 +158,7 @@ final class Components implements AutoCloseable {
             environment,
             disk,
             identity,
-            new Uplink.Parts(membership, peerLinks, replica, handoff, watchdog),
+            new Uplink.Parts(membership, peerLinks, replica, handoff, watchdog, tracer),
             settings,
             requestRound);
     queries = new CommitQueries(environment, identity, uplink::isSiteConnected);

@@ -8,7 +8,11 @@ import io.oxbow.site.SiteSettings;
 import io.oxbow.site.peer.AntiEntropySession;
 import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.peer.SnapshotHandoff;
+import io.oxbow.site.replica.CommittedPrefix;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.trace.SiteTracer;
 import io.oxbow.storage.Disk;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The event loop of a site node: every event leads to one round that syncs, exchanges with peers
@@ -81,6 +85,7 @@ final class Reconciler implements SnapshotHandoff.Listener {
 
   private void runRound() {
     roundQueued = false;
+    traceProgress();
     followCatalog();
     restartLinksAfterHistoryChange();
     // Syncs and messages come first, so that they overlap with the work on the view.
@@ -104,6 +109,22 @@ final class Reconciler implements SnapshotHandoff.Listener {
         parts.fanOut);
     parts.uplink.exchange();
     viewDriver.advanceView();
+  }
+
+  private void traceProgress() {
+    Replica replica = parts.replica;
+    long originId = replica.getOriginId();
+    CommittedPrefix applied = parts.applier.getLatestPrefix();
+    parts.tracer.recordProgress(
+        new SiteTracer.WriteProgress(
+            replica.getTail().getReceivedVector().getTimestamp(originId),
+            replica.getTail().getDurableVector().getTimestamp(originId),
+            applied.getVector().getTimestamp(originId),
+            replica.getCommittedVector().getTimestamp(originId)),
+        new SiteTracer.CommitProgress(
+            parts.uplink.getReceivedCsn(),
+            replica.getCommitLog().getDurableCsn(),
+            applied.getCsn()));
   }
 
   /** Uses the latest catalog, so that no state is offered to a node which that state excludes. */
@@ -134,7 +155,13 @@ final class Reconciler implements SnapshotHandoff.Listener {
           parts.storeLoop);
     }
     requestRound();
-    mainLoop.schedule(tickMillis, this::handleTick);
+    long deadlineNanos = parts.tracer.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(tickMillis);
+    mainLoop.schedule(
+        tickMillis,
+        () -> {
+          parts.tracer.recordLoopDelay(deadlineNanos);
+          handleTick();
+        });
   }
 
   /**

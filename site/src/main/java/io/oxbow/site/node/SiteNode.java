@@ -85,6 +85,7 @@ public final class SiteNode implements NodeService {
             view,
             parts.durability,
             parts.waiters,
+            parts.tracer,
             new SessionGuarantees(view),
             new WriteLookup(view, parts.durability),
             parts.queries,

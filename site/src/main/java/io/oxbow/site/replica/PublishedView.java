@@ -35,6 +35,11 @@ public final class PublishedView {
     return replica.getPublishedVector();
   }
 
+  /** Returns the timestamp of this node's last uncommitted entry, or 0. */
+  public long getOwnTimestamp() {
+    return replica.getPublishedVector().getTimestamp(replica.getOriginId());
+  }
+
   /** Returns whether the view includes every write that {@code vector} covers. */
   public boolean isPublished(VersionVector vector) {
     return replica.isPublished(vector);

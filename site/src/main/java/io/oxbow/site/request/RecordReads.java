@@ -122,6 +122,7 @@ public final class RecordReads {
     private final boolean tentative;
     private final Responder<T> responder;
     private final Supplier<T> read;
+    private final long startNanos = support.tracer().getNowNanos();
 
     /** The request's token, or its equivalent once the commit group has resolved it. */
     private SessionToken token;
@@ -148,8 +149,7 @@ public final class RecordReads {
               () -> {
                 answered = support.guarantees().isCovered(token, tentative);
                 if (answered && isHeld.getAsBoolean()) {
-                  SessionToken issued = support.guarantees().issueReadToken(token, tentative);
-                  support.respondWhenDurable(read.get(), issued, tentative, responder);
+                  readAndRespond();
                 } else if (answered) {
                   readRemotely.run();
                 }
@@ -163,6 +163,23 @@ public final class RecordReads {
         EventLoop loop = support.environment().getMainLoop();
         loop.schedule(waitMillis / 2, this::resolveRemotely);
       }
+    }
+
+    private void readAndRespond() {
+      long coveredNanos = support.tracer().getNowNanos();
+      SessionToken issued = support.guarantees().issueReadToken(token, tentative);
+      T result = read.get();
+      long executedNanos = support.tracer().getNowNanos();
+      support.respondWhenDurable(
+          result,
+          issued,
+          tentative,
+          Responders.create(
+              (value, durableToken) -> {
+                support.tracer().recordRead(startNanos, coveredNanos, executedNanos);
+                responder.respond(value, durableToken);
+              },
+              responder::refuse));
     }
 
     /** Asks which CSN covers the token, which may name writes of another site. */

@@ -10,6 +10,7 @@ import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.peer.Durability;
 import io.oxbow.site.replica.PublishedView;
+import io.oxbow.site.trace.SiteTracer;
 import io.oxbow.site.uplink.CommitQueries;
 
 /**
@@ -24,6 +25,7 @@ public record RequestSupport(
     PublishedView published,
     Durability durability,
     RequestWaiters waiters,
+    SiteTracer tracer,
     SessionGuarantees guarantees,
     WriteLookup lookup,
     CommitQueries queries,

@@ -48,7 +48,7 @@ public final class WriteReply {
 
   private final RequestSupport support;
   private final Counters counters;
-
+  private final long startNanos;
   private final long deadlineMillis;
   private final Responder<List<WriteResult>> responder;
   private final List<Slot> slots = new ArrayList<>();
@@ -69,7 +69,7 @@ public final class WriteReply {
       Responder<List<WriteResult>> responder) {
     this.support = support;
     this.counters = counters;
-
+    this.startNanos = support.tracer().getNowNanos();
     this.deadlineMillis = waitMillis == 0 ? Long.MIN_VALUE : getNowMillis() + waitMillis;
     this.responder = responder;
     this.token = context.token();
@@ -125,7 +125,16 @@ public final class WriteReply {
     if (delaysReadsUntilCommit) {
       token = support.guarantees().requireCommitOfView(token);
     }
-    support.durability().awaitPublishedView(/* includeTentative= */ true, this::handleDurable);
+    long acceptedNanos = support.tracer().getNowNanos();
+    long timestamp = support.published().getOwnTimestamp();
+    support
+        .durability()
+        .awaitPublishedView(
+            /* includeTentative= */ true,
+            level -> {
+              support.tracer().recordAcknowledgement(startNanos, acceptedNanos, timestamp);
+              handleDurable(level);
+            });
   }
 
   private void handleDurable(Durability.Level level) {

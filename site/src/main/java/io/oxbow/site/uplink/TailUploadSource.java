@@ -6,17 +6,20 @@ import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.Upload;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.replica.Replica;
+import io.oxbow.site.trace.SiteTracer;
 
 /** Divides a replica's tail into blocks, in tentative order. Owned by the main loop. */
 final class TailUploadSource implements UploadSource {
   private final Replica replica;
+  private final SiteTracer tracer;
   private final int blockBytes;
   private VersionVector leaderVector = VersionVector.EMPTY;
   private VersionVector sentVector = VersionVector.EMPTY;
   private long unsentWriteCount;
 
-  TailUploadSource(Replica replica, int blockBytes) {
+  TailUploadSource(Replica replica, SiteTracer tracer, int blockBytes) {
     this.replica = replica;
+    this.tracer = tracer;
     this.blockBytes = blockBytes;
   }
 
@@ -51,6 +54,7 @@ final class TailUploadSource implements UploadSource {
             unsentWriteCount > 0 ? blockBytes * 3 / 2 : 0);
     tail.fillBlock(builder, sentVector, blockBytes);
     sentVector = sentVector.merge(builder.getEnd());
+    tracer.recordUpload(builder.getEnd().getTimestamp(replica.getOriginId()));
     unsentWriteCount = tail.countWritesAfter(sentVector);
     return Upload.newBuilder()
         .setBlock(builder.build(/* allowCompression= */ true))

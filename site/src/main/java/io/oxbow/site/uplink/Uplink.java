@@ -11,6 +11,7 @@ import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.replica.DiskWatchdog;
 import io.oxbow.site.replica.Replica;
+import io.oxbow.site.trace.SiteTracer;
 import io.oxbow.storage.Disk;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,8 @@ public final class Uplink {
       PeerLinks peerLinks,
       Replica replica,
       SnapshotHandoff handoff,
-      DiskWatchdog watchdog) {}
+      DiskWatchdog watchdog,
+      SiteTracer tracer) {}
 
   public Uplink(
       Environment environment,
@@ -71,7 +73,7 @@ public final class Uplink {
         new Uploader(
             environment,
             identity,
-            new TailUploadSource(replica, settings.siteBlockBytes()),
+            new TailUploadSource(replica, parts.tracer(), settings.siteBlockBytes()),
             onEvent);
     leaderWatch =
         new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
@@ -101,6 +103,11 @@ public final class Uplink {
 
   public boolean isReceivingFrames() {
     return feed.isReceivingFrames();
+  }
+
+  /** Returns the CSN that this node has received, with the frames that it has yet to log. */
+  public long getReceivedCsn() {
+    return replica.getCommitLog().getCsn();
   }
 
   public long getCommitGroupCsn() {

@@ -52,6 +52,11 @@ final class CommitIntegrity implements DigestSource {
                 }));
   }
 
+  @Override
+  public long estimateRecordCount() {
+    return state.useStore(store -> store.getKeyValueStore().estimateKeyCount());
+  }
+
   private boolean mayCompare(String site, String partition) {
     return readiness.isReady()
         && (site.equals(Catalog.HEADQUARTERS)

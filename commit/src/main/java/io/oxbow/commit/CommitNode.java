@@ -16,8 +16,6 @@ import io.oxbow.commit.requests.WriteForwarder;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.Readiness;
-import io.oxbow.commit.state.StoreMetadata;
-import io.oxbow.consensus.CheckpointStore;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.consensus.LogListener;
 import io.oxbow.consensus.MemberHealth;
@@ -26,7 +24,6 @@ import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.ExceptionRecord;
-import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -55,7 +52,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -104,7 +100,7 @@ public final class CommitNode implements NodeService {
         new CommitState(disk, settings.pipeline(), settings.writeLog(), environment.getMetrics());
     AppliedState recovered = state.getApplied();
     feedLog = new FeedLog(disk, settings.log(), recovered.csn());
-    StateMachine stateMachine = new StateMachine(disk, nodeName);
+    StateMachine stateMachine = new StateMachine(nodeName);
     DeferredLoop listenerLoop = new DeferredLoop(executorLoop);
     log =
         RaftGroup.open(
@@ -116,7 +112,7 @@ public final class CommitNode implements NodeService {
             recovered.index(),
             listenerLoop,
             stateMachine,
-            stateMachine);
+            new CommitCheckpoints(disk, state, feedLog, this::getPipeline));
     readiness = new Readiness(log, state);
     feed =
         new FeedServer(
@@ -344,6 +340,10 @@ public final class CommitNode implements NodeService {
     state.close();
   }
 
+  private ExecutionPipeline getPipeline() {
+    return pipeline;
+  }
+
   private void runAfterFlush(Runnable action) {
     pipeline.runAfterFlush(action);
   }
@@ -380,13 +380,11 @@ public final class CommitNode implements NodeService {
   }
 
   /** Receives the log's calls on the executor loop, and passes on what concerns the main loop. */
-  private final class StateMachine implements LogListener, CheckpointStore {
-    private final Disk disk;
+  private final class StateMachine implements LogListener {
     private final String nodeName;
     private boolean isLeader;
 
-    StateMachine(Disk disk, String nodeName) {
-      this.disk = disk;
+    StateMachine(String nodeName) {
       this.nodeName = nodeName;
     }
 
@@ -409,34 +407,6 @@ public final class CommitNode implements NodeService {
     @Override
     public long getAppliedIndex() {
       return state.getApplied().index();
-    }
-
-    @Override
-    public CompletableFuture<Long> createCheckpoint(String directory) {
-      return pipeline
-          .createCheckpoint(directory)
-          .thenApply(ExecutionPipeline.CheckpointPosition::index);
-    }
-
-    @Override
-    public CompletableFuture<Void> installCheckpoint(String directory, long appliedIndex) {
-      return pipeline
-          .installCheckpoint(directory)
-          .thenRun(
-              () -> CommitRepair.checkInstalledIndex(state.getApplied().index(), appliedIndex));
-    }
-
-    @Override
-    public long readAppliedIndex(String directory) {
-      try (CommittedStore checkpoint = new CommittedStore(disk.openCheckpoint(directory))) {
-        return StoreMetadata.decode(checkpoint.getMetadata()).appliedIndex();
-      }
-    }
-
-    @Override
-    public long getStateBytes() {
-      return state.useStore(
-          store -> store.getKeyValueStore().getSizeBytes() + state.getWriteLog().getSizeBytes());
     }
 
     void reportResult(CommandResult result) {

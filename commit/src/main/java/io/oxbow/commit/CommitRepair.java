@@ -114,7 +114,7 @@ final class CommitRepair {
             + " once the other commit nodes are ready, replace the disk");
   }
 
-  private static List<String> listDamagedStores(Disk disk) {
+  static List<String> listDamagedStores(Disk disk) {
     return disk.listFiles("").stream()
         .filter(name -> name.startsWith(DAMAGED_STORE_PREFIX))
         .toList();

@@ -2,7 +2,10 @@ package io.oxbow.consensus;
 
 import io.oxbow.consensus.wire.AppendRequest;
 import io.oxbow.consensus.wire.AppendResponse;
+import io.oxbow.consensus.wire.DownloadProgress;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a member fetches a checkpoint, and installs it. It must if the leader no longer
@@ -11,8 +14,13 @@ import org.jspecify.annotations.Nullable;
  * the Raft loop.
  */
 final class CatchUp {
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+
   /** Up to the pending limit divided by this, entries are always executed. */
   private static final int PENDING_LIMIT_DIVISOR = 4;
+
+  /** From the pending limit times this, installing the changes is faster whatever the state. */
+  private static final int INCREMENTAL_PENDING_FACTOR = 4;
 
   /** Copying this much state takes about as long as executing one small entry. */
   private static final long STATE_BYTES_PER_ENTRY = 16 << 10;
@@ -30,12 +38,14 @@ final class CatchUp {
   private long optionalIndex;
 
   private int remainingAttemptCount;
+  private boolean choiceAllowsFull;
   private boolean choiceMade;
   private boolean fetchingByChoice;
 
   /** The log starts at a checkpoint, and has not reached the leader's commit index since. */
   private boolean followingCheckpoint;
 
+  private boolean discarding;
   private boolean closed;
 
   CatchUp(
@@ -58,6 +68,12 @@ final class CatchUp {
       settleIncomingCheckpoint(log.getBaseIndex());
       return;
     }
+    DownloadProgress progress = IncomingCheckpoint.readProgress(context.disk());
+    if (progress != null && progress.getAppliedIndex() > delivery.getDeliveredIndex()) {
+      checkpoints.resumeFetch(progress);
+      fetchingByChoice = true;
+      return;
+    }
     checkpoints.deleteIncomingCheckpoint();
     if (delivery.getDeliveredIndex() == 0) {
       considerCheckpoint(log.getRecoveredCommitIndex());
@@ -76,6 +92,11 @@ final class CatchUp {
         || delivery.isInstalling();
   }
 
+  /** Returns whether the state reaches the log, or will once an installation ends. */
+  boolean hasState() {
+    return !discarding && (!delivery.lacksState() || delivery.isInstalling());
+  }
+
   /** Returns the index after which the other members should retain the log, if any. */
   @Nullable Long getNeededAfterIndex(long commitIndex) {
     Long incomingIndex = checkpoints.getIncomingIndex();
@@ -90,11 +111,13 @@ final class CatchUp {
       return;
     }
     if (delivery.lacksState()) {
-      startFetch(leader, log.getBaseIndex());
+      startFetch(leader, log.getBaseIndex(), true);
     } else if (remainingAttemptCount > 0) {
       remainingAttemptCount--;
-      startFetch(leader, optionalIndex);
+      startFetch(leader, optionalIndex, choiceAllowsFull);
       fetchingByChoice = true;
+    } else {
+      fetchingByChoice = false;
     }
   }
 
@@ -109,7 +132,7 @@ final class CatchUp {
       }
     } else if (request.getIsAtBase()) {
       followingCheckpoint = false;
-      startFetch(leader, request.getPreviousIndex());
+      startFetch(leader, request.getPreviousIndex(), true);
     } else if (!followingCheckpoint) {
       considerCheckpoint(request.getCommitIndex() - log.getLastIndex());
     }
@@ -133,6 +156,44 @@ final class CatchUp {
     settleIncomingCheckpoint(index);
   }
 
+  /**
+   * Makes room for a full copy by discarding the state, as a repair does. The log, the term and the
+   * vote stay, so the restart rule sees neither an old disk nor an empty one.
+   *
+   * @param isStateSuperseded whether a majority of the voters has reached the copy's index
+   * @param onDiscarded is called before anything is delivered to the empty state
+   */
+  void handleSpaceShortage(
+      @Nullable String leader,
+      long index,
+      long missingBytes,
+      boolean isStateSuperseded,
+      Runnable onDiscarded) {
+    if (fetchingByChoice) {
+      remainingAttemptCount = 0;
+      checkpoints.cancelFetch();
+      return;
+    }
+    if (!isStateSuperseded || context.checkpointStore().getDiscardableBytes() < missingBytes) {
+      LOG.error("{} lacks {} bytes of free space for a checkpoint", context.name(), missingBytes);
+      return;
+    }
+    LOG.warn("{} discards its state to make room for a checkpoint", context.name());
+    context.incrementCounter(
+        "consensus_discarded_states", "States that were discarded to make room for a full copy");
+    checkpoints.cancelFetch();
+    checkpoints.discardOutgoingCheckpoint();
+    discarding = true;
+    delivery.discardState(
+        () -> {
+          discarding = false;
+          if (!closed) {
+            onDiscarded.run();
+            startFetch(leader, index, true);
+          }
+        });
+  }
+
   /** Decides once for each absence. A member that only lags behind its stream never fetches. */
   private void considerCheckpoint(long entryCount) {
     if (choiceMade
@@ -142,34 +203,54 @@ final class CatchUp {
     }
     choiceMade = true;
     // The sender's state is larger, but only by what these entries would have to produce here.
-    if (context.checkpointStore().getStateBytes() / STATE_BYTES_PER_ENTRY < entryCount) {
+    chooseCheckpoint(
+        entryCount, context.checkpointStore().getStateBytes() / STATE_BYTES_PER_ENTRY < entryCount);
+  }
+
+  private void chooseCheckpoint(long entryCount, boolean allowsFull) {
+    if (allowsFull
+        || (entryCount > (long) INCREMENTAL_PENDING_FACTOR * context.settings().maxPendingEntries()
+            && context.checkpointStore().getDurablePosition() > 0)) {
       optionalIndex = delivery.getDeliveredIndex() + entryCount / 2;
       remainingAttemptCount = OPTIONAL_ATTEMPT_COUNT;
+      choiceAllowsFull = allowsFull;
     }
   }
 
-  private void startFetch(@Nullable String leader, long minimumIndex) {
+  private void startFetch(@Nullable String leader, long minimumIndex, boolean allowsFull) {
     if (!checkpoints.isFetching() && !delivery.isInstalling()) {
       fetchingByChoice = false;
       checkpoints.startFetch(
           leader,
           log.getLatestMembership().getVotersList(),
-          Math.max(minimumIndex, log.getBaseIndex()));
+          Math.max(minimumIndex, log.getBaseIndex()),
+          allowsFull);
     }
   }
 
   private void settleIncomingCheckpoint(long index) {
-    if (delivery.getDeliveredIndex() < index) {
-      delivery.installCheckpoint(
-          index,
-          () -> {
-            if (!closed) {
-              settleIncomingCheckpoint(index);
-              onInstalled.run();
-            }
-          });
+    long startIndex = delivery.getDeliveredIndex();
+    if (startIndex >= index) {
+      releaseIncomingCheckpoint();
       return;
     }
+    delivery.installCheckpoint(
+        index,
+        () -> {
+          if (closed) {
+            return;
+          }
+          releaseIncomingCheckpoint();
+          // Entries have arrived meanwhile. Each round halves them, so the rounds end.
+          long entryCount = log.getLastIndex() - index;
+          if (delivery.getDeliveredIndex() == index && entryCount < (index - startIndex) / 2) {
+            chooseCheckpoint(entryCount, false);
+          }
+          onInstalled.run();
+        });
+  }
+
+  private void releaseIncomingCheckpoint() {
     if (metadata.getContent().getInstallPending()) {
       metadata.update(content -> content.setInstallPending(false));
     }

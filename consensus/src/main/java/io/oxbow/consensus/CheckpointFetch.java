@@ -24,16 +24,22 @@ final class CheckpointFetch {
   private static final int RETRY_TICKS = MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
 
   // Without a response for this long, the member selects a sender again. It waits longer once it
-  // has downloaded something that it would lose.
+  // has downloaded something that it would lose, plus the time that downloading it again takes.
   private static final int MAX_TICKS_BEFORE_MANIFEST = 3 * RETRY_TICKS;
-  private static final int MAX_TICKS_DURING_TRANSFER = 15 * RETRY_TICKS;
+  private static final int MAX_TICKS_DURING_TRANSFER = 30 * RETRY_TICKS;
 
   /** How far requests may catch up with the rate limit, since timers fire late. */
   private static final long MAX_BURST_NANOS = 50_000_000;
 
   /** Called on the checkpoint loop. */
   interface Listener {
-    void onManifest(long appliedIndex);
+    void onManifest(Manifest manifest);
+
+    /** The sender lacks the requested changes, or they do not fit on the disk. */
+    void onRefusal();
+
+    /** A full copy needs {@code missingBytes} more free space. The download times out later. */
+    void onShortage(long missingBytes);
 
     /** Gets the base of the synced and verified checkpoint, or null if the download failed. */
     void onEnd(@Nullable LogBase base);
@@ -41,7 +47,8 @@ final class CheckpointFetch {
 
   private final MemberContext context;
   private final String peer;
-  private final long minimumIndex;
+  private final ManifestRequest request;
+  private final long resumedBytes;
   private final BiConsumer<String, TransferMessage.Builder> sender;
   private final Listener listener;
   private final Deque<ChunkRange> window = new ArrayDeque<>();
@@ -59,16 +66,22 @@ final class CheckpointFetch {
   private int ticksUntilRetry;
   private boolean closed;
 
-  /** Prepares a download, which starts at the first tick with a link. */
+  /**
+   * Prepares a download, which starts at the first tick with a link.
+   *
+   * @param resumedBytes what is on disk of the checkpoint that {@code request} resumes, or 0
+   */
   CheckpointFetch(
       MemberContext context,
       String peer,
-      long minimumIndex,
+      ManifestRequest request,
+      long resumedBytes,
       BiConsumer<String, TransferMessage.Builder> sender,
       Listener listener) {
     this.context = context;
     this.peer = peer;
-    this.minimumIndex = minimumIndex;
+    this.request = request;
+    this.resumedBytes = resumedBytes;
     this.sender = sender;
     this.listener = listener;
   }
@@ -88,18 +101,16 @@ final class CheckpointFetch {
    * Runs once per heartbeat interval.
    *
    * @param receiving whether part of a message has arrived, as on a link that is slow but alive
+   * @param isolated whether no peer is reachable, so that no other sender would do better
    */
-  void runTick(boolean connected, boolean receiving) {
+  void runTick(boolean connected, boolean receiving, boolean isolated) {
     if (transferring && (window.isEmpty() || receiving)) {
       resetTimeouts();
-    } else if (++silentTicks
-        > (files == null ? MAX_TICKS_BEFORE_MANIFEST : MAX_TICKS_DURING_TRANSFER)) {
+    } else if (!isolated && ++silentTicks > getMaxSilentTicks()) {
       listener.onEnd(null);
     } else if (--ticksUntilRetry <= 0 && connected) {
       ticksUntilRetry = RETRY_TICKS;
       if (files == null) {
-        ManifestRequest.Builder request =
-            ManifestRequest.newBuilder().setMinimumIndex(minimumIndex);
         sender.accept(peer, TransferMessage.newBuilder().setManifestRequest(request));
       }
       window.forEach(this::requestChunk);
@@ -110,6 +121,12 @@ final class CheckpointFetch {
     if (files == null) {
       if (response.hasManifest()) {
         handleManifest(response.getManifest());
+      } else if (response.hasUnavailablePosition()
+          && response.getUnavailablePosition() == request.getAfterPosition()) {
+        listener.onRefusal();
+      } else if (response.hasExpiredCheckpointId()
+          && response.getExpiredCheckpointId() == request.getResumedCheckpointId()) {
+        listener.onEnd(null);
       }
     } else if (response.hasChunk()) {
       handleChunk(files, response.getChunk());
@@ -120,20 +137,37 @@ final class CheckpointFetch {
     }
   }
 
+  private long getMaxSilentTicks() {
+    if (files == null && !request.hasResumedCheckpointId()) {
+      return MAX_TICKS_BEFORE_MANIFEST;
+    }
+    long bytes = files == null ? resumedBytes : files.getWrittenBytes();
+    long downloadMillis = bytes * 1000 / context.settings().checkpointBytesPerSecond();
+    return MAX_TICKS_DURING_TRANSFER + downloadMillis / context.getHeartbeatMillis();
+  }
+
   private void handleManifest(Manifest received) {
-    if (received.getBase().getIndex() < minimumIndex || received.getFilesCount() == 0) {
+    boolean isRequested =
+        request.hasResumedCheckpointId()
+            ? received.getCheckpointId() == request.getResumedCheckpointId()
+            : received.getBase().getIndex() >= request.getMinimumIndex()
+                && received.getAfterPosition() == request.getAfterPosition();
+    if (!isRequested || received.getFilesCount() == 0) {
       return;
     }
     manifest = received;
-    files = new IncomingCheckpoint(context, manifest, this::finishTransfer);
+    listener.onManifest(manifest);
+    files = new IncomingCheckpoint(context, peer, manifest, this::finishTransfer);
     files.prepareDirectory(
-        () -> {
+        start -> {
           transferring = true;
-          listener.onManifest(manifest.getBase().getIndex());
+          nextFileIndex = start.getFileIndex();
+          nextOffset = start.getOffset();
           nextRequestNanos = getNowNanos();
           resetTimeouts();
           fillWindow();
-        });
+        },
+        manifest.getAfterPosition() == 0 ? listener::onShortage : _ -> listener.onRefusal());
   }
 
   private void handleChunk(IncomingCheckpoint target, Chunk chunk) {
@@ -155,6 +189,9 @@ final class CheckpointFetch {
   }
 
   private void finishTransfer(@Nullable DamageReport damage) {
+    if (closed) {
+      return;
+    }
     if (damage != null) {
       sender.accept(peer, TransferMessage.newBuilder().setDamageReport(damage));
     }

@@ -1,5 +1,6 @@
 package io.oxbow.consensus;
 
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,19 +17,44 @@ public interface CheckpointStore {
   CompletableFuture<Long> createCheckpoint(String directory);
 
   /**
-   * Replaces the state by the synced files in {@code directory}, durably and atomically across a
-   * crash, as {@link io.oxbow.storage.Disk#installCheckpoint} does. Entries that were delivered and
-   * not yet applied are obsolete. Delivery resumes after {@code appliedIndex} once the future
-   * completes. If a crash leaves the old state, this is the first call after the next start.
+   * Like {@link #createCheckpoint}, but with only the changes after another member's {@link
+   * #getDurablePosition}.
+   *
+   * @return nothing if those changes are not retained
    */
-  CompletableFuture<Void> installCheckpoint(String directory, long appliedIndex);
+  CompletableFuture<OptionalLong> createIncrementalCheckpoint(String directory, long afterPosition);
 
   /**
-   * Opens the checkpoint in {@code directory} with {@link io.oxbow.storage.Disk#openCheckpoint},
-   * and returns its applied index. Unlike the other calls, it arrives on any thread and may block.
+   * Durably brings the state to the checkpoint in {@code directory}, whose files are synced.
+   * Entries that were delivered and not yet applied are obsolete. A crash must leave the state at
+   * some index; if that precedes the log, this is the first call after the next start.
+   *
+   * @return the index after which delivery resumes. It is {@code appliedIndex}, unless the
+   *     checkpoint is incremental and the state has since fallen behind its start
+   */
+  CompletableFuture<Long> installCheckpoint(String directory, long appliedIndex);
+
+  /**
+   * Replaces the state by an empty one, to make room for a full copy. A majority of the voters has
+   * a newer state. Entries that were delivered and not yet applied are obsolete.
+   */
+  CompletableFuture<Void> discardState();
+
+  /**
+   * Returns a position in the state machine's own terms that no crash takes it behind, or 0 if it
+   * needs a full copy. It arrives on any thread, and must not block.
+   */
+  long getDurablePosition();
+
+  /**
+   * Opens the checkpoint in {@code directory} without changing it, and returns its applied index.
+   * Unlike the other calls, it arrives on any thread and may block.
    */
   long readAppliedIndex(String directory);
 
   /** Returns the size of the state. It arrives on any thread, but never during an installation. */
   long getStateBytes();
+
+  /** Like {@link #getStateBytes}, for the space that {@link #discardState} would free. */
+  long getDiscardableBytes();
 }

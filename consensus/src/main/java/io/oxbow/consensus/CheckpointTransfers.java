@@ -1,11 +1,14 @@
 package io.oxbow.consensus;
 
 import com.google.protobuf.ByteString;
+import io.oxbow.consensus.SenderSelector.Sender;
+import io.oxbow.consensus.wire.DownloadProgress;
 import io.oxbow.consensus.wire.LogBase;
+import io.oxbow.consensus.wire.Manifest;
+import io.oxbow.consensus.wire.ManifestRequest;
+import io.oxbow.consensus.wire.Report;
 import io.oxbow.consensus.wire.TransferMessage;
 import io.oxbow.runtime.Channel;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;
@@ -25,12 +28,12 @@ final class CheckpointTransfers {
 
     /** The incoming directory holds the synced state at {@code base}. */
     void onCheckpointFetched(LogBase base);
+
+    /** The full copy at {@code index} needs {@code missingBytes} more free space. */
+    void onSpaceShortage(long index, long missingBytes);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointTransfers.class);
-
-  /** The leader's checkpoint is the most recent one, and one failure may be the link's. */
-  private static final int LEADER_ATTEMPT_COUNT = 2;
 
   private final MemberContext context;
   private final long historyId;
@@ -41,20 +44,22 @@ final class CheckpointTransfers {
   private @Nullable CheckpointFetch fetch;
   private boolean closed;
 
+  private volatile boolean isolated;
+
   // Owned by the Raft loop.
   private final Host host;
+  private final SenderSelector senders;
   private long fetchId;
   private boolean fetching;
-  private @Nullable String lastLeader;
-  private int failedFetchCount;
 
-  /** The applied index of the checkpoint that is being fetched; null before its manifest. */
-  private @Nullable Long incomingIndex;
+  /** The checkpoint that is being fetched; null before its manifest. */
+  private @Nullable Manifest incomingManifest;
 
-  CheckpointTransfers(MemberContext context, long historyId, Host host) {
+  CheckpointTransfers(MemberContext context, long historyId, PeerReports peerReports, Host host) {
     this.context = context;
     this.historyId = historyId;
     this.host = host;
+    this.senders = new SenderSelector(peerReports);
     this.links =
         new PeerLinks(context, Channel.CATCH_UP, context.checkpointLoop(), this::handleMessage);
     this.source = new CheckpointSource(context, host, this::sendMessage);
@@ -66,12 +71,12 @@ final class CheckpointTransfers {
     return (int) checksum.getValue();
   }
 
-  void start() {
+  void start(long appliedIndex) {
     context
         .checkpointLoop()
         .execute(
             () -> {
-              source.discardCheckpoint();
+              source.recoverCheckpoints(appliedIndex);
               links.start();
               runTick();
             });
@@ -83,7 +88,7 @@ final class CheckpointTransfers {
 
   /** Returns the applied index of the checkpoint that is being fetched, if it is known. */
   @Nullable Long getIncomingIndex() {
-    return fetching ? incomingIndex : null;
+    return fetching && incomingManifest != null ? incomingManifest.getBase().getIndex() : null;
   }
 
   /** Returns the highest index that may be truncated without stranding a fetching member. */
@@ -91,35 +96,59 @@ final class CheckpointTransfers {
     return source.getTruncationLimit();
   }
 
+  void setIsolated(boolean isolated) {
+    this.isolated = isolated;
+  }
+
+  void handleReport(String peer, Report report) {
+    if (!report.getIsDownloading() && source.hasCheckpoints()) {
+      context.checkpointLoop().execute(() -> source.releaseCheckpoint(peer));
+    }
+  }
+
   /**
-   * Starts to fetch a checkpoint at or after {@code minimumIndex}, unless a fetch is under way. A
-   * stalled one ends itself.
+   * Starts to fetch a checkpoint at or after {@code minimumIndex}, if a sender is worth asking. It
+   * is incremental if possible. No fetch may be under way; a stalled one ends itself.
    */
-  void startFetch(@Nullable String leader, List<String> voters, long minimumIndex) {
-    String peer = fetching ? null : selectSender(leader, voters);
-    if (peer == null) {
+  void startFetch(
+      @Nullable String leader, List<String> voters, long minimumIndex, boolean allowsFull) {
+    long position = context.checkpointStore().getDurablePosition();
+    List<String> peers = voters.stream().filter(name -> !name.equals(context.name())).toList();
+    Sender sender = senders.selectSender(leader, peers, position > 0, allowsFull);
+    if (sender == null) {
       return;
     }
     LOG.info(
-        "{} asks {} for a checkpoint at index {} or later", context.name(), peer, minimumIndex);
-    fetching = true;
-    incomingIndex = null;
-    FetchListener listener = new FetchListener(++fetchId);
-    context
-        .checkpointLoop()
-        .execute(
-            () -> {
-              links.setTargets(List.of(peer));
-              fetch = new CheckpointFetch(context, peer, minimumIndex, this::sendMessage, listener);
-            });
+        "{} asks {} for {} checkpoint at index {} or later",
+        context.name(),
+        sender.name(),
+        sender.isIncremental() ? "an incremental" : "a full",
+        minimumIndex);
+    ManifestRequest request =
+        ManifestRequest.newBuilder()
+            .setMinimumIndex(minimumIndex)
+            .setAfterPosition(sender.isIncremental() ? position : 0)
+            .build();
+    launchFetch(sender, request, 0, () -> startFetch(leader, voters, minimumIndex, allowsFull));
+  }
+
+  /**
+   * Continues the download of an earlier process. The log may have passed that checkpoint, but an
+   * incremental one can follow it.
+   */
+  void resumeFetch(DownloadProgress progress) {
+    ManifestRequest request =
+        ManifestRequest.newBuilder().setResumedCheckpointId(progress.getCheckpointId()).build();
+    launchFetch(new Sender(progress.getPeer(), false), request, progress.getSavedBytes(), () -> {});
   }
 
   /** Stops serving a checkpoint that the log no longer continues. */
   void discardOutgoingCheckpoint() {
-    context.checkpointLoop().execute(source::discardCheckpoint);
+    context.checkpointLoop().execute(source::discardCheckpoints);
   }
 
   void cancelFetch() {
+    senders.resetFailures();
     if (fetching) {
       fetching = false;
       context.checkpointLoop().execute(this::stopFetch);
@@ -129,7 +158,7 @@ final class CheckpointTransfers {
 
   /** Passes through both loops, so that it follows every earlier use of the files. */
   void deleteIncomingCheckpoint() {
-    Runnable deletion = () -> context.disk().delete(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY);
+    Runnable deletion = () -> IncomingCheckpoint.deleteFiles(context.disk());
     context.checkpointLoop().execute(() -> context.verificationLoop().execute(deletion));
   }
 
@@ -147,30 +176,35 @@ final class CheckpointTransfers {
             });
   }
 
-  /** Returns the leader at first, and the other voters in turn while fetches fail. */
-  private @Nullable String selectSender(@Nullable String leader, List<String> voters) {
-    if (!Objects.equals(leader, lastLeader)) {
-      lastLeader = leader;
-      failedFetchCount = 0;
-    }
-    List<String> senders = new ArrayList<>(voters);
-    if (leader != null) {
-      senders.remove(leader);
-      senders.addAll(0, Collections.nCopies(LEADER_ATTEMPT_COUNT, leader));
-    }
-    senders.removeIf(context.name()::equals);
-    return senders.isEmpty() ? null : senders.get(failedFetchCount % senders.size());
+  private void launchFetch(
+      Sender sender, ManifestRequest request, long resumedBytes, Runnable onRefusal) {
+    fetching = true;
+    incomingManifest = null;
+    FetchListener listener = new FetchListener(++fetchId, sender, onRefusal);
+    context
+        .checkpointLoop()
+        .execute(
+            () -> {
+              links.setTargets(List.of(sender.name()));
+              fetch =
+                  new CheckpointFetch(
+                      context, sender.name(), request, resumedBytes, this::sendMessage, listener);
+            });
   }
 
-  private void finishFetch(long id, @Nullable LogBase base) {
-    if (fetching && id == fetchId) {
-      fetching = false;
-      failedFetchCount = base == null ? failedFetchCount + 1 : 0;
-      if (base != null) {
-        LOG.info("{} has verified the checkpoint at index {}", context.name(), base.getIndex());
-        host.onCheckpointFetched(base);
-      }
+  private void finishFetch(Sender sender, @Nullable LogBase base) {
+    fetching = false;
+    if (base == null) {
+      senders.recordFailure(sender);
+      return;
     }
+    senders.resetFailures();
+    LOG.info("{} has verified the checkpoint at index {}", context.name(), base.getIndex());
+    if (incomingManifest != null && incomingManifest.getAfterPosition() > 0) {
+      context.incrementCounter(
+          "consensus_incremental_checkpoints", "Fetched checkpoints that held only changes");
+    }
+    host.onCheckpointFetched(base);
   }
 
   private void stopFetch() {
@@ -187,7 +221,8 @@ final class CheckpointTransfers {
     }
     source.runTick();
     if (fetch != null) {
-      fetch.runTick(links.isConnected(fetch.getPeer()), links.isReceiving(fetch.getPeer()));
+      fetch.runTick(
+          links.isConnected(fetch.getPeer()), links.isReceiving(fetch.getPeer()), isolated);
     }
     context.checkpointLoop().schedule(context.getHeartbeatMillis(), this::runTick);
   }
@@ -202,11 +237,11 @@ final class CheckpointTransfers {
       return;
     }
     if (message.hasManifestRequest()) {
-      source.handleManifestRequest(peer, message.getManifestRequest().getMinimumIndex());
+      source.handleManifestRequest(peer, message.getManifestRequest());
     } else if (message.hasChunkRequest()) {
       source.handleChunkRequest(peer, message.getChunkRequest());
     } else if (message.hasDamageReport()) {
-      source.handleDamageReport(message.getDamageReport());
+      source.handleDamageReport(peer, message.getDamageReport());
     } else if (fetch != null && fetch.getPeer().equals(peer)) {
       fetch.handleResponse(message);
     }
@@ -215,27 +250,52 @@ final class CheckpointTransfers {
   /** Passes the events of one fetch from the checkpoint loop to the Raft loop. */
   private final class FetchListener implements CheckpointFetch.Listener {
     private final long id;
+    private final Sender sender;
+    private final Runnable onRefusal;
 
-    FetchListener(long id) {
+    FetchListener(long id, Sender sender, Runnable onRefusal) {
       this.id = id;
+      this.sender = sender;
+      this.onRefusal = onRefusal;
     }
 
     @Override
-    public void onManifest(long appliedIndex) {
-      context
-          .raftLoop()
-          .execute(
-              () -> {
-                if (id == fetchId) {
-                  incomingIndex = appliedIndex;
-                }
-              });
+    public void onManifest(Manifest manifest) {
+      runIfCurrent(() -> incomingManifest = manifest);
+    }
+
+    @Override
+    public void onRefusal() {
+      stopFetch();
+      runIfCurrent(
+          () -> {
+            fetching = false;
+            senders.recordRefusal(sender.name());
+            onRefusal.run();
+          });
+    }
+
+    @Override
+    public void onShortage(long missingBytes) {
+      runIfCurrent(
+          () -> host.onSpaceShortage(Objects.requireNonNull(getIncomingIndex()), missingBytes));
     }
 
     @Override
     public void onEnd(@Nullable LogBase base) {
       stopFetch();
-      context.raftLoop().execute(() -> finishFetch(id, base));
+      runIfCurrent(() -> finishFetch(sender, base));
+    }
+
+    private void runIfCurrent(Runnable action) {
+      context
+          .raftLoop()
+          .execute(
+              () -> {
+                if (fetching && id == fetchId) {
+                  action.run();
+                }
+              });
     }
   }
 }

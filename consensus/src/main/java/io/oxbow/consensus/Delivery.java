@@ -3,6 +3,8 @@ package io.oxbow.consensus;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Hands committed entries to the state machine, within a window of unacknowledged bytes. A slow
@@ -59,15 +61,27 @@ final class Delivery {
 
   /** Has the state machine install the downloaded state at {@code index}. */
   void installCheckpoint(long index, Runnable onInstalled) {
+    replaceState(
+        store -> store.installCheckpoint(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY, index),
+        onInstalled);
+  }
+
+  void discardState(Runnable onDiscarded) {
+    deliveredIndex = 0;
+    replaceState(store -> store.discardState().thenApply(_ -> 0L), onDiscarded);
+  }
+
+  private void replaceState(
+      Function<CheckpointStore, CompletableFuture<Long>> call, Runnable onReplaced) {
     installing = true;
     context.awaitStateMachine(
-        store -> store.installCheckpoint(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY, index),
+        call,
         context.raftLoop(),
-        _ -> {
+        appliedIndex -> {
           installing = false;
-          deliveredIndex = index;
-          acknowledge(index);
-          onInstalled.run();
+          deliveredIndex = appliedIndex;
+          acknowledge(Long.MAX_VALUE);
+          onReplaced.run();
         });
   }
 

@@ -3,10 +3,16 @@ package io.oxbow.consensus;
 import io.oxbow.consensus.wire.Chunk;
 import io.oxbow.consensus.wire.ChunkRange;
 import io.oxbow.consensus.wire.DamageReport;
+import io.oxbow.consensus.wire.DownloadProgress;
 import io.oxbow.consensus.wire.Manifest;
+import io.oxbow.consensus.wire.ManifestFile;
 import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.Disk;
 import io.oxbow.storage.DiskFile;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,15 +20,25 @@ import org.slf4j.LoggerFactory;
 /**
  * The files of a checkpoint that is being downloaded. A chunk's checksum covers only the transfer,
  * so each complete file is synced and then verified against the store's own checksums, while later
- * files arrive. The checkpoint loop makes every call, and gets every callback.
+ * files arrive. A {@link DownloadProgress} on disk says where a later download of the same
+ * checkpoint resumes. The checkpoint loop makes every call, and gets every callback.
  */
 final class IncomingCheckpoint {
   private static final Logger LOG = LoggerFactory.getLogger(IncomingCheckpoint.class);
   private static final String DIRECTORY = DiskLayout.INCOMING_CHECKPOINT_DIRECTORY;
 
+  /** The progress is saved this many times, and at least once in {@link #MAX_UNSAVED_BYTES}. */
+  private static final int MIN_SAVE_COUNT = 64;
+
+  private static final long MAX_UNSAVED_BYTES = 128 << 20;
+
   private final MemberContext context;
+  private final String peer;
   private final Manifest manifest;
+  private final long sizeBytes;
   private final Consumer<@Nullable DamageReport> onEnd;
+  private long writtenBytes;
+  private long savedBytes;
   private volatile boolean closed;
 
   /**
@@ -31,28 +47,52 @@ final class IncomingCheckpoint {
    * @param onEnd gets the first damage, or null once every file is durable and verified
    */
   IncomingCheckpoint(
-      MemberContext context, Manifest manifest, Consumer<@Nullable DamageReport> onEnd) {
+      MemberContext context,
+      String peer,
+      Manifest manifest,
+      Consumer<@Nullable DamageReport> onEnd) {
     this.context = context;
+    this.peer = peer;
     this.manifest = manifest;
+    this.sizeBytes = CheckpointFiles.sumSizeBytes(manifest.getFilesList());
     this.onEnd = onEnd;
   }
 
-  /** Deletes an earlier download, and calls {@code onPrepared} if this one fits on the disk. */
-  void prepareDirectory(Runnable onPrepared) {
-    long sizeBytes = manifest.getFilesList().stream().mapToLong(file -> file.getSizeBytes()).sum();
+  /** Returns the progress of an interrupted download, if any. It blocks on the disk. */
+  static @Nullable DownloadProgress readProgress(Disk disk) {
+    return CheckpointFiles.readDescriptor(
+        disk, DiskLayout.DOWNLOAD_PROGRESS_FILE, DownloadProgress.parser());
+  }
+
+  static void deleteFiles(Disk disk) {
+    CheckpointFiles.deleteCheckpoint(disk, DIRECTORY, DiskLayout.DOWNLOAD_PROGRESS_FILE);
+  }
+
+  long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  /**
+   * Keeps an earlier download of this checkpoint, and deletes one of any other.
+   *
+   * @param onPrepared gets the position at which the download starts, if the rest fits on the disk
+   * @param onShortage otherwise gets the free bytes that are missing
+   */
+  void prepareDirectory(Consumer<DownloadProgress> onPrepared, LongConsumer onShortage) {
     runOnVerificationLoop(
         () -> {
-          context.disk().delete(DIRECTORY);
-          long freeBytes = context.disk().getFreeBytes();
-          if (sizeBytes <= freeBytes) {
-            runOnCheckpointLoop(onPrepared);
-          } else {
-            LOG.error(
-                "{} needs {} bytes for a checkpoint, but has {} free",
-                context.name(),
-                sizeBytes,
-                freeBytes);
-          }
+          DownloadProgress start = recoverProgress();
+          long missingBytes = sizeBytes - start.getSavedBytes() - context.disk().getFreeBytes();
+          runOnCheckpointLoop(
+              () -> {
+                writtenBytes = start.getSavedBytes();
+                savedBytes = writtenBytes;
+                if (missingBytes > 0) {
+                  onShortage.accept(missingBytes);
+                } else {
+                  onPrepared.accept(start);
+                }
+              });
         });
   }
 
@@ -63,8 +103,28 @@ final class IncomingCheckpoint {
     try (DiskFile file = context.disk().openFile(getPath(fileIndex))) {
       file.write(range.getOffset(), chunk.getData().toByteArray());
     }
-    if (range.getOffset() + range.getLength() == manifest.getFiles(fileIndex).getSizeBytes()) {
+    writtenBytes += range.getLength();
+    long endOffset = range.getOffset() + range.getLength();
+    if (endOffset == manifest.getFiles(fileIndex).getSizeBytes()) {
       runOnVerificationLoop(() -> finishFile(fileIndex));
+    }
+    // A saved position lies before the end of its file, so every earlier file has been verified.
+    if (writtenBytes - savedBytes >= Math.min(sizeBytes / MIN_SAVE_COUNT, MAX_UNSAVED_BYTES)) {
+      boolean isFileComplete = endOffset == manifest.getFiles(fileIndex).getSizeBytes();
+      int nextFileIndex = isFileComplete ? fileIndex + 1 : fileIndex;
+      if (nextFileIndex < manifest.getFilesCount()) {
+        savedBytes = writtenBytes;
+        DownloadProgress progress =
+            DownloadProgress.newBuilder()
+                .setPeer(peer)
+                .setCheckpointId(manifest.getCheckpointId())
+                .setAppliedIndex(manifest.getBase().getIndex())
+                .setFileIndex(nextFileIndex)
+                .setOffset(isFileComplete ? 0 : endOffset)
+                .setSavedBytes(savedBytes)
+                .build();
+        runOnVerificationLoop(() -> saveProgress(progress));
+      }
     }
   }
 
@@ -73,10 +133,47 @@ final class IncomingCheckpoint {
     closed = true;
   }
 
-  private void finishFile(int fileIndex) {
+  private DownloadProgress recoverProgress() {
+    DownloadProgress progress = readProgress(context.disk());
+    if (progress != null && progress.getCheckpointId() == manifest.getCheckpointId()) {
+      int fileIndex = progress.getFileIndex();
+      List<ManifestFile> savedFiles =
+          new ArrayList<>(manifest.getFilesList().subList(0, fileIndex));
+      if (progress.getOffset() > 0) {
+        savedFiles.add(
+            manifest.getFiles(fileIndex).toBuilder().setSizeBytes(progress.getOffset()).build());
+      }
+      if (CheckpointFiles.hasFiles(context.disk(), DIRECTORY, savedFiles)) {
+        LOG.info(
+            "{} resumes a checkpoint after {} of {} bytes",
+            context.name(),
+            progress.getSavedBytes(),
+            sizeBytes);
+        context.incrementCounter(
+            "consensus_checkpoints_resumed", "Downloads that continued from saved files");
+        return progress;
+      }
+    }
+    deleteFiles(context.disk());
+    return DownloadProgress.getDefaultInstance();
+  }
+
+  private void saveProgress(DownloadProgress progress) {
+    if (progress.getOffset() > 0) {
+      syncFile(progress.getFileIndex());
+    }
+    context.disk().syncDirectory(DIRECTORY);
+    CheckpointFiles.writeDescriptor(context.disk(), DiskLayout.DOWNLOAD_PROGRESS_FILE, progress);
+  }
+
+  private void syncFile(int fileIndex) {
     try (DiskFile file = context.disk().openFile(getPath(fileIndex))) {
       file.sync();
     }
+  }
+
+  private void finishFile(int fileIndex) {
+    syncFile(fileIndex);
     DamageReport.Builder report =
         DamageReport.newBuilder().setCheckpointId(manifest.getCheckpointId());
     try {
@@ -92,12 +189,10 @@ final class IncomingCheckpoint {
       LOG.error("{} discards a damaged checkpoint: {}", context.name(), e.getMessage());
       context.incrementCounter(
           "consensus_damaged_checkpoints", "Fetched checkpoints that failed verification");
-      // It reaches the checkpoint loop before the outcome of any later file.
-      runOnCheckpointLoop(
-          () -> {
-            close();
-            onEnd.accept(report.build());
-          });
+      // Closing here keeps the queued steps from saving a position beyond the damaged file.
+      close();
+      context.checkpointLoop().execute(() -> onEnd.accept(report.build()));
+      CheckpointFiles.deleteDescriptor(context.disk(), DiskLayout.DOWNLOAD_PROGRESS_FILE);
     }
   }
 

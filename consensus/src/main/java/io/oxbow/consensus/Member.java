@@ -79,7 +79,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     this.receiver = new LogReceiver(log, messenger);
     this.delivery = new Delivery(context, log, appliedIndex);
     this.readIndexRequests = new ReadIndexRequests(context, messenger, () -> core);
-    this.checkpoints = new CheckpointTransfers(context, group.getHistoryId(), this);
+    this.checkpoints = new CheckpointTransfers(context, group.getHistoryId(), peerReports, this);
     this.catchUp =
         new CatchUp(context, metadata, log, delivery, checkpoints, this::scheduleAdvance);
     this.supervisor = new ProgressSupervisor(context, log, messenger, peerReports);
@@ -87,9 +87,9 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   }
 
   void start() {
+    checkpoints.start(delivery.getDeliveredIndex());
     catchUp.start();
     restartRule.admitIfSoleVoter(log.getLatestMembership());
-    checkpoints.start();
     core.start();
   }
 
@@ -165,6 +165,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       catchUpIndex = new CompletableFuture<>();
       readIndexRequests.add(catchUpIndex);
     }
+    checkpoints.setIsolated(messenger.links().getConnectedPeers().isEmpty());
     catchUp.runTick(leader);
     holds.runTick();
     applyRetention();
@@ -204,9 +205,8 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   @Override
   public void sendVoteRequest(String peer, VoteRequest request) {
     // A leader without state could execute nothing, and would keep the others from leading.
-    boolean hasState = !delivery.lacksState() || delivery.isInstalling();
     if (permitsVote(request)
-        && hasState
+        && catchUp.hasState()
         && (!request.getIsPreVote() || supervisor.permitsCandidacy())) {
       messenger.send(peer, Envelope.newBuilder().setVoteRequest(request));
     }
@@ -265,6 +265,17 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     catchUp.handleCheckpoint(index, resetsLog);
   }
 
+  @Override
+  public void onSpaceShortage(long index, long missingBytes) {
+    boolean isStateSuperseded =
+        Quorums.isQuorum(
+            log.getLatestMembership(),
+            voter ->
+                peerReports.hasRecentReport(voter, report -> report.getAppliedIndex() >= index));
+    catchUp.handleSpaceShortage(
+        core.getLeader(), index, missingBytes, isStateSuperseded, () -> stateDurableIndex = 0);
+  }
+
   private void discardReplies(String member) {
     peerReports.removeReport(member);
     core.forgetMember(member);
@@ -280,6 +291,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     peerReports.recordReport(sender, report);
     restartRule.recordReport(sender, report);
     holds.recordReport(sender, report);
+    checkpoints.handleReport(sender, report);
     supervisor.handleReport(core, sender, report);
     core.raiseTerm(restartRule.getLastForbiddenTerm());
 
@@ -394,6 +406,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             .setCommittedMembership(getCommittedMembership())
             .setCommitIndex(core.getCommitIndex())
             .setTick(peerReports.getTickCount())
+            .setIsDownloading(checkpoints.isFetching())
             .setHasReachedFloor(restartRule.hasReachedFloor())
             .setLogLost(metadata.getContent().getLogLost());
     Long neededAfterIndex = catchUp.getNeededAfterIndex(core.getCommitIndex());

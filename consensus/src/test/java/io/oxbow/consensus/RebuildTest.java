@@ -17,6 +17,11 @@ import org.junit.jupiter.api.Test;
 class RebuildTest {
   private static final String FETCHED = "consensus_checkpoints_fetched";
   private static final String REJECTED = "consensus_damaged_checkpoints";
+  private static final String SENT_BYTES = "consensus_checkpoint_sent_bytes";
+
+  /** A checkpoint is about 1,050 chunks, and takes 42 s. */
+  private static final ConsensusSettings VERY_SLOW_TRANSFER =
+      new ConsensusSettings(1_000, 0, 0, 1_024, 0, 1_024, 4_096, 16, 8, 2, 50);
 
   /** A checkpoint is about 21 chunks, and takes 10 s. */
   private static final ConsensusSettings SLOW_TRANSFER =
@@ -75,7 +80,9 @@ class RebuildTest {
     List<Throwable> failures = new ArrayList<>();
     group.getNode(sender).setFailureHandler(failures::add);
     String receiver = startTransfer(group);
-    flipBit(group, sender, DiskLayout.OUTGOING_CHECKPOINT_DIRECTORY, 1_500);
+    String directory = DiskLayout.OUTGOING_CHECKPOINT_DIRECTORY;
+    String checkpointName = group.getNode(sender).getDisk().listFiles(directory).getFirst();
+    flipBit(group, sender, directory + "/" + checkpointName + "/", 1_500);
 
     group.simulation.runUntil(() -> group.getMember(receiver).isCaughtUp(), TIMEOUT_MILLIS);
 
@@ -105,6 +112,50 @@ class RebuildTest {
     assertThat(group.getFollowers())
         .anyMatch(
             name -> group.getNode(name).getDisk().exists(DiskLayout.OUTGOING_CHECKPOINT_DIRECTORY));
+  }
+
+  @Test
+  void transferThatIsInterruptedFourWaysSendsLittleMoreThanTheCheckpoint() {
+    TestGroup group = startTruncatedGroup(VERY_SLOW_TRANSFER);
+    String sender = group.awaitLeader().getName();
+    String receiver = startTransfer(group);
+    long checkpointBytes =
+        group.getNode(sender).getDisk().getUsedBytes(DiskLayout.OUTGOING_CHECKPOINT_DIRECTORY);
+
+    for (String isolated : List.of(receiver, sender)) {
+      group.simulation.runFor(6_000);
+      group.simulation.getNetwork().isolate(List.of(isolated));
+      group.simulation.runFor(isolated.equals(receiver) ? 50_000 : 18_000);
+      group.simulation.getNetwork().healAll();
+    }
+    for (String crashed : List.of(receiver, sender)) {
+      group.simulation.runFor(6_000);
+      group.getNode(crashed).crash();
+      group.simulation.runFor(5_000);
+      group.startMember(crashed);
+    }
+    assertThat(group.getCount(receiver, FETCHED)).isZero();
+    group.simulation.runUntil(() -> group.getCount(receiver, FETCHED) == 1, TIMEOUT_MILLIS);
+
+    assertThat(group.simulation.getCounterTotal(FETCHED)).isOne();
+    long sentBytes = group.simulation.getCounterTotal(SENT_BYTES);
+    assertThat(group.getCount(receiver, "consensus_checkpoints_resumed")).isOne();
+    assertThat(sentBytes).isBetween(2_000L, checkpointBytes * 12 / 10);
+    group.simulation.runUntil(() -> group.getMember(receiver).isCaughtUp(), 2 * TIMEOUT_MILLIS);
+    group.simulation.runFor(4_000);
+    assertThat(group.getNode(sender).getDisk().listFiles(DiskLayout.OUTGOING_CHECKPOINT_DIRECTORY))
+        .isEmpty();
+  }
+
+  @Test
+  void transferMovesOnFromASenderThatStaysDown() {
+    TestGroup group = startTruncatedGroup(SLOW_TRANSFER);
+    String sender = group.awaitLeader().getName();
+    String receiver = startTransfer(group);
+    group.simulation.runFor(2_000);
+    group.getNode(sender).crash();
+
+    group.simulation.runUntil(() -> group.getMember(receiver).isCaughtUp(), TIMEOUT_MILLIS);
   }
 
   @Test

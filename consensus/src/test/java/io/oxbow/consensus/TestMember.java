@@ -9,6 +9,7 @@ import io.oxbow.storage.StoreBatch;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.testkit.SimulatedNode;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** One process of a member, whose state is a hash of its entries. It checks what it is told. */
@@ -177,12 +178,39 @@ final class TestMember implements LogListener, CheckpointStore {
   }
 
   @Override
-  public CompletableFuture<Void> installCheckpoint(String directory, long checkpointIndex) {
+  public CompletableFuture<Long> installCheckpoint(String directory, long checkpointIndex) {
     store.close();
     node.getDisk().installCheckpoint(directory, STORE_NAME);
     openStore();
     assertThat(appliedIndex).isEqualTo(checkpointIndex);
+    return CompletableFuture.completedFuture(appliedIndex);
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> createIncrementalCheckpoint(
+      String directory, long afterPosition) {
+    return CompletableFuture.completedFuture(OptionalLong.empty());
+  }
+
+  @Override
+  public CompletableFuture<Void> discardState() {
+    store.close();
+    node.getDisk().delete(STORE_NAME);
+    appliedIndex = 0;
+    prefixHash = 0;
+    openStore();
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Every request for changes is refused, so a member with a state falls back on a full copy. */
+  @Override
+  public long getDurablePosition() {
+    return flushedIndex;
+  }
+
+  @Override
+  public long getDiscardableBytes() {
+    return store.getSizeBytes();
   }
 
   @Override

@@ -217,12 +217,13 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   /**
-   * Durably links the records appended so far into {@link ExportedSegments}, which later appends do
-   * not change. No truncation may run concurrently.
+   * Durably links the segments with the records from {@code position} on into {@link
+   * ExportedSegments}, which later appends do not change. No truncation may run concurrently.
    */
-  public void exportSegments(String pathPrefix) {
+  public void exportSegments(String pathPrefix, long position) {
     sealRecords();
-    for (Segment segment : segments.headMap(segments.lastKey()).values()) {
+    long firstPosition = segments.floorKey(Math.max(position, getStartPosition()));
+    for (Segment segment : segments.subMap(firstPosition, segments.lastKey()).values()) {
       disk.linkFile(
           segment.getPath(), ExportedSegments.getPath(pathPrefix, segment.getStartPosition()));
     }

@@ -7,9 +7,9 @@ import io.oxbow.bench.measure.WallClock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.Stream;
 
 /**
  * Counts rare events from the nodes' metrics and status, across restarts, on a thread of its own.
@@ -20,6 +20,18 @@ final class CoverageSampler implements AutoCloseable {
   private static final String DUPLICATES = "commit_duplicates";
   private static final String SITE_REPAIRS = "site_repairs";
   private static final String COMMIT_REPAIRS = "commit_repairs";
+  private static final String CHECKPOINTS = "consensus_checkpoints_fetched";
+  private static final String INCREMENTAL_CHECKPOINTS = "consensus_incremental_checkpoints";
+  private static final String RESUMED_CHECKPOINTS = "consensus_checkpoints_resumed";
+  private static final List<String> METRICS =
+      List.of(
+          SNAPSHOTS,
+          DUPLICATES,
+          SITE_REPAIRS,
+          COMMIT_REPAIRS,
+          CHECKPOINTS,
+          INCREMENTAL_CHECKPOINTS,
+          RESUMED_CHECKPOINTS);
   private static final double INTERVAL_SECONDS = 0.5;
 
   private record Series(Fleet.Node node, String metric) {}
@@ -44,7 +56,15 @@ final class CoverageSampler implements AutoCloseable {
   }
 
   long getSnapshotCount() {
-    return (long) getIncreases(SNAPSHOTS).stream().mapToDouble(Double::doubleValue).sum();
+    return sumIncreases(SNAPSHOTS);
+  }
+
+  Map<String, Long> getCheckpointCounts() {
+    return new TreeMap<>(
+        Map.of(
+            "fetched", sumIncreases(CHECKPOINTS),
+            "incremental", sumIncreases(INCREMENTAL_CHECKPOINTS),
+            "resumed", sumIncreases(RESUMED_CHECKPOINTS)));
   }
 
   /** Every commit node executes every duplicate, so this is the count of one of them. */
@@ -54,11 +74,7 @@ final class CoverageSampler implements AutoCloseable {
   }
 
   long getRepairCount() {
-    return (long)
-        Stream.of(SITE_REPAIRS, COMMIT_REPAIRS)
-            .flatMap(metric -> getIncreases(metric).stream())
-            .mapToDouble(Double::doubleValue)
-            .sum();
+    return sumIncreases(SITE_REPAIRS) + sumIncreases(COMMIT_REPAIRS);
   }
 
   long getLeaderChangeCount() {
@@ -69,6 +85,10 @@ final class CoverageSampler implements AutoCloseable {
   public void close() {
     isClosed = true;
     executor.close();
+  }
+
+  private long sumIncreases(String metric) {
+    return (long) getIncreases(metric).stream().mapToDouble(Double::doubleValue).sum();
   }
 
   private List<Double> getIncreases(String metric) {
@@ -82,9 +102,10 @@ final class CoverageSampler implements AutoCloseable {
     List<Fleet.Node> nodes = observer.getFleet().nodes();
     List<Map<String, Double>> metrics = ParallelTasks.mapAll(nodes, observer::fetchMetrics);
     for (int index = 0; index < nodes.size(); index++) {
-      for (String metric : List.of(SNAPSHOTS, DUPLICATES, SITE_REPAIRS, COMMIT_REPAIRS)) {
-        Double value = metrics.get(index).get(metric);
-        if (value != null) {
+      for (String metric : METRICS) {
+        if (!metrics.get(index).isEmpty()) {
+          // Some counters appear only with their first event.
+          double value = metrics.get(index).getOrDefault(metric, 0.0);
           Series series = new Series(nodes.get(index), metric);
           double lastValue = lastValues.getOrDefault(series, value);
           lastValues.put(series, value);

@@ -96,6 +96,7 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     report.putField("faults", faultCounts);
     report.putField("device_faults", deviceFaultCounts);
     report.putField("snapshots", coverage.getSnapshotCount());
+    report.putField("checkpoints", coverage.getCheckpointCounts());
     report.putField("repairs", coverage.getRepairCount());
     report.putField("duplicates", coverage.getDuplicateCount());
     report.putField("lone_node_writes", measurements.getCount(LoadCounter.SINGLE_DISK_WRITES));

@@ -18,7 +18,19 @@ import picocli.CommandLine.Option;
 public final class TortureCommand extends ReportCommand {
   /** A cut of a few seconds is enough to fall behind the truncation point. */
   private static final Map<String, String> SETTINGS =
-      Map.of("log.retention_bytes", "65536", "log.catch_up_bytes", "262144");
+      Map.of(
+          "log.retention_bytes",
+          "65536",
+          "log.catch_up_bytes",
+          "262144",
+          "consensus.retention_bytes",
+          "16384",
+          "consensus.segment_bytes",
+          "16384",
+          "consensus.marker_interval_entries",
+          "64",
+          "pipeline.durable_millis",
+          "1000");
 
   @Option(names = "--sites", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int siteCount = 5;

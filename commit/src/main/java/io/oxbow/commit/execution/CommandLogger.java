@@ -43,6 +43,16 @@ final class CommandLogger {
     }
   }
 
+  /** Logs the commands that another member executed in {@code step}. */
+  void addStep(IncrementalCheckpoint.Step step) {
+    loop.execute(
+        () -> {
+          BatchWriter writer = openBatch(step.fromCsn());
+          writer.addPostings(step.postings());
+          step.records().forEach(writer::addRecord);
+        });
+  }
+
   /** Ends the batch of the commands added so far, if any. */
   CompletableFuture<Optional<BatchWriter.Result>> finishBatch() {
     CompletableFuture<Optional<BatchWriter.Result>> finished = new CompletableFuture<>();
@@ -54,9 +64,15 @@ final class CommandLogger {
     return finished;
   }
 
+  private BatchWriter openBatch(long fromCsn) {
+    if (batch == null) {
+      batch = new BatchWriter(state.getWriteLog(), fromCsn);
+    }
+    return batch;
+  }
+
   private void encodeCommand(long fromCsn, Command command, CommandOutcome outcome) {
-    BatchWriter writer = batch == null ? new BatchWriter(state.getWriteLog(), fromCsn) : batch;
-    batch = writer;
+    BatchWriter writer = openBatch(fromCsn);
     var _ = appendCommand(writer, fromCsn, command, outcome);
     for (VerdictWriter.DerivableRun run : outcome.derivableRuns()) {
       Effect record = run.record();

@@ -17,10 +17,14 @@ import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.storage.Disk;
 import io.oxbow.storage.StoreOptions;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -67,6 +71,7 @@ public final class ExecutionPipeline {
   private final BlockPreparer preparer;
   private final HintLoader hints;
   private final ExecutionMetrics metrics;
+  private final Metrics nodeMetrics;
   private SpeculationQueue queue;
 
   /** The log counts deliveries by the batch, so only a batch's end is worth waking its loop. */
@@ -100,7 +105,8 @@ public final class ExecutionPipeline {
     flusher =
         new GenerationFlusher(
             environment, settings, retention, state, components.feedLog(), components.log());
-    metrics = new ExecutionMetrics(environment.getMetrics());
+    nodeMetrics = environment.getMetrics();
+    metrics = new ExecutionMetrics(nodeMetrics);
     HintExchange exchange =
         new HintExchange(
             environment,
@@ -178,25 +184,43 @@ public final class ExecutionPipeline {
   /** Drops the queued commands, and replaces the state by the checkpoint in {@code directory}. */
   public CompletableFuture<Void> installCheckpoint(String directory) {
     CompletableFuture<Void> installed = new CompletableFuture<>();
-    queue = createQueue();
-    closeGeneration();
-    installing = true;
-    Runnable resume =
-        () -> {
-          startFromApplied();
-          components.feed().resume(state.getApplied());
-          installed.complete(null);
-        };
-    Runnable replaceState =
+    suspendExecution(
         () -> {
           state.installCheckpoint(directory);
           components.feedLog().reset(state.getApplied().csn());
-          loop.execute(resume);
-        };
+          loop.execute(() -> resumeExecution(installed));
+        });
+    return installed;
+  }
+
+  /**
+   * Drops the queued commands, and durably applies the {@link IncrementalCheckpoint} in {@code
+   * directory}, as far as it is intact and continues the state.
+   */
+  public CompletableFuture<Void> importChanges(Disk disk, String directory) {
+    CompletableFuture<Void> imported = new CompletableFuture<>();
+    ChangeImporter importer =
+        new ChangeImporter(
+            disk, directory, state, loop, workers, nodeMetrics, new ImportTarget(imported));
+    suspendExecution(() -> loop.execute(importer::start));
+    return imported;
+  }
+
+  /** Calls {@code onSuspended} on the flush loop, once everything applied has been flushed. */
+  private void suspendExecution(Runnable onSuspended) {
+    queue = createQueue();
+    batchEndIndexes.clear();
+    closeGeneration();
+    installing = true;
     // The second pass through this loop follows the last flush's callback, so after it nothing
     // here refers to the old state.
-    components.feed().suspend(() -> runAfterFlush(() -> runAfterFlush(replaceState)));
-    return installed;
+    components.feed().suspend(() -> runAfterFlush(() -> runAfterFlush(onSuspended)));
+  }
+
+  private void resumeExecution(CompletableFuture<Void> resumed) {
+    startFromApplied();
+    components.feed().resume(state.getApplied());
+    resumed.complete(null);
   }
 
   private static StoreFetcher createFetcher(
@@ -280,21 +304,24 @@ public final class ExecutionPipeline {
   }
 
   private void publishState(long index, long csn, Catalog catalog) {
+    state.publishApplied(captureState(index, csn, catalog));
+  }
+
+  private AppliedState captureState(long index, long csn, Catalog catalog) {
     RecordCache cache = state.getCache();
     long totalBytes = 0;
     for (Generation generation : generations) {
       totalBytes += generation.getSizeBytes();
     }
     unflushedBytes = totalBytes;
-    state.publishApplied(
-        new AppliedState(
-            index,
-            csn,
-            catalog,
-            cache.getWindow(),
-            unflushedAddress,
-            cache.getEndAddress(),
-            generations));
+    return new AppliedState(
+        index,
+        csn,
+        catalog,
+        cache.getWindow(),
+        unflushedAddress,
+        cache.getEndAddress(),
+        generations);
   }
 
   private void closeEpochIfDue() {
@@ -337,11 +364,14 @@ public final class ExecutionPipeline {
   }
 
   private void closeGeneration() {
-    AppliedState end = state.getApplied();
-    if (installing || end.index() == generationStartIndex) {
-      return;
+    if (!installing && state.getApplied().index() != generationStartIndex) {
+      closeEpoch();
+      flushOpenGeneration();
     }
-    closeEpoch();
+  }
+
+  private void flushOpenGeneration() {
+    AppliedState end = state.getApplied();
     flusher.flushGeneration(
         generations.getLast(), end, () -> loop.execute(() -> releaseGeneration(end)));
     generations = Stream.concat(generations.stream(), Stream.of(new Generation())).toList();
@@ -356,5 +386,59 @@ public final class ExecutionPipeline {
     AppliedState applied = state.getApplied();
     publishState(applied.index(), applied.csn(), applied.catalog());
     applyPreparedCommands();
+  }
+
+  /** Applies the steps of an incremental checkpoint, while no command runs and no epoch ends. */
+  private final class ImportTarget implements ChangeImporter.Target {
+    private final CompletableFuture<Void> imported;
+
+    ImportTarget(CompletableFuture<Void> imported) {
+      this.imported = imported;
+    }
+
+    @Override
+    public boolean isStorageLagging() {
+      return ExecutionPipeline.this.isStorageLagging();
+    }
+
+    @Override
+    public void applyStep(IncrementalCheckpoint.Step step) {
+      Generation generation = generations.getLast();
+      boolean hasSystemChanges = false;
+      for (byte[] chunk : step.chunks()) {
+        List<Effect> effects = EffectChunks.decode(chunk);
+        hasSystemChanges |=
+            effects.getFirst().key().getPartition().equals(Catalog.SYSTEM_PARTITION);
+        effects.forEach(effect -> putEffect(effect, generation));
+      }
+      flusher.getLogger().addStep(step);
+      step.records().forEach(record -> generation.addCleanBytes(record.bytes().length));
+      state.publishImported(
+          captureState(step.index(), step.toCsn(), state.getApplied().catalog()), hasSystemChanges);
+      // The next step may be a full generation, so this one ends at half of the limits.
+      if (generation.getSizeBytes() >= settings.getGenerationLimitBytes() / 2
+          || generation.getLargestPartitionBytes() >= settings.generationPartitionBytes() / 2) {
+        flushOpenGeneration();
+      }
+    }
+
+    @Override
+    public void finishImport(long index) {
+      AppliedState applied = state.getApplied();
+      publishState(index, applied.csn(), applied.catalog());
+      flushOpenGeneration();
+      flusher.runInOrder(
+          () -> {
+            state.getStore().flush();
+            loop.execute(() -> resumeExecution(imported));
+          });
+    }
+
+    private void putEffect(Effect effect, Generation generation) {
+      state.getKeyFilter().add(effect.key());
+      long address = state.getCache().put(effect.key(), effect.version(), effect.value(), true);
+      generation.addChange(
+          effect.key(), address, RecordCache.getEntryBytes(effect.key(), effect.value()));
+    }
   }
 }

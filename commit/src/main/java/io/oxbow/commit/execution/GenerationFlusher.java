@@ -13,7 +13,6 @@ import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.commit.state.StoreClock;
 import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.ReplicatedLog;
@@ -252,9 +251,7 @@ final class GenerationFlusher {
         }
       }
       String partition = changes.getPartition();
-      if (!partition.equals(SessionRecord.PARTITION)) {
-        part.chunks.put(partition, ChunkEncoder.encodeChunks(partition, window, sorted));
-      }
+      part.chunks.put(partition, ChunkEncoder.encodeChunks(partition, window, sorted));
     }
     if (run != null) {
       run.addBatch(batch);
@@ -279,7 +276,7 @@ final class GenerationFlusher {
       }
     }
     if (end.csn() > feedLog.getEndCsn()) {
-      feedLog.append(end.csn(), nowMillis, chunks);
+      feedLog.append(end.csn(), end.index(), nowMillis, chunks);
     }
     CommittedStore store = state.getStore();
     Position position =

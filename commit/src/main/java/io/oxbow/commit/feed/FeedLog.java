@@ -9,7 +9,7 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.Disk;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -34,7 +34,16 @@ public final class FeedLog implements AutoCloseable {
   static final String CHANGES_DIRECTORY = "retained-changes";
 
   private static final String DISCARDED_DIRECTORY = CHANGES_DIRECTORY + ".discarded";
-  private static final int FORMAT_VERSION = 1;
+
+  /** Version 1 has no applied index, and no chunks of the sessions' partition. */
+  private static final int FORMAT_VERSION = 2;
+
+  private static final long UNKNOWN_INDEX = 0;
+
+  /** Every change of one generation, and the index of the Raft log at which it ends. */
+  public record GenerationChanges(long appliedIndex, List<byte[]> chunks) {}
+
+  private record Directory(long appliedIndex, Map<String, List<Long>> positionsByPartition) {}
 
   private final IndexedLog log;
   private final LogSettings settings;
@@ -95,10 +104,14 @@ public final class FeedLog implements AutoCloseable {
    * flush of the same changes, so the log never ends before the store after a crash.
    */
   public void append(
-      long toCsn, long timeMillis, SequencedMap<String, List<byte[]>> chunksByPartition) {
+      long toCsn,
+      long appliedIndex,
+      long timeMillis,
+      SequencedMap<String, List<byte[]>> chunksByPartition) {
     long startPosition = log.getEndPosition();
     ByteWriter directory = new ByteWriter(32 * chunksByPartition.size() + 1);
     directory.writeByte(FORMAT_VERSION);
+    directory.writeVarint(appliedIndex);
     chunksByPartition.forEach(
         (partition, chunks) -> {
           for (byte[] chunk : chunks) {
@@ -130,7 +143,7 @@ public final class FeedLog implements AutoCloseable {
             if (range == null) {
               range = new ChangeRange(batch.fromCsn());
             }
-            Map<String, List<Long>> positions = readDirectory(batch);
+            Map<String, List<Long>> positions = readDirectory(log, batch).positionsByPartition();
             for (String partition : partitions) {
               for (long position : positions.getOrDefault(partition, List.of())) {
                 range.addChunk(log.readRecord(position));
@@ -145,6 +158,30 @@ public final class FeedLog implements AutoCloseable {
           }
           return range;
         });
+  }
+
+  /** Returns whether the log can bring another member from {@code afterCsn} to its end. */
+  public boolean hasAllChangesAfter(long afterCsn) {
+    Batch first = log.findBatchAfter(afterCsn);
+    return first != null
+        && first.fromCsn() <= afterCsn
+        && readDirectory(log, first).appliedIndex() != UNKNOWN_INDEX;
+  }
+
+  /** Exports the generations that end after {@code afterCsn}. Only the flush loop may. */
+  public void exportChanges(String pathPrefix, long afterCsn) {
+    log.exportSegments(pathPrefix, afterCsn);
+  }
+
+  /** Reads {@code batch} of a log that {@link #exportChanges} wrote. */
+  public static GenerationChanges readGeneration(IndexedLog exported, Batch batch) {
+    Directory directory = readDirectory(exported, batch);
+    return new GenerationChanges(
+        directory.appliedIndex(),
+        directory.positionsByPartition().values().stream()
+            .flatMap(List::stream)
+            .map(exported::readRecord)
+            .toList());
   }
 
   /** Drops the generations that exceed the retention, but never the newest. */
@@ -217,16 +254,19 @@ public final class FeedLog implements AutoCloseable {
         batches -> batches.stream().takeWhile(condition).mapToLong(Batch::toCsn).max().orElse(0));
   }
 
-  private Map<String, List<Long>> readDirectory(Batch batch) {
+  private static Directory readDirectory(IndexedLog log, Batch batch) {
     ByteReader input = new ByteReader(log.readRecord(batch.directoryPosition()));
-    input.expectVersion(FORMAT_VERSION, "feed log directory");
-    Map<String, List<Long>> positions = new HashMap<>();
+    long appliedIndex =
+        input.readVersion(FORMAT_VERSION, "feed log directory") == 1
+            ? UNKNOWN_INDEX
+            : input.readVarint();
+    Map<String, List<Long>> positions = new LinkedHashMap<>();
     while (input.hasRemaining()) {
       positions
           .computeIfAbsent(input.readString(), _ -> new ArrayList<>(1))
           .add(batch.startPosition() + input.readVarint());
     }
-    return positions;
+    return new Directory(appliedIndex, positions);
   }
 
   /** Returns the CSN after which {@code batches} are contiguous. */

@@ -79,13 +79,33 @@ public final class BatchWriter {
     referencesByVersion.put(reference.version(), reference);
   }
 
-  /** Makes the commands added so far readable. */
-  public void finishRecord() {
-    if (openRecord == null) {
+  /** Adds another member's {@code record}, without the commands that this log already has. */
+  public void addRecord(WriteLog.EncodedRecord record) {
+    if (record.getFromCsn() == toCsn) {
+      finishRecord();
+      toCsn = record.toCsn();
+      appendRecord(record.bytes());
       return;
     }
-    long position = log.getBatches().appendRecord(openRecord.encode());
-    openRecord = null;
+    long startCsn = toCsn;
+    record.decodeSections().stream()
+        .dropWhile(section -> section.getFromCsn() < startCsn || section.getSectionIndex() > 0)
+        .forEach(this::addSection);
+    finishRecord();
+    Invariants.check(
+        toCsn == record.toCsn(), "no command starts at CSN %s of a copied record", startCsn);
+  }
+
+  /** Makes the commands added so far readable. */
+  public void finishRecord() {
+    if (openRecord != null) {
+      appendRecord(openRecord.encode());
+      openRecord = null;
+    }
+  }
+
+  private void appendRecord(byte[] record) {
+    long position = log.getBatches().appendRecord(record);
     directory.addRecord(toCsn, position);
     log.publishRecord(toCsn, position, postings.slice(publishedPostingCount));
     publishedPostingCount = postings.size();

@@ -1,5 +1,6 @@
 package io.oxbow.commit.log;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.Disk;
@@ -85,16 +86,23 @@ public final class IndexedLog implements AutoCloseable {
   /**
    * Moves the files of {@link #exportSegments}, if any, into the unopened log in {@code directory}.
    */
-  static void importSegments(Disk disk, String pathPrefix, String directory) {
+  public static void importSegments(Disk disk, String pathPrefix, String directory) {
     for (String name : List.of(RECORD_LOG_NAME, INDEX_LOG_NAME)) {
       ExportedSegments.importSegments(disk, pathPrefix + name, directory + "/" + name);
     }
   }
 
-  /** Links the log's files to immutable ones whose paths start with {@code pathPrefix}. */
-  void exportSegments(String pathPrefix) {
-    recordLog.exportSegments(pathPrefix + RECORD_LOG_NAME);
-    indexLog.exportSegments(pathPrefix + INDEX_LOG_NAME);
+  /**
+   * Links the files of the batches that end after {@code afterCsn} to immutable ones whose paths
+   * start with {@code pathPrefix}, and returns the CSN at which those batches start.
+   */
+  @CanIgnoreReturnValue
+  public long exportSegments(String pathPrefix, long afterCsn) {
+    Batch first = findBatchAfter(afterCsn);
+    recordLog.exportSegments(
+        pathPrefix + RECORD_LOG_NAME, first == null ? 0 : first.startPosition());
+    indexLog.exportSegments(pathPrefix + INDEX_LOG_NAME, first == null ? 0 : first.indexPosition());
+    return first == null ? afterCsn : first.fromCsn();
   }
 
   public long getSizeBytes() {

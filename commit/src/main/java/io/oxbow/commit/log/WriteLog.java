@@ -123,9 +123,12 @@ public final class WriteLog implements AutoCloseable {
     log.truncatePrefix(range.startCsn());
   }
 
-  /** Adds the log to the checkpoint of its store in {@code directory}. */
-  public void addToCheckpoint(String directory) {
-    log.exportSegments(directory + EXPORT_PREFIX);
+  /**
+   * Adds the batches that end after {@code afterCsn} to the checkpoint in {@code directory}, and
+   * returns the CSN at which they start.
+   */
+  public long addToCheckpoint(String directory, long afterCsn) {
+    return log.exportSegments(directory + EXPORT_PREFIX, afterCsn);
   }
 
   @Override

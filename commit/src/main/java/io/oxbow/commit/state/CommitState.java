@@ -92,6 +92,30 @@ public final class CommitState implements AutoCloseable {
   }
 
   /**
+   * Publishes a state that skips entries, and so may have missed catalogs.
+   *
+   * @param hasSystemChanges whether to load its catalog, in place of the one that it has
+   */
+  public void publishImported(AppliedState state, boolean hasSystemChanges) {
+    Catalog catalog = state.catalog();
+    if (hasSystemChanges) {
+      try (StateView view = new OverlayView(cache, state, store.openView())) {
+        catalog = CommittedReads.loadCatalog(view);
+      }
+    }
+    catalogStart = new CatalogStart(catalog, state.index());
+    applied =
+        new AppliedState(
+            state.index(),
+            state.csn(),
+            catalog,
+            state.window(),
+            state.unflushedAddress(),
+            state.endAddress(),
+            state.generations());
+  }
+
+  /**
    * Returns an index from which every entry through that of {@code state} ended with its catalog.
    */
   public long getFirstCatalogIndex(AppliedState state) {
@@ -142,7 +166,7 @@ public final class CommitState implements AutoCloseable {
   /** Writes a checkpoint of the flushed state and its write log. Only the flush loop may. */
   public void createCheckpoint(String directory) {
     var _ = store.getKeyValueStore().createCheckpoint(directory);
-    writeLog.addToCheckpoint(directory);
+    var _ = writeLog.addToCheckpoint(directory, 0);
   }
 
   public <T extends @Nullable Object> T useStore(Function<CommittedStore, T> action) {

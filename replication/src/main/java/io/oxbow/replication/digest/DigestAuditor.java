@@ -43,6 +43,9 @@ public final class DigestAuditor {
   /** After a mismatch the node may be serving wrong data, so the other members are asked soon. */
   private static final long CONFIRMATION_INTERVAL_MILLIS = 1000;
 
+  /** Bounds the load of a region of large records, or of many short ranges. */
+  private static final long MIN_DELAY_MILLIS = 20;
+
   /**
    * The replica to audit.
    *
@@ -67,6 +70,9 @@ public final class DigestAuditor {
 
   private int memberIndex;
 
+  /** The mean delay before the next comparison. A match shortens it in a large store. */
+  private long delayMillis;
+
   public DigestAuditor(
       Environment environment,
       DigestSettings settings,
@@ -75,6 +81,7 @@ public final class DigestAuditor {
     this.environment = environment;
     this.loop = environment.getMainLoop();
     this.settings = settings;
+    this.delayMillis = settings.intervalMillis();
     this.subject = subject;
     this.memberNames = memberNames;
     Metrics metrics = environment.getMetrics();
@@ -88,7 +95,7 @@ public final class DigestAuditor {
   public void scheduleComparison() {
     long meanMillis =
         differingMembers.isEmpty()
-            ? settings.intervalMillis()
+            ? delayMillis
             : Math.min(settings.intervalMillis(), CONFIRMATION_INTERVAL_MILLIS);
     loop.schedule(
         meanMillis / 2 + environment.getRandom().nextLong(meanMillis + 1), this::scanNextRange);
@@ -96,6 +103,7 @@ public final class DigestAuditor {
 
   private void scanNextRange() {
     byte[] startKey = nextKey;
+    long startMillis = environment.getClock().getMonotonicMillis();
     subject
         .source()
         .readState(
@@ -109,7 +117,8 @@ public final class DigestAuditor {
               KeyRange range = selectRange(partitions, startKey);
               RangeScan scan =
                   RangeScan.scanRange(view, range, position.getCsn(), settings.rangeBytes());
-              loop.execute(() -> new Comparison(position, scan).start());
+              long storedCount = subject.source().estimateRecordCount();
+              loop.execute(() -> new Comparison(position, scan, storedCount, startMillis).start());
             });
   }
 
@@ -132,14 +141,20 @@ public final class DigestAuditor {
     private final Position position;
     private final RangeScan scan;
     private final RecordKey startKey;
+    private final long storedCount;
+    private final long startMillis;
 
-    Comparison(Position position, RangeScan scan) {
+    Comparison(Position position, RangeScan scan, long storedCount, long startMillis) {
+      this.storedCount = storedCount;
+      this.startMillis = startMillis;
       this.position = position;
       this.scan = scan;
       this.startKey = RecordKey.wrap(scan.range().startKey());
     }
 
     void start() {
+      // Backs off while members refuse or are down, without losing much of the pass to one refusal.
+      delayMillis = Math.min(settings.intervalMillis(), 2 * delayMillis);
       List<String> others =
           memberNames.get().stream().filter(name -> !name.equals(subject.nodeName())).toList();
       if (others.isEmpty()) {
@@ -204,6 +219,14 @@ public final class DigestAuditor {
       matches.increment();
       differingMembers.clear();
       nextKey = compared.endKey();
+      long comparedCount =
+          scan.hashes().keySet().stream().filter(compared::contains).count() + changedKeys.size();
+      long shareMillis = settings.getShareMillis(Math.max(1, comparedCount), storedCount);
+      long elapsedMillis = environment.getClock().getMonotonicMillis() - startMillis;
+      delayMillis =
+          shareMillis == settings.intervalMillis()
+              ? shareMillis
+              : Math.max(MIN_DELAY_MILLIS, shareMillis - elapsedMillis);
     }
 
     private void handleMismatch(String memberName) {

@@ -1,0 +1,112 @@
+package io.oxbow.commit;
+
+import io.oxbow.commit.execution.ExecutionPipeline;
+import io.oxbow.commit.execution.IncrementalCheckpoint;
+import io.oxbow.commit.feed.FeedLog;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.StoreMetadata;
+import io.oxbow.consensus.CheckpointStore;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.StoreOptions;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** A member's state as the replicated log transfers it. Its positions are CSNs. */
+final class CommitCheckpoints implements CheckpointStore {
+  private static final String EMPTY_STORE_NAME = CommitState.STORE_NAME + ".empty";
+
+  private final Disk disk;
+  private final CommitState state;
+  private final FeedLog feedLog;
+  private final Supplier<ExecutionPipeline> pipeline;
+
+  /** Takes a supplier, because the pipeline is created after the log that calls this. */
+  CommitCheckpoints(
+      Disk disk, CommitState state, FeedLog feedLog, Supplier<ExecutionPipeline> pipeline) {
+    this.disk = disk;
+    this.state = state;
+    this.feedLog = feedLog;
+    this.pipeline = pipeline;
+  }
+
+  @Override
+  public CompletableFuture<Long> createCheckpoint(String directory) {
+    return pipeline
+        .get()
+        .createCheckpoint(directory)
+        .thenApply(ExecutionPipeline.CheckpointPosition::index);
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> createIncrementalCheckpoint(
+      String directory, long afterCsn) {
+    CompletableFuture<OptionalLong> created = new CompletableFuture<>();
+    pipeline
+        .get()
+        .runAfterFlush(
+            () ->
+                created.complete(
+                    IncrementalCheckpoint.writeCheckpoint(
+                        disk, directory, state, feedLog, afterCsn)));
+    return created;
+  }
+
+  @Override
+  public CompletableFuture<Long> installCheckpoint(String directory, long appliedIndex) {
+    if (IncrementalCheckpoint.isIncremental(disk, directory)) {
+      return pipeline
+          .get()
+          .importChanges(disk, directory)
+          .thenApply(_ -> state.getApplied().index());
+    }
+    return pipeline
+        .get()
+        .installCheckpoint(directory)
+        .thenApply(
+            _ -> {
+              CommitRepair.checkInstalledIndex(state.getApplied().index(), appliedIndex);
+              return appliedIndex;
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> discardState() {
+    CommitRepair.listDamagedStores(disk).forEach(disk::delete);
+    disk.delete(EMPTY_STORE_NAME);
+    disk.openStore(EMPTY_STORE_NAME, StoreOptions.forSiteNode()).close();
+    return pipeline.get().installCheckpoint(EMPTY_STORE_NAME);
+  }
+
+  @Override
+  public long getDurablePosition() {
+    return state.getStore().getDurablePosition().getCsn();
+  }
+
+  @Override
+  public long readAppliedIndex(String directory) {
+    IncrementalCheckpoint.Descriptor changes =
+        IncrementalCheckpoint.readDescriptor(disk, directory);
+    if (changes != null) {
+      return changes.index();
+    }
+    try (CommittedStore checkpoint = new CommittedStore(disk.openCheckpoint(directory))) {
+      return StoreMetadata.decode(checkpoint.getMetadata()).appliedIndex();
+    }
+  }
+
+  @Override
+  public long getStateBytes() {
+    return state.useStore(
+        store -> store.getKeyValueStore().getSizeBytes() + state.getWriteLog().getSizeBytes());
+  }
+
+  /** A store that was set aside as damaged cannot be opened for its size, and may be any size. */
+  @Override
+  public long getDiscardableBytes() {
+    return CommitRepair.listDamagedStores(disk).isEmpty()
+        ? getStateBytes() + feedLog.getSizeBytes()
+        : Long.MAX_VALUE;
+  }
+}

@@ -93,7 +93,7 @@ public final class CommitNode implements NodeService {
     CommitRepair.claimDirectory(disk, nodeName);
     CommitRepair.setDamagedFilesAside(disk, environment.getMetrics());
     this.environment = environment;
-    EventLoop executorLoop = environment.createLoop("commit-executor");
+    EventLoop executorLoop = environment.createUrgentLoop("commit-executor");
     Executor readers =
         environment.createWorkerPool("commit-reader", settings.feed().readerThreadCount());
     state =

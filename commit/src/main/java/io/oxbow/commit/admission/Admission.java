@@ -129,8 +129,7 @@ public final class Admission {
 
   public void onApplied(CommandResult result) {
     if (leadership != null) {
-      leadership.getFollowers().recordOwnCsn(components.state().getApplied().csn());
-      leadership.onApplied(result);
+      leadership.onApplied(result, components.state().getApplied().csn());
     }
   }
 

@@ -59,15 +59,14 @@ final class Leadership {
     this.settings = settings;
     this.reports = reports;
     followers =
-        new FollowerProgress(
-            environment.getClock(), settings.targetLatencyMillis() + UploadForwarder.REPORT_MILLIS);
+        new FollowerProgress(environment.getClock());
     proposer =
         new Proposer(
             environment.getClock(),
             environment.getMainLoop(),
             settings,
             components.maxCommandCount(),
-            () -> components.isStorageLagging().getAsBoolean() || followers.areFollowersLagging(),
+            components.isStorageLagging(),
             commands -> components.log().propose(term, commands));
     balancer = new UploadBalancer(settings, environment.getMetrics());
     environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
@@ -77,8 +76,10 @@ final class Leadership {
     return reports;
   }
 
-  FollowerProgress getFollowers() {
-    return followers;
+  /** Records that {@code memberName}, which may be the leader, has executed through {@code csn}. */
+  void recordProgress(String memberName, long csn) {
+    followers.recordReport(memberName, csn);
+    proposer.releaseThrough(followers.findSlowestCsn());
   }
 
   Proposer getProposer() {
@@ -143,6 +144,7 @@ final class Leadership {
 
   void removeSession(MemberSession session) {
     sessions.remove(session);
+    followers.removeMember(session.getMemberName());
   }
 
   /** Closes the uploads of {@code nodeName}. One upload for each node bounds a site's share. */
@@ -166,9 +168,10 @@ final class Leadership {
     return true;
   }
 
-  void onApplied(CommandResult result) {
+  void onApplied(CommandResult result, long csn) {
+    followers.recordOwnCsn(csn);
     if (result.term() == term) {
-      proposer.completeProposal(result.sections());
+      proposer.completeProposal(result.sections(), csn);
     }
   }
 
@@ -182,6 +185,7 @@ final class Leadership {
   private void runTick() {
     if (!hasEnded) {
       proposer.setBlockIntervalMillis(getBlockIntervalMillis());
+      proposer.releaseThrough(followers.findSlowestCsn());
       balancer.moveUpload(
           sessions.stream().filter(session -> followers.isReady(session.getMemberName())));
       environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);

@@ -34,7 +34,7 @@ final class MemberSession {
   private final Consumer<Envelope.Builder> sender;
   private final Map<Long, Upload> uploadsById = new LinkedHashMap<>();
   private LeaderReply.Builder reply = LeaderReply.newBuilder();
-  private long minRoundTripMillis = FollowerProgress.MAX_ROUND_TRIP_MILLIS;
+  
   private boolean isReplyScheduled;
   private boolean isClosed;
 
@@ -149,13 +149,9 @@ final class MemberSession {
   }
 
   private void receiveBatch(MemberBatch batch) {
-    if (batch.hasEchoedTimeMillis()) {
-      long roundTripMillis =
-          environment.getClock().getMonotonicMillis() - batch.getEchoedTimeMillis();
-      minRoundTripMillis = Math.clamp(roundTripMillis, 0, minRoundTripMillis);
-    }
+    
     if (batch.hasCsn()) {
-      leadership.getFollowers().recordReport(memberName, batch.getCsn(), minRoundTripMillis);
+      leadership.recordProgress(memberName, batch.getCsn());
     }
     batch.getEventsList().forEach(this::receiveEvent);
   }
@@ -211,7 +207,7 @@ final class MemberSession {
     if (!isClosed) {
       reply
           .setPacing(leadership.createPacing())
-          .setTimeMillis(environment.getClock().getMonotonicMillis());
+          ;
       Envelope.Builder message = Envelope.newBuilder().setLeaderReply(reply);
       reply = LeaderReply.newBuilder();
       sender.accept(message);

@@ -4,7 +4,7 @@ import io.oxbow.commit.settings.AdmissionSettings;
 import java.util.Arrays;
 
 /**
- * Bounds each lane's bytes that are proposed and not yet executed. A live write waits behind the
+ * Bounds each lane's bytes that are proposed and not yet executed, which for backlog means by the slowest member. A live write waits behind the
  * backlog in flight, so the backlog's budget follows the delay that it adds: the latency of a
  * round's first command, less the base latency of rounds that had no backlog ahead of them. The
  * network, the disks and the live load are part of the base, and so do not reduce the budget. Owned
@@ -75,10 +75,7 @@ final class PipelineBudget {
     return hasBacklogCapacity() && roundBacklogBytes < roundLimitBytes;
   }
 
-  /** Shrinks the budget for a round in which backlog waited for a later stage. */
-  void recordLag() {
-    budgetBytes = Math.max((double) settings.minPipelineBytes(), budgetBytes * (1 - GAIN / 2));
-  }
+  
 
   boolean hasLiveCapacity() {
     return liveBytes < settings.maxPipelineBytes();

@@ -45,7 +45,7 @@ final class Proposer {
   private static final long MIN_ROUND_INTERVAL_MILLIS = 1;
   private static final long MAX_ROUND_INTERVAL_MILLIS = 25;
 
-  /** How often a backlog that waits for the store or the followers looks again. */
+  /** How often a backlog that waits for the store looks again. */
   private static final long LAG_POLL_MILLIS = 5;
 
   /** The queue of a proposed section, and its epoch at that time. */
@@ -60,6 +60,9 @@ final class Proposer {
   private record Proposal(
       Lane lane, long costBytes, List<SectionSource> sources, Round round, boolean startsRound) {}
 
+  /** A proposal that the leader has executed, after which its state was at {@code csn}. */
+  private record ExecutedProposal(Proposal proposal, long csn) {}
+
   private final Clock clock;
   private final EventLoop loop;
   private final AdmissionSettings settings;
@@ -67,7 +70,7 @@ final class Proposer {
   /** Stays below the entries that the replicated log takes before it has committed them. */
   private final int maxCommandCount;
 
-  private final BooleanSupplier isLaterStageLagging;
+  private final BooleanSupplier isStorageLagging;
   private final Consumer<List<byte[]>> propose;
   private final PipelineBudget budget;
   private final Queue<SubmissionQueue> liveLane = new ArrayDeque<>();
@@ -76,6 +79,7 @@ final class Proposer {
   private final Queue<SubmissionQueue> costlyLane =
       new PriorityQueue<>(Comparator.comparingLong(queue -> queue.virtualSteps));
   private final Queue<Proposal> proposals = new ArrayDeque<>();
+  private final Queue<ExecutedProposal> awaitingFollowers = new ArrayDeque<>();
   private List<Command.Section> sections = new ArrayList<>();
   private List<SectionSource> sources = new ArrayList<>();
   private long sectionBytes;
@@ -101,13 +105,13 @@ final class Proposer {
       EventLoop loop,
       AdmissionSettings settings,
       int maxCommandCount,
-      BooleanSupplier isLaterStageLagging,
+      BooleanSupplier isStorageLagging,
       Consumer<List<byte[]>> propose) {
     this.clock = clock;
     this.loop = loop;
     this.settings = settings;
     this.maxCommandCount = maxCommandCount;
-    this.isLaterStageLagging = isLaterStageLagging;
+    this.isStorageLagging = isStorageLagging;
     this.propose = propose;
     this.budget = new PipelineBudget(settings);
     this.round = budget.startRound(clock.getMonotonicNanos());
@@ -156,8 +160,8 @@ final class Proposer {
         .sum();
   }
 
-  /** Records that the oldest proposal has been executed. */
-  void completeProposal(List<SectionResult> results) {
+  /** Records that the leader has executed the oldest proposal, and is now at {@code csn}. */
+  void completeProposal(List<SectionResult> results, long csn) {
     Proposal proposal = proposals.remove();
     Invariants.check(
         results.size() == proposal.sources().size(),
@@ -173,18 +177,38 @@ final class Proposer {
     }
     isCostlyCommandInFlight &= proposal.lane() != Lane.COSTLY;
     if (proposal.startsRound()) {
-      long nowNanos = clock.getMonotonicNanos();
-      budget.recordLatency(proposal.round(), nowNanos);
-      long latencyMillis = (nowNanos - proposal.round().startNanos()) / 1_000_000;
+      long latencyMillis = (clock.getMonotonicNanos() - proposal.round().startNanos()) / 1_000_000;
       roundIntervalMillis =
           Math.clamp(
               latencyMillis / ROUNDS_IN_FLIGHT,
               MIN_ROUND_INTERVAL_MILLIS,
               MAX_ROUND_INTERVAL_MILLIS);
     }
-    budget.recordExecution(proposal.lane() == Lane.LIVE, proposal.costBytes());
+    if (proposal.lane() == Lane.LIVE) {
+      budget.recordExecution(/* isLive= */ true, proposal.costBytes());
+    }
+    awaitingFollowers.add(new ExecutedProposal(proposal, csn));
     if (!liveLane.isEmpty() || !backlogLane.isEmpty() || !costlyLane.isEmpty()) {
       scheduleDispatch();
+    }
+  }
+
+  /**
+   * Releases the backlog that every member has executed. So the budget paces backlog to the slowest
+   * member, and the delay that it controls is the one at that member. Live writes do not wait.
+   */
+  void releaseThrough(long slowestCsn) {
+    while (!awaitingFollowers.isEmpty() && awaitingFollowers.element().csn() <= slowestCsn) {
+      Proposal proposal = awaitingFollowers.remove().proposal();
+      if (proposal.startsRound()) {
+        budget.recordLatency(proposal.round(), clock.getMonotonicNanos());
+      }
+      if (proposal.lane() != Lane.LIVE) {
+        budget.recordExecution(/* isLive= */ false, proposal.costBytes());
+        if (!backlogLane.isEmpty()) {
+          scheduleDispatch();
+        }
+      }
     }
   }
 
@@ -276,8 +300,8 @@ final class Proposer {
     while (!backlogLane.isEmpty()
         && proposals.size() < maxCommandCount
         && budget.hasBacklogCapacityInRound()) {
-      if (isLaterStageLagging.getAsBoolean()) {
-        budget.recordLag();
+      if (isStorageLagging.getAsBoolean()) {
+        
         scheduleLagPoll();
         break;
       }
@@ -295,7 +319,7 @@ final class Proposer {
     if (costlyLane.isEmpty() || isCostlyCommandInFlight || proposals.size() >= maxCommandCount) {
       return;
     }
-    if (isLaterStageLagging.getAsBoolean()) {
+    if (isStorageLagging.getAsBoolean()) {
       scheduleLagPoll();
       return;
     }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UploadForwarder implements LeaderLink.Listener {
   /** The longest delay between executing a command and reporting it. */
-  static final long REPORT_MILLIS = 10;
+  private static final long REPORT_MILLIS = 5;
 
   /** An idle or stalled member reports at each tick, since the leader ignores a silent one. */
   private static final long TICK_MILLIS = 100;
@@ -59,8 +59,7 @@ final class UploadForwarder implements LeaderLink.Listener {
   private long lastUploadId;
   private long disconnectedMillis;
 
-  /** The leader's clock when it sent its last reply, less this member's when that arrived. */
-  private long leaderClockOffsetMillis;
+  
 
   UploadForwarder(
       Environment environment,
@@ -141,8 +140,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     }
     LeaderReply reply = message.getLeaderReply();
     pacing = reply.getPacing();
-    leaderClockOffsetMillis = reply.getTimeMillis() - clock.getMonotonicMillis();
-    batch.setEchoedTimeMillis(reply.getTimeMillis());
+    
     for (long uploadId : reply.getExecutedUploadIdsList()) {
       UploadLink upload = uploadsById.get(uploadId);
       if (upload != null) {
@@ -188,9 +186,7 @@ final class UploadForwarder implements LeaderLink.Listener {
 
   private void sendBatch() {
     lastBatchMillis = clock.getMonotonicMillis();
-    if (batch.hasEchoedTimeMillis()) {
-      batch.setEchoedTimeMillis(lastBatchMillis + leaderClockOffsetMillis);
-    }
+    
     if (components.readiness().isReady()) {
       batch.setCsn(components.state().getApplied().csn());
     }

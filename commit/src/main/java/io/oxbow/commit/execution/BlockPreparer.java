@@ -81,7 +81,7 @@ public final class BlockPreparer {
     this.producer = producer;
     // A block that waits for the disk occupies no worker.
     maxRunningCount = settings.workerThreadCount();
-    workers = environment.createWorkerPool("commit-prepare", Math.ceilDiv(maxRunningCount, 2));
+    workers = environment.createBackgroundPool("commit-prepare", Math.ceilDiv(maxRunningCount, 2));
     minBlockBytes = settings.preparedBlockBytes();
     Metrics metrics = environment.getMetrics();
     preparedBlocks =

@@ -200,7 +200,12 @@ public final class MachineSupervisor {
             machine.secure() ? keys.getTlsFiles(node.name()) : null,
             machine.listenHost(),
             proxyOffset == null ? null : "127.0.0.1:" + (node.nodePort() + proxyOffset),
-            machine.settings())
+            node.isCommitNode() && children.size() == 1
+                ? CommitNodeSizing.addDefaults(
+                    machine.settings(),
+                    NodeLauncher.computeMemoryShareBytes(List.of(node)),
+                    Runtime.getRuntime().availableProcessors())
+                : machine.settings())
         .write(directory.getConfigurationFile());
     return directory.getConfigurationFile();
   }

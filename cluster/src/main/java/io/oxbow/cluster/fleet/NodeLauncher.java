@@ -53,7 +53,7 @@ public final class NodeLauncher {
   }
 
   /** Divides this machine's memory, or its container's, among the commit nodes on it. */
-  private static long computeMemoryShareBytes(List<Topology.Node> machineNodes) {
+  static long computeMemoryShareBytes(List<Topology.Node> machineNodes) {
     long nodeCount = machineNodes.stream().filter(Topology.Node::isCommitNode).count();
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
         / Math.max(1, nodeCount);

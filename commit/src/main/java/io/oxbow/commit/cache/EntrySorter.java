@@ -34,6 +34,7 @@ public final class EntrySorter {
     if (addresses.length < 2) {
       return addresses;
     }
+    Prefetching.loadKeys(window, addresses);
     EntrySorter sorter = new EntrySorter(window, addresses);
     sorter.sortRange(0, addresses.length, 0);
     return Arrays.copyOf(addresses, sorter.outputCount);

@@ -24,8 +24,14 @@ public final class Generation {
   private final ChangedPartitions epochPartitions = new ChangedPartitions();
   private @Nullable PartitionChanges lastPartition;
 
+  private final String unservedPartition;
   private long sizeBytes;
   private long largestPartitionBytes;
+
+  /** No frame carries {@code unservedPartition}, so it never counts as the largest partition. */
+  public Generation(String unservedPartition) {
+    this.unservedPartition = unservedPartition;
+  }
 
   public long getSizeBytes() {
     return sizeBytes;
@@ -52,7 +58,10 @@ public final class Generation {
     epochPartitions.recordChange(changes);
     changes.addAddress(address, entryBytes);
     sizeBytes += entryBytes;
-    largestPartitionBytes = Math.max(largestPartitionBytes, changes.getSizeBytes());
+    if (changes.getSizeBytes() > largestPartitionBytes
+        && !changes.getPartition().equals(unservedPartition)) {
+      largestPartitionBytes = changes.getSizeBytes();
+    }
   }
 
   /** Counts a clean entry, which cannot be evicted before the changes that precede it. */

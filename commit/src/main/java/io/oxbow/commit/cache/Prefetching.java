@@ -4,6 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Java has no prefetch instruction, but a loop of independent loads overlaps their misses. */
 public final class Prefetching {
+  private static final int KEY_BYTES = 32;
+
   /** Never read. The compiler removes a load whose value is not used. */
   static long sink;
 
@@ -18,6 +20,17 @@ public final class Prefetching {
   }
 
   public static void keepLoads(long sum) {
+    sink = sum;
+  }
+
+  /** Loads the header and the start of the key of each entry. */
+  static void loadKeys(CacheWindow window, long[] addresses) {
+    long sum = 0;
+    for (long address : addresses) {
+      byte[] segment = window.getSegment(address);
+      int keyOffset = CacheWindow.getKeyOffset(address);
+      sum += segment[keyOffset - 1] + segment[Math.min(keyOffset + KEY_BYTES, segment.length - 1)];
+    }
     sink = sum;
   }
 

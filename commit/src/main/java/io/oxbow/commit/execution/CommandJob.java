@@ -17,7 +17,7 @@ final class CommandJob {
   private static final int MAX_SPECULATIVE_PASSES = 4;
 
   /** For sizing only. */
-  private static final int COMPRESSED_BYTES_PER_WRITE = 16;
+  private static final int COMPRESSED_BYTES_PER_WRITE = 24;
 
   private static final int KEYS_PER_WRITE = 2;
   private static final int MAX_EXPECTED_WRITES = 8192;
@@ -51,6 +51,7 @@ final class CommandJob {
     for (Command.Section section : command.sections()) {
       sections.add(DecodedSection.decode(section, this::prepareWrite));
     }
+    sessions.loadCachedRecords();
   }
 
   /** Runs the command against a recent state. {@code onSpeculated} may run on another thread. */

@@ -11,6 +11,7 @@ import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.WriteExecutor;
@@ -34,7 +35,7 @@ public final class CommandReplayer implements AutoCloseable {
   private final StoreFetcher fetcher;
   private final ExecutionMetrics metrics = new ExecutionMetrics(Metrics.DISCARDING);
   private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
-  private Generation generation = new Generation();
+  private Generation generation = new Generation(SessionRecord.PARTITION);
   private @Nullable BatchWriter batch;
 
   public CommandReplayer(Disk disk) {
@@ -133,7 +134,7 @@ public final class CommandReplayer implements AutoCloseable {
         store.getPosition().toBuilder().setCsn(end.csn()).build(),
         metadata.withWriteLogRange(state.getWriteLog().getRange()).encode());
     batch = null;
-    generation = new Generation();
+    generation = new Generation(SessionRecord.PARTITION);
     state.getCache().markFlushed(end.endAddress());
     publishState(end.csn(), end.catalog(), end.endAddress());
   }

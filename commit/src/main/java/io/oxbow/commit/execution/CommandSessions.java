@@ -43,6 +43,12 @@ final class CommandSessions {
     return session;
   }
 
+  /** Loads the records of the sessions so far together, so that their memory misses overlap. */
+  void loadCachedRecords() {
+    records.loadCachedBases(
+        sessions.values().stream().map(session -> session.slot).toArray(Slot[]::new));
+  }
+
   SessionRecord getRecord(SessionProgress session) {
     SessionRecord record = session.record;
     if (record == null) {

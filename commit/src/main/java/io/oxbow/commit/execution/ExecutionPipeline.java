@@ -11,6 +11,7 @@ import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.consensus.ReplicatedLog;
@@ -78,7 +79,7 @@ public final class ExecutionPipeline {
   private final Queue<Long> batchEndIndexes = new ArrayDeque<>();
 
   /** The unflushed generations, oldest first. The last one is open. */
-  private List<Generation> generations = List.of(new Generation());
+  private List<Generation> generations = List.of(new Generation(SessionRecord.PARTITION));
 
   private long generationStartIndex;
   private long generationReadCount;
@@ -237,7 +238,7 @@ public final class ExecutionPipeline {
 
   private void startFromApplied() {
     AppliedState applied = state.getApplied();
-    generations = List.of(new Generation());
+    generations = List.of(new Generation(SessionRecord.PARTITION));
     installing = false;
     generationStartIndex = applied.index();
     unflushedAddress = applied.endAddress();
@@ -374,7 +375,7 @@ public final class ExecutionPipeline {
     AppliedState end = state.getApplied();
     flusher.flushGeneration(
         generations.getLast(), end, () -> loop.execute(() -> releaseGeneration(end)));
-    generations = Stream.concat(generations.stream(), Stream.of(new Generation())).toList();
+    generations = Stream.concat(generations.stream(), Stream.of(new Generation(SessionRecord.PARTITION))).toList();
     generationStartIndex = end.index();
     generationReadCount = 0;
   }

@@ -9,6 +9,7 @@ import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.engine.Catalog;
 import io.oxbow.replication.state.Effect;
@@ -116,7 +117,7 @@ final class TestMember implements Metrics, AutoCloseable {
   /** Flushes after each command. */
   private void applyCommands() {
     for (QueuedCommand next; (next = queue.peek()) != null && next.job != null; ) {
-      Generation generation = new Generation();
+      Generation generation = new Generation(SessionRecord.PARTITION);
       CommandOutcome outcome = next.job.commit(generation, metrics);
       metrics.storeReads().add(outcome.storeReadCount());
       publishState(next.index, outcome.csn(), outcome.catalog());

@@ -26,6 +26,7 @@ final class RocksConfiguration implements AutoCloseable {
   private static final double MEMTABLE_BLOOM_SIZE_RATIO = 0.02;
   private static final int BASE_LEVEL_FILE_COUNT = 4;
   private static final int DEFERRED_TRIGGER_FACTOR = 3;
+  private static final int DEFERRED_SIZE_FACTOR = 8;
   private static final long MAX_INFO_LOG_BYTES = 1 << 20;
 
   /** A smaller cache might evict a whole-file filter, and then read it again for each probe. */
@@ -102,6 +103,9 @@ final class RocksConfiguration implements AutoCloseable {
     return MutableColumnFamilyOptions.builder()
         .setLevel0FileNumCompactionTrigger(
             deferred ? DEFERRED_TRIGGER_FACTOR * fileCount : fileCount)
+        // Level 0 is also compacted once it has this size.
+        .setMaxBytesForLevelBase(
+            (deferred ? DEFERRED_SIZE_FACTOR : 1) * options.maxBytesForLevelBase())
         .build();
   }
 

@@ -24,10 +24,12 @@ final class CommitNodeSizing {
     int workerCount = Math.clamp(processorCount, 2, MAX_WORKER_COUNT);
     Map<String, String> sized = new TreeMap<>(settings);
     sized.putIfAbsent("pipeline.cache_bytes", Long.toString(cacheBytes));
-    sized.putIfAbsent("pipeline.generation_bytes", Long.toString(Math.min(cacheBytes / 4, 1 << 30)));
+    sized.putIfAbsent(
+        "pipeline.generation_bytes", Long.toString(Math.min(cacheBytes / 4, 1 << 30)));
     sized.putIfAbsent("pipeline.store_memory_bytes", Long.toString(cacheBytes / 2));
     sized.putIfAbsent("pipeline.worker_thread_count", Integer.toString(workerCount));
-    sized.putIfAbsent("pipeline.flush_thread_count", Integer.toString(Math.ceilDiv(workerCount, 2)));
+    sized.putIfAbsent(
+        "pipeline.flush_thread_count", Integer.toString(Math.ceilDiv(workerCount, 2)));
     return sized;
   }
 }

@@ -58,8 +58,7 @@ final class Leadership {
     this.term = term;
     this.settings = settings;
     this.reports = reports;
-    followers =
-        new FollowerProgress(environment.getClock());
+    followers = new FollowerProgress(environment.getClock());
     proposer =
         new Proposer(
             environment.getClock(),

@@ -34,7 +34,7 @@ final class MemberSession {
   private final Consumer<Envelope.Builder> sender;
   private final Map<Long, Upload> uploadsById = new LinkedHashMap<>();
   private LeaderReply.Builder reply = LeaderReply.newBuilder();
-  
+
   private boolean isReplyScheduled;
   private boolean isClosed;
 
@@ -149,7 +149,7 @@ final class MemberSession {
   }
 
   private void receiveBatch(MemberBatch batch) {
-    
+
     if (batch.hasCsn()) {
       leadership.recordProgress(memberName, batch.getCsn());
     }
@@ -205,9 +205,7 @@ final class MemberSession {
   private void sendReply() {
     isReplyScheduled = false;
     if (!isClosed) {
-      reply
-          .setPacing(leadership.createPacing())
-          ;
+      reply.setPacing(leadership.createPacing());
       Envelope.Builder message = Envelope.newBuilder().setLeaderReply(reply);
       reply = LeaderReply.newBuilder();
       sender.accept(message);

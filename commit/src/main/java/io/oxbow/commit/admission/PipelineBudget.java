@@ -4,11 +4,11 @@ import io.oxbow.commit.settings.AdmissionSettings;
 import java.util.Arrays;
 
 /**
- * Bounds each lane's bytes that are proposed and not yet executed, which for backlog means by the slowest member. A live write waits behind the
- * backlog in flight, so the backlog's budget follows the delay that it adds: the latency of a
- * round's first command, less the base latency of rounds that had no backlog ahead of them. The
- * network, the disks and the live load are part of the base, and so do not reduce the budget. Owned
- * by the main loop.
+ * Bounds each lane's bytes that are proposed and not yet executed, which for backlog means by the
+ * slowest member. A live write waits behind the backlog in flight, so the backlog's budget follows
+ * the delay that it adds: the latency of a round's first command, less the base latency of rounds
+ * that had no backlog ahead of them. The network, the disks and the live load are part of the base,
+ * and so do not reduce the budget. Owned by the main loop.
  */
 final class PipelineBudget {
   /** The largest relative change of the budget in one round. */
@@ -74,8 +74,6 @@ final class PipelineBudget {
   boolean hasBacklogCapacityInRound() {
     return hasBacklogCapacity() && roundBacklogBytes < roundLimitBytes;
   }
-
-  
 
   boolean hasLiveCapacity() {
     return liveBytes < settings.maxPipelineBytes();

@@ -301,7 +301,7 @@ final class Proposer {
         && proposals.size() < maxCommandCount
         && budget.hasBacklogCapacityInRound()) {
       if (isStorageLagging.getAsBoolean()) {
-        
+
         scheduleLagPoll();
         break;
       }

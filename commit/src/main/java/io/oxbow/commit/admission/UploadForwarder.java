@@ -59,8 +59,6 @@ final class UploadForwarder implements LeaderLink.Listener {
   private long lastUploadId;
   private long disconnectedMillis;
 
-  
-
   UploadForwarder(
       Environment environment,
       AdmissionSettings settings,
@@ -140,7 +138,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     }
     LeaderReply reply = message.getLeaderReply();
     pacing = reply.getPacing();
-    
+
     for (long uploadId : reply.getExecutedUploadIdsList()) {
       UploadLink upload = uploadsById.get(uploadId);
       if (upload != null) {
@@ -186,7 +184,7 @@ final class UploadForwarder implements LeaderLink.Listener {
 
   private void sendBatch() {
     lastBatchMillis = clock.getMonotonicMillis();
-    
+
     if (components.readiness().isReady()) {
       batch.setCsn(components.state().getApplied().csn());
     }

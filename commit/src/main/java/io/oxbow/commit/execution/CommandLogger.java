@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.log.BatchWriter;
 import io.oxbow.commit.log.LoggedSection;
 import io.oxbow.commit.log.RunReference;
@@ -7,6 +8,7 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Write;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictDeltas;
 import io.oxbow.replication.state.Effect;
@@ -123,6 +125,7 @@ final class CommandLogger {
           case DecodedSection.Direct direct -> List.of(direct.writes());
           case DecodedSection.Expiry _, DecodedSection.Malformed _ -> List.of();
         };
+    groups.forEach(CommandLogger::prefetchWrites);
     VerdictDeltas verdicts = new VerdictDeltas(fromCsn);
     int writeIndex = 0;
     for (List<PendingWrite> writes : groups) {
@@ -135,6 +138,24 @@ final class CommandLogger {
       }
     }
     return verdicts;
+  }
+
+  /** Other processors made these objects. Each loop follows one more reference of every write. */
+  private static void prefetchWrites(List<PendingWrite> writes) {
+    long sum = 0;
+    for (PendingWrite pending : writes) {
+      sum += pending.write.getLength() + (pending.verdict == null ? 0 : pending.verdict.csn());
+      sum += pending.execution == null ? 0 : pending.execution.getEffectCount();
+    }
+    for (PendingWrite pending : writes) {
+      Write write = pending.write;
+      sum += write.getBuffer()[write.getOffset() + write.getLength() - 1];
+      Execution execution = pending.execution;
+      for (int index = 0; execution != null && index < execution.getEffectCount(); index++) {
+        sum += Prefetching.loadBytes(execution.getEffectKey(index).getEncoded());
+      }
+    }
+    Prefetching.keepLoads(sum);
   }
 
   /** A write that a dependency rejected may still hold the execution of a speculative pass. */

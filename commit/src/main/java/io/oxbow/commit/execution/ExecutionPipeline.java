@@ -58,6 +58,9 @@ public final class ExecutionPipeline {
   /** Compaction is deferred only while about one write in ten, or fewer, reads the store. */
   private static final long MIN_CHANGE_BYTES_PER_READ = 2 << 10;
 
+  /** A generation with this many large blocks belongs to a drain, even if it did not fill up. */
+  private static final int MIN_BACKLOG_BLOCK_COUNT = 256;
+
   /** Backlog waits beyond this, well before the store stops all writes, live ones included. */
   private static final int MAX_LEVEL0_FILE_COUNT = 6 * StoreOptions.COMMIT_NODE_LEVEL0_FILE_COUNT;
 
@@ -83,6 +86,7 @@ public final class ExecutionPipeline {
 
   private long generationStartIndex;
   private long generationReadCount;
+  private long generationLargeBlockCount;
   private long unflushedAddress;
   private long epochStartCsn;
   private long epochStartAddress;
@@ -257,10 +261,7 @@ public final class ExecutionPipeline {
       applyCommand(next, next.job, generation);
       if (generation.getSizeBytes() >= settings.getGenerationLimitBytes()
           || generation.getLargestPartitionBytes() >= settings.generationPartitionBytes()) {
-        // Each new table file slows every read of the store.
-        flusher.deferCompaction(
-            generationReadCount * MIN_CHANGE_BYTES_PER_READ < generation.getSizeBytes());
-        closeGeneration();
+        closeBacklogGeneration();
       }
       closeEpochIfDue();
     }
@@ -286,6 +287,7 @@ public final class ExecutionPipeline {
     while (!batchEndIndexes.isEmpty() && batchEndIndexes.peek() <= queued.index) {
       components.log().acknowledgeDelivery(batchEndIndexes.remove());
     }
+    generationLargeBlockCount += queued.blockDigests.size();
     generationReadCount += outcome.storeReadCount();
     metrics.storeReads().add(outcome.storeReadCount());
     metrics.verdicts().add(outcome.verdictCount());
@@ -359,8 +361,19 @@ public final class ExecutionPipeline {
     epochStartAddress = applied.endAddress();
   }
 
-  private void closeAgedGeneration() {
+  private void closeBacklogGeneration() {
+    // Each new table file slows every read of the store.
+    flusher.deferCompaction(
+        generationReadCount * MIN_CHANGE_BYTES_PER_READ < generations.getLast().getSizeBytes());
     closeGeneration();
+  }
+
+  private void closeAgedGeneration() {
+    if (generationLargeBlockCount >= MIN_BACKLOG_BLOCK_COUNT) {
+      closeBacklogGeneration();
+    } else {
+      closeGeneration();
+    }
     loop.schedule(settings.generationMillis(), this::closeAgedGeneration);
   }
 
@@ -375,9 +388,12 @@ public final class ExecutionPipeline {
     AppliedState end = state.getApplied();
     flusher.flushGeneration(
         generations.getLast(), end, () -> loop.execute(() -> releaseGeneration(end)));
-    generations = Stream.concat(generations.stream(), Stream.of(new Generation(SessionRecord.PARTITION))).toList();
+    generations =
+        Stream.concat(generations.stream(), Stream.of(new Generation(SessionRecord.PARTITION)))
+            .toList();
     generationStartIndex = end.index();
     generationReadCount = 0;
+    generationLargeBlockCount = 0;
   }
 
   private void releaseGeneration(AppliedState end) {

@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Owned by the executor loop.
  */
 final class SpeculationQueue {
-  /** Speculated commands hold their records on the heap, so their number is bounded. */
-  private static final int COMMANDS_PER_WORKER = 4;
+  /** Speculated commands hold their records on the heap, and each young collection copies them. */
+  private static final int COMMANDS_PER_WORKER = 2;
 
   /** A command's weight is its share in that bound. */
   private static final int BYTES_PER_WEIGHT = 2 << 10;

@@ -38,6 +38,8 @@ final class StepBudget {
   }
 
   boolean isExhausted(String replicaSet) {
-    return isEnforced && !excessStepsBySet.isEmpty() && getExcessSteps(replicaSet) >= MAX_EXCESS_STEPS;
+    return isEnforced
+        && !excessStepsBySet.isEmpty()
+        && getExcessSteps(replicaSet) >= MAX_EXCESS_STEPS;
   }
 }

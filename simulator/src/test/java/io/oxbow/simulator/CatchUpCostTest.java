@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.LogSettings;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.snapshot.SnapshotSettings;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.site.SiteSettings;
 import io.oxbow.testkit.Simulation;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What it costs to bring back a site that is behind the retained log. */
 final class CatchUpCostTest extends SessionTestBase {
@@ -20,6 +24,7 @@ final class CatchUpCostTest extends SessionTestBase {
   private Simulation simulation;
   private long lastSequence;
   private int palletCount;
+  private String palletPartition = PARTITION;
 
   private record Cost(long scannedBytes, long sentBytes, long installedCount) {}
 
@@ -30,11 +35,13 @@ final class CatchUpCostTest extends SessionTestBase {
     Cost small = measureHeal();
     startWithPallets(5000, QUOTA_BYTES);
     cutSiteUntilTruncation();
+    long siteScannedBytes = sumCounts(SITE_NODES, "snapshot_scanned_bytes");
     Cost large = measureHeal();
 
     assertThat(large.installedCount()).isEqualTo(1);
     assertThat(large.scannedBytes()).isBetween(1L, small.scannedBytes() * 11 / 10);
     assertThat(large.sentBytes()).isBetween(1L, small.sentBytes() * 11 / 10);
+    assertThat(sumCounts(SITE_NODES, "snapshot_scanned_bytes")).isEqualTo(siteScannedBytes);
     simulation.runFor(40_000);
     assertThat(measureMemberBytes("retained-changes")).isZero();
   }
@@ -101,9 +108,54 @@ final class CatchUpCostTest extends SessionTestBase {
     assertSiteHasPallets();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void verdictsContinueWhileANewPartitionIsFetched(boolean restartsUplinkNode) {
+    palletPartition = SimulatedCluster.OPTIONAL_PARTITION;
+    startWithPallets(20_000, QUOTA_BYTES);
+    for (String member : SimulatedCluster.COMMIT_NODES) {
+      SITE_NODES.forEach(node -> simulation.getNetwork().setBandwidth(member, node, 32 << 10));
+    }
+    Cost before = readCost();
+    long siteScannedBytes = sumCounts(SITE_NODES, "snapshot_scanned_bytes");
+    scanner.decideWrite(
+        COMMIT_NODE,
+        WriteRequest.createCall(
+            "topology",
+            1,
+            "put_site",
+            cluster.describeSite("site-001", /* holdsOptionalPartition= */ true, List.of())));
+
+    int verdictCount = 0;
+    while (!SITE_NODES.stream().allMatch(this::holdsPalletPartition)) {
+      if (restartsUplinkNode && verdictCount == 5) {
+        simulation.getNode(NODE_A).kill();
+        cluster.startNode(NODE_A);
+        simulation.runFor(2000);
+      }
+      long startMillis = simulation.getNowMillis();
+      scanner.decideWrite(NODE_B, createReceipt("live", ++verdictCount, 1));
+      assertThat(simulation.getNowMillis() - startMillis).isLessThan(1000);
+      assertThat(verdictCount).isLessThan(60);
+      addPalletsSteadily(1, 10);
+    }
+
+    assertThat(verdictCount).isGreaterThan(10);
+    assertSiteHasPallets();
+    if (!restartsUplinkNode) {
+      assertThat(sumCounts(SITE_NODES, "snapshot_scanned_bytes")).isEqualTo(siteScannedBytes);
+    }
+    assertThat(readCost().installedCount()).isEqualTo(before.installedCount() + 1);
+  }
+
+  private boolean holdsPalletPartition(String node) {
+    return ((List<?>) cluster.findService(node).getStatus().details().get("partitions"))
+        .contains(palletPartition);
+  }
+
   /** Returns the one member that keeps its log. */
   private String cutSiteAndRebuildItsMembers() {
-    startCluster(CommitSettings.DEFAULTS);
+    startCluster(SettingsRecords.SMALL_CACHE);
     simulation = cluster.getSimulation();
     isolateNodes(SITE_NODES);
     addPalletsSteadily(10, 10);
@@ -119,9 +171,14 @@ final class CatchUpCostTest extends SessionTestBase {
   }
 
   private void startWithPallets(int count, long quotaBytes) {
-    startCluster(
-        CommitSettings.DEFAULTS.withLog(
-            new LogSettings(RETENTION_BYTES, Long.MAX_VALUE, quotaBytes)));
+    SnapshotSettings snapshot = SnapshotSettings.DEFAULTS.withChunkBytes(4 << 10);
+    LogSettings log = new LogSettings(RETENTION_BYTES, Long.MAX_VALUE, quotaBytes);
+    cluster =
+        ScriptedScanner.startCluster(
+            SettingsRecords.replaceComponents(SiteSettings.DEFAULTS, Map.of("snapshot", snapshot)),
+            SettingsRecords.replaceComponents(
+                SettingsRecords.SMALL_CACHE, Map.of("log", log, "snapshot", snapshot)));
+    scanner = new ScriptedScanner(cluster);
     simulation = cluster.getSimulation();
     lastSequence = 0;
     palletCount = 0;
@@ -148,7 +205,7 @@ final class CatchUpCostTest extends SessionTestBase {
                 "create_pallet",
                 Map.of(
                     "partition",
-                    PARTITION,
+                    palletPartition,
                     "pallet_id",
                     "p" + palletCount,
                     "location",
@@ -178,7 +235,7 @@ final class CatchUpCostTest extends SessionTestBase {
 
   private void assertSiteHasPallets() {
     for (int index = 0; index < palletCount; index++) {
-      assertThat(scanner.readRecord(NODE_A, PARTITION, "pallet/p" + index))
+      assertThat(scanner.readRecord(NODE_A, palletPartition, "pallet/p" + index))
           .containsEntry("location", createLocation(index));
     }
   }

@@ -1,5 +1,7 @@
 package io.oxbow.simulator;
 
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.settings.PipelineSettings;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +9,14 @@ import java.util.Map;
 
 /** Derives a test's settings from the defaults. */
 final class SettingsRecords {
+  /** The default cache has a key filter of 256 MiB for each member, too much for two clusters. */
+  static final CommitSettings SMALL_CACHE =
+      replaceComponents(
+          CommitSettings.DEFAULTS,
+          Map.of(
+              "pipeline",
+              replaceComponents(PipelineSettings.DEFAULTS, Map.of("cacheBytes", 64L << 20))));
+
   private SettingsRecords() {}
 
   /** Returns {@code settings} with the components that {@code valuesByName} names replaced. */

@@ -2,7 +2,6 @@ package io.oxbow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
@@ -108,7 +107,7 @@ final class SiteRetentionTest extends SessionTestBase {
                     "retentionTombstoneMillis",
                     tombstoneMillis)),
             SettingsRecords.replaceComponents(
-                CommitSettings.DEFAULTS,
+                SettingsRecords.SMALL_CACHE,
                 Map.of("retention", new RetentionSettings(2000, 2000, 2000, 500, 2000))));
     scanner = new ScriptedScanner(cluster);
     simulation = cluster.getSimulation();

@@ -328,15 +328,19 @@ public final class FeedServer {
       }
       acknowledgedCsn = position.getCsn();
       snapshotBytes = -1;
-      if (snapshotCsn > 0) {
-        snapshotCsn = 0;
+      // The round that follows a prefetch needs the changes since the prefetched view.
+      if (snapshotCsn > 0
+          && position
+              .getPartitionsList()
+              .equals(source.getState().catalog().getHeldPartitions(site))) {
         retention.releaseTransfer(site);
       }
+      snapshotCsn = 0;
       long historyId = components.log().getStatus().historyId();
       if (position.getHistoryId() == historyId) {
         retention.recordAcknowledgement(site, acknowledgedCsn);
       }
-      subscription = new Subscription(context, from, position, historyId);
+      subscription = new Subscription(context, from, request, historyId);
       subscription.sendUrgently();
     }
 

@@ -4,10 +4,12 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Frame;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.SnapshotRequired;
+import io.oxbow.replication.wire.Subscribe;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Metrics;
 import java.util.ArrayDeque;
@@ -36,10 +38,12 @@ final class Subscription {
   private final MessageLink link;
   private final Position position;
   private final long historyId;
+  private final boolean acceptsPrefetch;
   private final Queue<SentFrame> unacknowledged = new ArrayDeque<>();
   private long unacknowledgedBytes;
   private long sentCsn;
   private long lastFrameMillis;
+  private long prefetchedVersion;
 
   /** Whether the next frame is sent without waiting for the pacing interval, even if empty. */
   private boolean urgent = true;
@@ -48,10 +52,11 @@ final class Subscription {
   private boolean reading;
   private boolean ended;
 
-  Subscription(Context context, MessageLink link, Position position, long historyId) {
+  Subscription(Context context, MessageLink link, Subscribe request, long historyId) {
     this.context = context;
     this.link = link;
-    this.position = position;
+    this.position = request.getPosition();
+    this.acceptsPrefetch = request.getAcceptsPrefetch();
     this.historyId = historyId;
     this.sentCsn = position.getCsn();
   }
@@ -101,9 +106,7 @@ final class Subscription {
     if (site == null) {
       ended = true;
       link.close();
-    } else if (!sameHistory
-        || position.getSubscriptionVersion() < getSubscriptionVersion(site)
-        || (!started && !position.getPartitionsList().equals(site.getHeldPartitions()))) {
+    } else if (!sameHistory || (isOutdated(site) && !offerPrefetch(site))) {
       requireSnapshot("");
     } else {
       reading = true;
@@ -115,6 +118,27 @@ final class Subscription {
               context.settings().frameBytes(),
               this::sendRange);
     }
+  }
+
+  private boolean isOutdated(SiteRecord site) {
+    return position.getSubscriptionVersion() < getSubscriptionVersion(site)
+        || (!started && !position.getPartitionsList().equals(site.getHeldPartitions()));
+  }
+
+  /** Returns whether frames continue while the subscriber fetches the partitions that it lacks. */
+  private boolean offerPrefetch(SiteRecord site) {
+    Position target = createTarget(site);
+    if (!acceptsPrefetch || !SnapshotReceiver.canPrefetch(position, target)) {
+      return false;
+    }
+    if (prefetchedVersion != target.getSubscriptionVersion()) {
+      prefetchedVersion = target.getSubscriptionVersion();
+      link.send(
+          Envelope.newBuilder()
+              .setSnapshotRequired(
+                  SnapshotRequired.newBuilder().setTarget(target).setPrefetch(true)));
+    }
+    return true;
   }
 
   private void sendRange(@Nullable ChangeRange range) {
@@ -161,16 +185,21 @@ final class Subscription {
       link.close();
       return;
     }
-    Position.Builder target =
-        Position.newBuilder()
-            .setHistoryId(historyId)
-            .setCsn(getSourceCsn())
-            .setSubscriptionVersion(getSubscriptionVersion(site))
-            .addAllPartitions(site.getHeldPartitions());
     link.send(
         Envelope.newBuilder()
             .setSnapshotRequired(
-                SnapshotRequired.newBuilder().setTarget(target).setMemberWithLog(memberWithLog)));
+                SnapshotRequired.newBuilder()
+                    .setTarget(createTarget(site))
+                    .setMemberWithLog(memberWithLog)));
+  }
+
+  private Position createTarget(SiteRecord site) {
+    return Position.newBuilder()
+        .setHistoryId(historyId)
+        .setCsn(getSourceCsn())
+        .setSubscriptionVersion(getSubscriptionVersion(site))
+        .addAllPartitions(site.getHeldPartitions())
+        .build();
   }
 
   private long getSubscriptionVersion(SiteRecord site) {

@@ -29,6 +29,11 @@ final class SnapshotDownload {
   interface Attempt {
     Position getTarget();
 
+    /** Returns whether it fetches only what the store lacks entirely, and installs nothing. */
+    boolean isPrefetch();
+
+    void onPrefetched();
+
     void sendRequest(SnapshotRequest request);
 
     /** Every range is durably staged at the CSN of {@code position}. */
@@ -82,10 +87,12 @@ final class SnapshotDownload {
   void startAttempt(Attempt attempt) {
     cancelCleanup();
     // Incremental chunks build on this position, so a crash must not take the store behind it.
-    store.flush();
+    if (!attempt.isPrefetch()) {
+      store.flush();
+    }
     Position base = store.getPosition();
     long historyId = attempt.getTarget().getHistoryId();
-    if (staged == null || !staged.matches(base, historyId)) {
+    if (staged == null || !staged.continueAt(base, historyId)) {
       if (staged != null) {
         staged.getLog().sync();
         staged.close();
@@ -165,9 +172,18 @@ final class SnapshotDownload {
         round
             .createCredit()
             .setHistoryId(target.getHistoryId())
-            .setMinimumCsn(snapshot.getMinimumCsn(target))
-            .addAllRanges(snapshot.listRanges(target))
+            .setMinimumCsn(getMinimumCsn(attempt, snapshot))
+            .addAllRanges(
+                attempt.isPrefetch()
+                    ? snapshot.listMissingRanges(target)
+                    : snapshot.listRanges(target))
             .build());
+  }
+
+  private static long getMinimumCsn(Attempt attempt, StagedSnapshot snapshot) {
+    return attempt.isPrefetch()
+        ? snapshot.getPrefetchCsn(attempt.getTarget())
+        : snapshot.getMinimumCsn(attempt.getTarget());
   }
 
   private void stageChunk(Round current, StagedSnapshot snapshot, SnapshotChunk chunk) {
@@ -185,7 +201,7 @@ final class SnapshotDownload {
       return;
     }
     try {
-      if (chunk.getCsn() < snapshot.getMinimumCsn(target)
+      if (chunk.getCsn() < getMinimumCsn(attempt, snapshot)
           || !target.getPartitionsList().contains(chunk.getRange().getPartition())) {
         throw new MalformedDataException("its CSN or its partition was not requested");
       }
@@ -207,7 +223,9 @@ final class SnapshotDownload {
   /** Returns whether no further round is needed from the caller. */
   private boolean finishIfStaged(Attempt attempt, StagedSnapshot snapshot) {
     progress = snapshot.getProgress(attempt.getTarget());
-    if (progress.completePartitionCount() < progress.partitionCount()) {
+    if (attempt.isPrefetch()
+        ? !snapshot.listMissingRanges(attempt.getTarget()).isEmpty()
+        : progress.completePartitionCount() < progress.partitionCount()) {
       return false;
     }
     if (round != null) {
@@ -215,6 +233,10 @@ final class SnapshotDownload {
       round = null;
     }
     snapshot.getLog().sync();
+    if (attempt.isPrefetch()) {
+      attempt.onPrefetched();
+      return true;
+    }
     try {
       // Damage that is found now costs a transfer; during the installation it costs the store.
       snapshot.getLog().visitChunks((_, _) -> {});

@@ -12,13 +12,14 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches and installs a node's snapshots. Owned by the owner loop; decoding and disk work run on
- * the store loop. While it is active, nothing else may apply effects to the store. Views that are
- * open, or opened meanwhile, keep showing the old state.
+ * the store loop. Except during a prefetch, nothing else may apply effects to the store while it is
+ * active. Views that are open, or opened meanwhile, keep showing the old state.
  *
  * <p>States: idle, transferring (from {@link #startTransfer}), installing (once all is staged). A
  * transfer can be stopped and restarted with another link or target, and keeps its staged chunks.
@@ -84,12 +85,35 @@ public final class SnapshotReceiver {
    * @throws MalformedDataException if {@code target} is invalid
    */
   public void startTransfer(Position target, Consumer<SnapshotRequest> send) {
+    startAttempt(new Transfer(target, send, null));
+  }
+
+  /** Returns whether {@code target} is a later subscription that only adds partitions. */
+  public static boolean canPrefetch(Position current, Position target) {
+    return current.getHistoryId() == target.getHistoryId()
+        && current.getSubscriptionVersion() < target.getSubscriptionVersion()
+        && current.getPartitionsCount() < target.getPartitionsCount()
+        && target.getPartitionsList().containsAll(current.getPartitionsList());
+  }
+
+  /**
+   * Like {@link #startTransfer}, but only stages the partitions that the store lacks, while frames
+   * go on being applied. A later transfer then fetches just what has changed since.
+   *
+   * @param onPrefetched called on the owner loop, in place of the listener's {@code onInstalled}
+   */
+  public void startPrefetch(
+      Position target, Consumer<SnapshotRequest> send, Runnable onPrefetched) {
+    startAttempt(new Transfer(target, send, onPrefetched));
+  }
+
+  private void startAttempt(Transfer started) {
+    Position target = started.target;
     if (target.getHistoryId() == 0 || target.getCsn() < 0 || target.getPartitionsCount() == 0) {
       throw new MalformedDataException("snapshot target lacks a history, a CSN or partitions");
     }
     target.getPartitionsList().forEach(WireRanges::checkPartitionName);
     if (!installing) {
-      Transfer started = new Transfer(target, send);
       transfer = started;
       storeLoop.execute(() -> download.startAttempt(started));
     }
@@ -143,7 +167,11 @@ public final class SnapshotReceiver {
     private final Position target;
     private final Consumer<SnapshotRequest> send;
 
-    Transfer(Position target, Consumer<SnapshotRequest> send) {
+    /** Null unless this is a prefetch. */
+    private final @Nullable Runnable onPrefetched;
+
+    Transfer(Position target, Consumer<SnapshotRequest> send, @Nullable Runnable onPrefetched) {
+      this.onPrefetched = onPrefetched;
       this.target = target;
       this.send = send;
     }
@@ -151,6 +179,16 @@ public final class SnapshotReceiver {
     @Override
     public Position getTarget() {
       return target;
+    }
+
+    @Override
+    public boolean isPrefetch() {
+      return onPrefetched != null;
+    }
+
+    @Override
+    public void onPrefetched() {
+      runIfCurrent(Objects.requireNonNull(onPrefetched));
     }
 
     @Override

@@ -35,6 +35,7 @@ public final class SnapshotRelay<L> {
 
   private long chunkCount;
   private long retainedBytes;
+  private boolean complete;
 
   private record RetainedChunk(SnapshotChunk chunk, KeyRange keys) {}
 
@@ -138,6 +139,7 @@ public final class SnapshotRelay<L> {
     } else {
       peer.limitBytes = Math.max(peer.limitBytes, request.getLimitBytes());
       peer.sendChunks();
+      endRoundIfExhausted(link, peer);
     }
     return true;
   }
@@ -157,6 +159,22 @@ public final class SnapshotRelay<L> {
     listPeers().forEach(Peer::sendChunks);
     while (retainedBytes > maxRetainedBytes) {
       retainedBytes -= recentChunks.pollFirstEntry().getValue().chunk().getSerializedSize();
+    }
+  }
+
+  /**
+   * Notes that no more chunks will come. Peers still get the retained ones; one that lacks others
+   * then starts a new round, which is not for this relay.
+   */
+  public void markComplete() {
+    complete = true;
+    new LinkedHashMap<>(peers).forEach(this::endRoundIfExhausted);
+  }
+
+  private void endRoundIfExhausted(L link, Peer peer) {
+    if (complete && peer.requestId != 0 && recentChunks.ceilingKey(peer.nextChunkIndex) == null) {
+      peers.remove(link);
+      peer.endRound(Refusal.EXPIRED, "the relay has no more chunks");
     }
   }
 

@@ -12,8 +12,11 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,10 +32,11 @@ final class StagedSnapshot {
   /** Bounds the memory of {@link #changedKeys}. */
   private static final int MAX_CHANGED_KEY_BYTES = 1 << 20;
 
-  private final Position base;
+  private Position base;
   private final long historyId;
   private final StagingLog log;
   private final RangeVersions versions = new RangeVersions();
+  private final Set<String> stagedPartitions = new HashSet<>();
 
   /** All chunks of the log as table files; null if they will be prepared from the log instead. */
   private @Nullable PreparedChunks prepared;
@@ -48,6 +52,10 @@ final class StagedSnapshot {
     this.base = base;
     this.historyId = historyId;
     log = new StagingLog(disk, historyId);
+    recordBase();
+  }
+
+  private void recordBase() {
     if (base.getHistoryId() == historyId) {
       for (String partition : base.getPartitionsList()) {
         versions.setCsn(KeyRange.ofPartition(partition), base.getCsn());
@@ -105,12 +113,28 @@ final class StagedSnapshot {
     return log.getSizeBytes() == 0;
   }
 
-  boolean matches(Position base, long historyId) {
-    return this.base.equals(base) && this.historyId == historyId;
+  /**
+   * Continues over the store at {@code position}, which frames may have advanced beside a prefetch.
+   *
+   * @return false if the chunks must be opened again instead
+   */
+  boolean continueAt(Position position, long targetHistoryId) {
+    if (targetHistoryId != historyId) {
+      return false;
+    }
+    if (position.getCsn() > base.getCsn()
+        && position.toBuilder().setCsn(base.getCsn()).build().equals(base)
+        && Collections.disjoint(stagedPartitions, base.getPartitionsList())) {
+      base = position;
+      recordBase();
+    }
+    return base.equals(position);
   }
 
   boolean isSupersededBy(Position position) {
-    return position.getHistoryId() == historyId && position.getCsn() > highestChunkCsn;
+    return position.getHistoryId() == historyId
+        && position.getCsn() > highestChunkCsn
+        && position.getPartitionsList().containsAll(stagedPartitions);
   }
 
   long getHighestChunkCsn() {
@@ -126,6 +150,16 @@ final class StagedSnapshot {
         isEmpty() ? target.getCsn() : Math.min(target.getCsn(), target.getSubscriptionVersion());
     long baseCsn = base.getHistoryId() == historyId ? base.getCsn() : 0;
     return Math.max(targetCsn, Math.max(baseCsn, highestChunkCsn));
+  }
+
+  /** Returns the least CSN of a prefetched chunk. The store's own CSN moves meanwhile. */
+  long getPrefetchCsn(Position target) {
+    return Math.max(Math.min(target.getCsn(), target.getSubscriptionVersion()), highestChunkCsn);
+  }
+
+  /** Returns the ranges of {@code target} that neither the store nor a chunk has at any CSN. */
+  List<Range> listMissingRanges(Position target) {
+    return listRanges(target).stream().filter(range -> range.getSinceCsn() == 0).toList();
   }
 
   /** Returns all ranges of {@code target}, the oldest first so that every round makes progress. */
@@ -219,6 +253,7 @@ final class StagedSnapshot {
           "a chunk builds on CSN " + sinceCsn + ", but its range has reached " + reachedCsn);
     }
     versions.setCsn(keys, chunk.getCsn());
+    stagedPartitions.add(chunk.getRange().getPartition());
     highestChunkCsn = Math.max(highestChunkCsn, chunk.getCsn());
     recordCount += chunkRecordCount;
   }

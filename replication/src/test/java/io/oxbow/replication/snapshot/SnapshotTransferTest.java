@@ -19,6 +19,8 @@ import io.oxbow.testkit.Simulation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SnapshotTransferTest {
   private static final int RECORD_COUNT = 500;
@@ -150,15 +152,18 @@ final class SnapshotTransferTest {
     receiver.checkState();
   }
 
-  @Test
-  void deletesStagedChunksOnceFramesSupersedeThem() {
+  @ParameterizedTest
+  @CsvSource({"a, false", "b, true"})
+  void keepsStagedChunksOnlyWhileFramesLackTheirPartition(String heldPartition, boolean isKept) {
     stageHalf();
     receiver.node.crash();
     receiver.startProcess();
-    commitRandomValue(cluster, "b", "key");
-    receiver.store.apply(cluster.listEffects(0, createTarget("b")), createTarget("b"));
+    commitRandomValue(cluster, heldPartition, "key");
+    Position position = createTarget(heldPartition);
+    receiver.store.apply(cluster.listEffects(0, position), position);
     simulation.runFor(2 * cluster.settings.idleTimeoutMillis());
-    assertThat(receiver.node.getDisk().exists(SnapshotReceiver.STAGING_DIRECTORY)).isFalse();
+    assertThat(receiver.node.getDisk().exists(SnapshotReceiver.STAGING_DIRECTORY))
+        .isEqualTo(isKept);
   }
 
   @Test

@@ -45,9 +45,6 @@ public final class AntiEntropySession {
   /** Blocks that build on commits which this node has not published yet. */
   private final ArrayDeque<Block> heldBlocks = new ArrayDeque<>();
 
-  /** An offer can cross a change of the peer's state, so it is repeated at each tick. */
-  private boolean relayOffered;
-
   private long heldBytes;
   private long heldMillis;
   private long consumedBlockBytes;
@@ -131,7 +128,7 @@ public final class AntiEntropySession {
     if (sender != null) {
       sender.handleTick();
     }
-    relayOffered = false;
+    handoff.getRelayOffer().renewOffer(link);
     // The status doubles as the heartbeat.
     reportedFlags = null;
   }
@@ -141,8 +138,12 @@ public final class AntiEntropySession {
     // The status goes first, since the peer interprets frames by the position in it.
     sendStatus(flags);
     if (sender != null) {
+      // This offer precedes the sender's own, which would cost a scan.
+      handoff.getRelayOffer().sendOffer(link, peer);
+      if (handoff.isDraining()) {
+        sender.markAllOverdue();
+      }
       sender.sendMissing(fanOut.getMode(peer), hasFeed);
-      relayOffered = relayOffered || handoff.offerRelay(link, peer);
     }
   }
 

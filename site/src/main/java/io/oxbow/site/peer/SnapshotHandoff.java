@@ -4,7 +4,6 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
-import io.oxbow.replication.snapshot.SnapshotRelay;
 import io.oxbow.replication.snapshot.SnapshotSender;
 import io.oxbow.replication.snapshot.SnapshotSource;
 import io.oxbow.replication.state.CommittedStore;
@@ -14,6 +13,7 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.SnapshotRequest;
 import io.oxbow.replication.wire.SnapshotRequired;
+import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
@@ -52,6 +52,8 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   private enum State {
     IDLE,
+    /** New partitions are being staged, or have been, while frames of the others continue. */
+    PREFETCHING,
     /** The frames received so far are being applied, so that the store has one known position. */
     DRAINING,
     TRANSFERRING,
@@ -61,6 +63,11 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   private record ViewRequest(long minimumCsn, CompletableFuture<StateView> future) {}
 
+  /** How long a transfer waits for peers to get the last frames, so that they share its chunks. */
+  private static final long PEER_TIMEOUT_MILLIS = 600;
+
+  private final Clock clock;
+  private final Metrics.Counter prefetches;
   private final SiteStorage storage;
   private final CommittedStore store;
   private final CommitLog commitLog;
@@ -79,9 +86,15 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   private State state = State.IDLE;
   private @Nullable MessageLink sourceLink;
 
-  /** Present while the commit group is the source. A peer that is one serves the others itself. */
-  private @Nullable SnapshotRelay<MessageLink> relay;
+  /** Active while the commit group is the source. A peer that is one serves the others itself. */
+  private final RelayOffer relay;
 
+  /**
+   * Whether the new partitions of a subscription are staged, so that frames would only delay it.
+   */
+  private boolean prefetched;
+
+  private long peerDeadlineMillis;
   private Position target = Position.getDefaultInstance();
 
   private long refusedHistoryId;
@@ -102,6 +115,12 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     this.mainLoop = environment.getMainLoop();
     this.storeLoop = storeLoop;
     this.listener = listener;
+    clock = environment.getClock();
+    relay = new RelayOffer(mainLoop, settings.snapshot());
+    prefetches =
+        environment
+            .getMetrics()
+            .getCounter("site_prefetches", "Subscriptions staged beside the feed");
     receiver =
         new SnapshotReceiver(
             environment, disk, store, mainLoop, storeLoop, settings.snapshot(), this);
@@ -113,7 +132,17 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   /** Returns whether a handoff is in progress, during which the node takes no frames. */
   public boolean isReceiving() {
-    return state != State.IDLE;
+    return state != State.IDLE && state != State.PREFETCHING;
+  }
+
+  /** Returns whether a transfer is about to start, for which peers need this node's frames. */
+  boolean isDraining() {
+    return state == State.DRAINING;
+  }
+
+  /** Returns whether the node would fetch new partitions beside its frames. */
+  public boolean acceptsPrefetch() {
+    return !prefetched;
   }
 
   public boolean isSource(MessageLink link) {
@@ -137,6 +166,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   public void describe(Map<String, Object> details) {
     details.put("receiving_snapshot", isReceiving());
+    details.put("fetching_partitions", state == State.PREFETCHING);
     if (refusedHistoryId != 0) {
       details.put("refused_history_id", Long.toHexString(refusedHistoryId));
     }
@@ -144,7 +174,14 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   public void handleMessage(MessageLink link, Envelope message) {
     switch (message.getBodyCase()) {
-      case SNAPSHOT_REQUIRED -> handleOffer(link, message.getSnapshotRequired().getTarget());
+      case SNAPSHOT_REQUIRED -> {
+        SnapshotRequired offer = message.getSnapshotRequired();
+        if (offer.getPrefetch()) {
+          handlePrefetchOffer(link, offer.getTarget());
+        } else {
+          handleOffer(link, offer.getTarget());
+        }
+      }
       case HISTORY_UNAUTHORIZED -> {
         long historyId = message.getHistoryUnauthorized().getHistoryId();
         refuseHistory(
@@ -165,33 +202,14 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     if (sender != null) {
       sender.close();
     }
-    if (relay != null) {
-      relay.removePeer(link);
-    }
+    relay.handleLinkClosed(link);
     if (link.equals(sourceLink)) {
       stopReceiving();
     }
   }
 
-  /**
-   * Offers the snapshot that is arriving to a node of this site that is at the same position, and
-   * so needs the same chunks.
-   *
-   * @return whether an offer was sent
-   */
-  boolean offerRelay(MessageLink link, PeerState peer) {
-    Position own = commitLog.getPosition();
-    if (relay == null
-        || !peer.isSameSite()
-        || peer.isReceivingSnapshot()
-        || !Replica.isSameLineage(own, peer.getPosition())
-        || own.getCsn() != peer.getPosition().getCsn()) {
-      return false;
-    }
-    relay.addPeer(link, chunk -> sendChunk(link, chunk));
-    link.send(
-        Envelope.newBuilder().setSnapshotRequired(SnapshotRequired.newBuilder().setTarget(target)));
-    return true;
+  RelayOffer getRelayOffer() {
+    return relay;
   }
 
   /** Continues whatever waited for frames to be applied. */
@@ -200,16 +218,15 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
       applier.collapseFullQueue();
     }
     MessageLink link = sourceLink;
-    if (state == State.DRAINING && link != null && applier.isIdle()) {
+    if (state == State.DRAINING && link != null && applier.isIdle() && !isWaitingForPeer(link)) {
       state = State.TRANSFERRING;
       if (target.getHistoryId() != commitLog.getPosition().getHistoryId()) {
         storage.discardEntries(applier.getLatestPrefix().getSetReader().readCommittedVector());
       }
-      if (link.getPeerSite().equals(Catalog.HEADQUARTERS)) {
-        relay = new SnapshotRelay<>(target.getHistoryId(), settings.snapshot());
+      if (isFeed(link)) {
+        relay.startRelay(commitLog.getPosition(), target, /* isPrefetch= */ false);
       }
-      receiver.startTransfer(
-          target, request -> link.send(Envelope.newBuilder().setSnapshotRequest(request)));
+      receiver.startTransfer(target, request -> sendRequest(link, request));
     }
     for (int index = viewRequests.size() - 1; index >= 0; index--) {
       if (viewRequests.get(index).minimumCsn() <= store.getPosition().getCsn()) {
@@ -236,6 +253,10 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   @Override
   public void onRefused(String reason) {
     LOG.info("the snapshot transfer stopped: {}", reason);
+    if (state == State.PREFETCHING && sourceLink != null && !isFeed(sourceLink)) {
+      // Acknowledgements need this link, and the peer will offer the whole snapshot later.
+      return;
+    }
     // Another sender may be able to serve, and closing the link is what finds one.
     if (sourceLink != null) {
       sourceLink.close();
@@ -254,10 +275,8 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     state = State.IDLE;
     sourceLink = null;
     refusedHistoryId = 0;
-    if (relay != null) {
-      relay.finishRounds();
-      relay = null;
-    }
+    prefetched = false;
+    relay.handleInstallation();
     listener.onSnapshotInstalled(previous, prefix.getPosition());
   }
 
@@ -267,16 +286,14 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     }
     if (chunk.getRefusal() == SnapshotChunk.Refusal.WITHDRAWN) {
       stopReceiving();
-    } else if (state == State.TRANSFERRING) {
+    } else if (state == State.TRANSFERRING || state == State.PREFETCHING) {
       receiver.onChunk(chunk);
-      if (relay != null) {
-        relay.addChunk(chunk);
-      }
+      relay.addChunk(chunk);
     }
   }
 
   private void handleRequest(MessageLink link, SnapshotRequest request) {
-    if (relay == null || !relay.handleRequest(link, request)) {
+    if (!relay.handleRequest(link, request)) {
       senders.computeIfAbsent(link, this::openSender).onRequest(request);
     }
   }
@@ -284,17 +301,14 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   /** Leaves the source. An installation that has begun goes on. */
   private void stopReceiving() {
     sourceLink = null;
-    if (state == State.DRAINING || (state == State.TRANSFERRING && receiver.stopTransfer())) {
+    if (state != State.INSTALLED && receiver.stopTransfer()) {
       endWithoutSnapshot();
     }
   }
 
   private void endWithoutSnapshot() {
     state = State.IDLE;
-    if (relay != null) {
-      relay.withdrawOffer();
-      relay = null;
-    }
+    relay.stopRelay();
   }
 
   private static void sendChunk(MessageLink link, SnapshotChunk chunk) {
@@ -320,9 +334,61 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
       // The offer crossed a newer state on its way here.
       return;
     }
+    switchSource(link, offered);
     state = State.DRAINING;
+    peerDeadlineMillis = clock.getMonotonicMillis() + PEER_TIMEOUT_MILLIS;
+  }
+
+  private void handlePrefetchOffer(MessageLink link, Position offered) {
+    // The commit group offers once, and a peer at each tick.
+    boolean isNew =
+        state == State.IDLE
+            || isFeed(link)
+            || (isSource(link)
+                && offered.getSubscriptionVersion() > target.getSubscriptionVersion());
+    if (isReceiving()
+        || !isNew
+        || !SnapshotReceiver.canPrefetch(commitLog.getPosition(), offered)) {
+      return;
+    }
+    switchSource(link, offered);
+    state = State.PREFETCHING;
+    prefetched = false;
+    if (isFeed(link)) {
+      relay.startRelay(commitLog.getPosition(), target, /* isPrefetch= */ true);
+    }
+    receiver.startPrefetch(
+        target,
+        request -> sendRequest(link, request),
+        () -> {
+          prefetched = true;
+          prefetches.increment();
+          listener.onHandoffEvent();
+        });
+  }
+
+  /** Ends any prefetch. Its relay continues if the link and the history stay the same. */
+  private void switchSource(MessageLink link, Position offered) {
+    receiver.stopTransfer();
+    if (!isSource(link) || offered.getHistoryId() != target.getHistoryId()) {
+      relay.stopRelay();
+    }
     sourceLink = link;
     target = offered;
+  }
+
+  private boolean isWaitingForPeer(MessageLink link) {
+    return isFeed(link)
+        && clock.getMonotonicMillis() < peerDeadlineMillis
+        && relay.hasPeerBehind(commitLog.getPosition());
+  }
+
+  private static boolean isFeed(MessageLink link) {
+    return link.getPeerSite().equals(Catalog.HEADQUARTERS);
+  }
+
+  private static void sendRequest(MessageLink link, SnapshotRequest request) {
+    link.send(Envelope.newBuilder().setSnapshotRequest(request));
   }
 
   private void refuseHistory(MessageLink link, long historyId, String reason) {

@@ -53,6 +53,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   /** The position of the link's subscription; null if it has none. */
   private @Nullable Position subscribedPosition;
 
+  private boolean subscribedWithPrefetch;
   private boolean opened;
   private boolean answered;
   private long receivedCsn;
@@ -159,17 +160,13 @@ final class FeedSubscriber implements MessageLink.Handler {
     CommitLog commitLog = replica.getCommitLog();
     if (subscribedPosition == null) {
       if (!handoff.isReceiving() && handoff.findHistoryRefusal(link) == null) {
-        subscribedPosition = commitLog.getPosition();
-        link.send(
-            Envelope.newBuilder()
-                .setSubscribe(
-                    Subscribe.newBuilder()
-                        .setPosition(subscribedPosition)
-                        .setFollowedHistoryId(handoff.getFollowedHistoryId())));
+        sendSubscription(link);
       }
     } else if (handoff.isReceiving()) {
       // A peer is sending the snapshot. Frames of this subscription may not fit its result.
       link.close();
+    } else if (subscribedWithPrefetch && !handoff.acceptsPrefetch()) {
+      sendSubscription(link);
     } else if (acknowledgedCsn < receivedCsn
         && acknowledgementDue
         && commitLog.countBytesAfter(replica.getCsn()) < MAX_UNPUBLISHED_BYTES) {
@@ -178,6 +175,18 @@ final class FeedSubscriber implements MessageLink.Handler {
       unacknowledgedBytes = 0;
       link.send(Envelope.newBuilder().setFeedAck(FeedAck.newBuilder().setCsn(acknowledgedCsn)));
     }
+  }
+
+  private void sendSubscription(MessageLink link) {
+    subscribedPosition = replica.getCommitLog().getPosition();
+    subscribedWithPrefetch = handoff.acceptsPrefetch();
+    link.send(
+        Envelope.newBuilder()
+            .setSubscribe(
+                Subscribe.newBuilder()
+                    .setPosition(subscribedPosition)
+                    .setFollowedHistoryId(handoff.getFollowedHistoryId())
+                    .setAcceptsPrefetch(subscribedWithPrefetch)));
   }
 
   @Override
@@ -203,7 +212,7 @@ final class FeedSubscriber implements MessageLink.Handler {
     } else if (!appendFrames(heldFrames.takeAllFrames())) {
       link.close();
     } else if (!followRedirect(message.getSnapshotRequired().getMemberWithLog())) {
-      if (message.hasSnapshotRequired()) {
+      if (message.hasSnapshotRequired() && !message.getSnapshotRequired().getPrefetch()) {
         clearSubscription();
       }
       handoff.handleMessage(link, message);

@@ -40,6 +40,12 @@ public record CommitSettings(
           MessageLink.Timeouts.DEFAULT,
           DigestSettings.DEFAULTS);
 
+  public CommitSettings withPipeline(PipelineSettings pipeline) {
+    return new CommitSettings(
+        log, writeLog, admission, pipeline, feed, snapshot, retention, requests, consensus, link,
+        digest);
+  }
+
   public CommitSettings withLog(LogSettings log) {
     return new CommitSettings(
         log, writeLog, admission, pipeline, feed, snapshot, retention, requests, consensus, link,

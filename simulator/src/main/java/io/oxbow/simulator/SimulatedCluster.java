@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Five commit nodes and three sites of three nodes: the production classes on a simulation. */
 final class SimulatedCluster {
+  private static final long MAX_CACHE_BYTES = 64 << 20;
+
   static final List<String> SITES = List.of("site-001", "site-002", "site-003");
   static final List<String> COMMIT_NODES =
       IntStream.rangeClosed(1, 5).mapToObj(number -> "hq-" + number).toList();
@@ -200,6 +202,14 @@ final class SimulatedCluster {
         () -> call.deliver(new Answer<>(null, SessionToken.EMPTY, null)));
   }
 
+  /**
+   * All members share one heap, and each start allocates an eighth of the cache as a key filter.
+   */
+  static CommitSettings limitCache(CommitSettings settings) {
+    long cacheBytes = Math.min(MAX_CACHE_BYTES, settings.pipeline().cacheBytes());
+    return settings.withPipeline(settings.pipeline().withCacheBytes(cacheBytes));
+  }
+
   private NodeService createService(SimulatedNode node, Environment environment) {
     if (node.getSite().equals(Catalog.HEADQUARTERS)) {
       return new CommitNode(
@@ -207,7 +217,7 @@ final class SimulatedCluster {
           node.getDisk(),
           node.getName(),
           this::getMemberNames,
-          commitSettings,
+          limitCache(commitSettings),
           CallerVerifier.TRUSTING);
     }
     List<SiteIdentity.Peer> peers = new ArrayList<>();

@@ -89,7 +89,7 @@ final class NodePair implements AutoCloseable {
             commitDisk,
             COMMIT_NODE,
             () -> MEMBERS,
-            settings,
+            SimulatedCluster.limitCache(settings),
             CallerVerifier.TRUSTING);
     simulation.runUntil(
         () -> commitNode.getStatus().ready() && commitNode.getStatus().leader(), TIMEOUT_MILLIS);

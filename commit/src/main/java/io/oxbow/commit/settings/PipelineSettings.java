@@ -77,6 +77,27 @@ public record PipelineSettings(
     checkRange("hintAuditInterval", hintAuditInterval, 1, Integer.MAX_VALUE);
   }
 
+  public PipelineSettings withCacheBytes(long cacheBytes) {
+    return new PipelineSettings(
+        workerThreadCount,
+        fetchThreadCount,
+        flushThreadCount,
+        cacheBytes,
+        storeMemoryBytes,
+        generationBytes,
+        generationPartitionBytes,
+        generationMillis,
+        ingestBytes,
+        durableMillis,
+        maxCompactionDebtBytes,
+        compactionDeferralMillis,
+        minEpochMillis,
+        maxEpochMillis,
+        smallSectionBytes,
+        preparedBlockBytes,
+        hintAuditInterval);
+  }
+
   /** Returns the size of the filter of existing keys. */
   public long getKeyFilterBytes() {
     return cacheBytes / 8;

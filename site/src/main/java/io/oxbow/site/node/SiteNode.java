@@ -35,6 +35,7 @@ import io.oxbow.site.request.AcceptanceQueue;
 import io.oxbow.site.request.ChangeFeed;
 import io.oxbow.site.request.DeviceBlockReads;
 import io.oxbow.site.request.ExceptionReads;
+import io.oxbow.site.request.RecentAppends;
 import io.oxbow.site.request.RecordReads;
 import io.oxbow.site.request.RequestSupport;
 import io.oxbow.site.request.SessionGuarantees;
@@ -86,12 +87,12 @@ public final class SiteNode implements NodeService {
             parts.durability,
             parts.waiters,
             parts.tracer,
+            new RecentAppends(),
             new SessionGuarantees(view),
             new WriteLookup(view, parts.durability),
             parts.queries,
             new QueryClient(parts.queries));
-    acceptanceQueue =
-        new AcceptanceQueue(replica, view, environment.getMainLoop(), this::handleEntry);
+    acceptanceQueue = new AcceptanceQueue(replica, support, this::handleEntry);
     exceptionReads = new ExceptionReads(support);
     deviceBlockReads = new DeviceBlockReads(view, identity.siteName());
     recordReads = new RecordReads(support);

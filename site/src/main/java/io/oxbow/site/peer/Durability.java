@@ -90,6 +90,11 @@ public final class Durability {
     return durableHere && isAlone() ? Level.SINGLE_DISK : Level.PENDING;
   }
 
+  /** Returns whether the published commits with the entries of {@code vector} may be exposed. */
+  public boolean isExposable(VersionVector vector) {
+    return getLevel(vector, replica.getCsn()) != Level.PENDING;
+  }
+
   /** Calls {@code listener} once the view that is published now may be exposed. */
   public void awaitPublishedView(boolean includeTentative, Listener listener) {
     VersionVector vector = includeTentative ? replica.getPublishedVector() : VersionVector.EMPTY;

@@ -85,6 +85,11 @@ public final class PublishedView {
     return replica.getTail().readWrite(stamp);
   }
 
+  /** Returns how many writes have run again since the start, in a running rebase too. */
+  public long getReplayCount() {
+    return replica.getView().getCounters().replayCount();
+  }
+
   public boolean isRebasing() {
     return replica.getView().isRebasing();
   }

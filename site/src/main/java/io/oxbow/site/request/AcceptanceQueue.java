@@ -3,6 +3,7 @@ package io.oxbow.site.request;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
+import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.runtime.EventLoop;
@@ -41,6 +42,7 @@ public final class AcceptanceQueue {
 
   private final WriteAcceptor acceptor;
   private final PublishedView published;
+  private final RecentAppends recentAppends;
   private final EventLoop mainLoop;
   private final Runnable onEntryClosed;
   private List<WriteAcceptance> requests = new ArrayList<>();
@@ -52,11 +54,11 @@ public final class AcceptanceQueue {
   private int entryBytes;
   private int yieldedTurnCount;
 
-  public AcceptanceQueue(
-      WriteAcceptor acceptor, PublishedView published, EventLoop mainLoop, Runnable onEntryClosed) {
+  public AcceptanceQueue(WriteAcceptor acceptor, RequestSupport support, Runnable onEntryClosed) {
     this.acceptor = acceptor;
-    this.published = published;
-    this.mainLoop = mainLoop;
+    this.published = support.published();
+    this.recentAppends = support.recentAppends();
+    this.mainLoop = support.environment().getMainLoop();
     this.onEntryClosed = onEntryClosed;
   }
 
@@ -78,6 +80,7 @@ public final class AcceptanceQueue {
   /** Appends the write that was just predicted. Returns whether it filled and closed the entry. */
   boolean appendWrite(Session session, Write write, Execution execution) {
     entryBytes += write.getLength();
+    recentAppends.addWrite(execution);
     boolean isFull =
         acceptor.acceptWrite(session, write, execution) == Stamp.MAX_ENTRY_WRITES
             || entryBytes >= MAX_ENTRY_BYTES;
@@ -101,7 +104,9 @@ public final class AcceptanceQueue {
 
   void closeEntry() {
     if (entryBytes > 0) {
+      VersionVector before = published.getPublishedVector();
       acceptor.closeEntry();
+      recentAppends.closeEntry(before, published.getPublishedVector(), published.getReplayCount());
       entryBytes = 0;
       onEntryClosed.run();
     }

@@ -1,6 +1,7 @@
 package io.oxbow.site.request;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.VersionVector;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.EventLoop;
@@ -37,6 +38,7 @@ public final class RecordReads {
     serveRead(
         context,
         key.getPartition(),
+        key,
         view,
         () -> readRecord(key, view),
         () -> support.commitGroup().getRecord(context, key, view, responder),
@@ -48,6 +50,7 @@ public final class RecordReads {
     serveRead(
         context,
         request.partition(),
+        /* key= */ null,
         request.view(),
         () ->
             request.view() == View.TENTATIVE
@@ -62,13 +65,16 @@ public final class RecordReads {
   }
 
   public void resolveToken(RequestContext context, Responder<Long> responder) {
-    new GuardedRead<>(context, false, responder, () -> published.getCsn())
+    new GuardedRead<>(
+            context, /* key= */ null, /* tentative= */ false, responder, () -> published.getCsn())
         .start(() -> true, () -> {});
   }
 
+  /** {@code key} is null unless the read is of one record. */
   private <T> void serveRead(
       RequestContext context,
       String partition,
+      @Nullable RecordKey key,
       View view,
       Supplier<T> readLocally,
       Runnable readRemotely,
@@ -79,7 +85,7 @@ public final class RecordReads {
     } else if (view == View.LATEST || !published.getPrefix().holdsPartition(partition)) {
       readRemotely.run();
     } else {
-      new GuardedRead<>(context, view == View.TENTATIVE, responder, readLocally)
+      new GuardedRead<>(context, key, view == View.TENTATIVE, responder, readLocally)
           .start(() -> published.getPrefix().holdsPartition(partition), readRemotely);
     }
   }
@@ -93,6 +99,22 @@ public final class RecordReads {
     return CommittedReads.completeRecord(
         this::readTentativeRow,
         new RecordResult(key, tentative.value(), committed.version(), true, committed.csn()));
+  }
+
+  /**
+   * Returns entries that give the record its value and may be exposed now, or null. A head holds
+   * its body's hash, so its key stands for both.
+   */
+  private @Nullable VersionVector findDurableVector(RecordKey key) {
+    VersionVector vector =
+        support
+            .recentAppends()
+            .findDurableVector(
+                key,
+                published.getPublishedVector(),
+                published.getReplayCount(),
+                support.durability()::isExposable);
+    return vector == null ? null : published.subtractCommitted(vector);
   }
 
   private byte @Nullable [] readTentativeRow(RecordKey key) {
@@ -119,6 +141,7 @@ public final class RecordReads {
   /** A read that waits until the view covers its token. */
   private final class GuardedRead<T> {
     private final RequestContext context;
+    private final @Nullable RecordKey key;
     private final boolean tentative;
     private final Responder<T> responder;
     private final Supplier<T> read;
@@ -130,8 +153,13 @@ public final class RecordReads {
     private boolean answered;
 
     GuardedRead(
-        RequestContext context, boolean tentative, Responder<T> responder, Supplier<T> read) {
+        RequestContext context,
+        @Nullable RecordKey key,
+        boolean tentative,
+        Responder<T> responder,
+        Supplier<T> read) {
       this.context = context;
+      this.key = key;
       this.tentative = tentative;
       this.responder = responder;
       this.read = read;
@@ -167,19 +195,22 @@ public final class RecordReads {
 
     private void readAndRespond() {
       long coveredNanos = support.tracer().getNowNanos();
-      SessionToken issued = support.guarantees().issueReadToken(token, tentative);
       T result = read.get();
       long executedNanos = support.tracer().getNowNanos();
-      support.respondWhenDurable(
-          result,
-          issued,
-          tentative,
+      Responder<T> tracingResponder =
           Responders.create(
-              (value, durableToken) -> {
+              (value, issued) -> {
                 support.tracer().recordRead(startNanos, coveredNanos, executedNanos);
-                responder.respond(value, durableToken);
+                responder.respond(value, issued);
               },
-              responder::refuse));
+              responder::refuse);
+      VersionVector durable = tentative && key != null ? findDurableVector(key) : null;
+      if (durable != null) {
+        tracingResponder.respond(result, support.guarantees().issueReadToken(token, durable));
+      } else {
+        SessionToken issued = support.guarantees().issueReadToken(token, tentative);
+        support.respondWhenDurable(result, issued, tentative, tracingResponder);
+      }
     }
 
     /** Asks which CSN covers the token, which may name writes of another site. */

@@ -26,6 +26,7 @@ public record RequestSupport(
     Durability durability,
     RequestWaiters waiters,
     SiteTracer tracer,
+    RecentAppends recentAppends,
     SessionGuarantees guarantees,
     WriteLookup lookup,
     CommitQueries queries,

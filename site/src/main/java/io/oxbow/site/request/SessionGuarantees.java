@@ -47,7 +47,11 @@ public final class SessionGuarantees {
 
   /** Returns the token after a read of the published view, without what has committed since. */
   SessionToken issueReadToken(SessionToken token, boolean tentative) {
+    return issueReadToken(token, tentative ? published.getPublishedVector() : VersionVector.EMPTY);
+  }
 
+  /** Returns the token after a read that depended on the uncommitted entries of {@code seen}. */
+  SessionToken issueReadToken(SessionToken token, VersionVector seen) {
     VersionVector readVector = published.subtractCommitted(token.readVector());
     List<Mark> marks = new ArrayList<>(token.marks().size());
     for (Mark mark : token.marks()) {
@@ -63,7 +67,7 @@ public final class SessionGuarantees {
     }
     return new SessionToken(
         Math.max(token.csn(), published.getCsn()),
-        tentative ? readVector.merge(published.getPublishedVector()) : readVector,
+        readVector.merge(seen),
         published.subtractCommitted(token.commitVector()),
         marks);
   }

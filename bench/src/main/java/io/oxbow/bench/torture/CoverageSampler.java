@@ -23,9 +23,17 @@ final class CoverageSampler implements AutoCloseable {
   private static final String CHECKPOINTS = "consensus_checkpoints_fetched";
   private static final String INCREMENTAL_CHECKPOINTS = "consensus_incremental_checkpoints";
   private static final String RESUMED_CHECKPOINTS = "consensus_checkpoints_resumed";
+  private static final String HEADS = "site_applied_heads";
+  private static final String BODIES = "site_applied_bodies";
+  private static final String VIEW_CHECKPOINTS = "site_view_checkpoints";
+  private static final String RESTORED_WRITES = "site_restored_writes";
   private static final List<String> METRICS =
       List.of(
           SNAPSHOTS,
+          HEADS,
+          BODIES,
+          VIEW_CHECKPOINTS,
+          RESTORED_WRITES,
           DUPLICATES,
           SITE_REPAIRS,
           COMMIT_REPAIRS,
@@ -65,6 +73,19 @@ final class CoverageSampler implements AutoCloseable {
             "fetched", sumIncreases(CHECKPOINTS),
             "incremental", sumIncreases(INCREMENTAL_CHECKPOINTS),
             "resumed", sumIncreases(RESUMED_CHECKPOINTS)));
+  }
+
+  Map<String, Long> getSplitRowCounts() {
+    return new TreeMap<>(Map.of("heads", sumIncreases(HEADS), "bodies", sumIncreases(BODIES)));
+  }
+
+  Map<String, Long> getViewCheckpointCounts() {
+    return new TreeMap<>(
+        Map.of(
+            "saved",
+            sumIncreases(VIEW_CHECKPOINTS),
+            "restored_writes",
+            sumIncreases(RESTORED_WRITES)));
   }
 
   /** Every commit node executes every duplicate, so this is the count of one of them. */

@@ -97,6 +97,8 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     report.putField("device_faults", deviceFaultCounts);
     report.putField("snapshots", coverage.getSnapshotCount());
     report.putField("checkpoints", coverage.getCheckpointCounts());
+    report.putField("split_rows", coverage.getSplitRowCounts());
+    report.putField("view_checkpoints", coverage.getViewCheckpointCounts());
     report.putField("repairs", coverage.getRepairCount());
     report.putField("duplicates", coverage.getDuplicateCount());
     report.putField("lone_node_writes", measurements.getCount(LoadCounter.SINGLE_DISK_WRITES));

@@ -29,6 +29,8 @@ public final class TortureCommand extends ReportCommand {
           "16384",
           "consensus.marker_interval_entries",
           "64",
+          "replay.checkpoint_writes",
+          "64",
           "pipeline.durable_millis",
           "1000");
 

@@ -104,6 +104,7 @@ final class Components implements AutoCloseable {
             storeLoop,
             mainLoop,
             settings.siteRebaseBytes(),
+            environment.getMetrics(),
             requestRound);
     CommittedPrefix prefix = applier.getLatestPrefix();
 

@@ -7,6 +7,7 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.SessionMarks;
+import io.oxbow.engine.SplitRecords;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
@@ -18,6 +19,7 @@ import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Frame;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Metrics;
 import io.oxbow.site.log.CommitLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,6 +71,8 @@ public final class FrameApplier {
   private final EventLoop mainLoop;
   private final long maxQueuedBytes;
   private final Runnable onApplied;
+  private final Metrics.Counter headCounter;
+  private final Metrics.Counter bodyCounter;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private CommittedPrefix latest;
   private long queuedBytes;
@@ -81,6 +85,7 @@ public final class FrameApplier {
       Executor storeLoop,
       EventLoop mainLoop,
       long maxQueuedBytes,
+      Metrics metrics,
       Runnable onApplied) {
     this.store = store;
     this.commitLog = commitLog;
@@ -88,6 +93,8 @@ public final class FrameApplier {
     this.mainLoop = mainLoop;
     this.maxQueuedBytes = maxQueuedBytes;
     this.onApplied = onApplied;
+    headCounter = metrics.getCounter("site_applied_heads", "Heads of split records from frames");
+    bodyCounter = metrics.getCounter("site_applied_bodies", "Bodies of split records from frames");
     latest = CommittedPrefix.load(store.openView());
     while (latest.getCsn() < commitLog.getDurableCsn()) {
       try (CommittedPrefix previous = latest) {
@@ -266,6 +273,7 @@ public final class FrameApplier {
       byte[] value = effect.value();
       if (isReadByWrites(key)) {
         changes.addChange(new Rebase.Change(key, value));
+        countSplitRow(key, value);
       } else if (value != null && key.startsWith(previous.getSetRecords().getVerdictPrefix())) {
         SessionKey session = SetRecords.getKeySession(key);
         VerdictRun run = VerdictRun.decode(SetRecords.getKeyNumber(key), value);
@@ -285,6 +293,14 @@ public final class FrameApplier {
       recentRuns = Map.of();
     }
     return new Batch(previous.advance(state, effects, recentRuns), changes, verdictSequences);
+  }
+
+  private void countSplitRow(RecordKey key, byte @Nullable [] row) {
+    if (SplitRecords.isHead(key, row)) {
+      headCounter.increment();
+    } else if (row != null && SplitRecords.isBodyKey(key)) {
+      bodyCounter.increment();
+    }
   }
 
   /**

@@ -21,10 +21,13 @@ class Node:
     token: str
 
     def send_request(self, path: str, body: Json | None = None) -> Json:
+        return json.loads(self.fetch_text(path, body))
+
+    def fetch_text(self, path: str, body: Json | None = None) -> str:
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         data = None if body is None else json.dumps(body).encode()
         with urllib.request.urlopen(urllib.request.Request(self.url + path, data, headers)) as reply:
-            return json.load(reply)
+            return reply.read().decode()
 
 
 @dataclass
@@ -36,14 +39,18 @@ class Cluster:
     def run_command(self, *words: str) -> str:
         return subprocess.check_output([self.command, *words, "--dir", self.directory], text=True)
 
+    def fetch_status(self) -> Json:
+        return json.loads(self.run_command("cluster", "status", "--json").splitlines()[-1])
+
 
 @contextmanager
-def start_cluster(command: str) -> Iterator[Cluster]:
+def start_cluster(command: str, settings: dict[str, int] | None = None) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="oxbow-script-") as directory:
         cluster = Cluster(command, directory)
         try:
-            cluster.run_command("cluster", "start", "--sites", "2", "--base-port", "0")
-            status = json.loads(cluster.run_command("cluster", "status", "--json").splitlines()[-1])
+            options = [f"--set={key}={value}" for key, value in (settings or {}).items()]
+            cluster.run_command("cluster", "start", "--sites", "2", "--base-port", "0", *options)
+            status = cluster.fetch_status()
             cluster.nodes = {node["name"]: Node(node["url"], status["admin_token"]) for node in status["nodes"]}
             yield cluster
         finally:

@@ -62,9 +62,11 @@ public record SiteSettings(
     ReplaySettings replay,
     DigestSettings digest) {
 
+  private static final long DEFAULT_LOG_RETENTION_BYTES = 64L << 20;
+
   public static final SiteSettings DEFAULTS =
       new SiteSettings(
-          /* logRetentionBytes= */ 64L << 20,
+          DEFAULT_LOG_RETENTION_BYTES,
           /* logRetentionMillis= */ 24 * 3_600_000L,
           /* logCatchUpBytes= */ Disk.SIZE_FROM_CAPACITY,
           /* retentionTombstoneMillis= */ 14 * 86_400_000L,
@@ -88,6 +90,10 @@ public record SiteSettings(
           DigestSettings.DEFAULTS);
 
   public SiteSettings {
+    // Commit nodes share the key. A site node's default does not depend on its disk.
+    if (logRetentionBytes == Disk.SIZE_FROM_CAPACITY) {
+      logRetentionBytes = DEFAULT_LOG_RETENTION_BYTES;
+    }
     checkPositive("log.retention_bytes", logRetentionBytes);
     checkPositive("log.retention_millis", logRetentionMillis);
     checkRange("log.catch_up_bytes", logCatchUpBytes, Disk.SIZE_FROM_CAPACITY, Long.MAX_VALUE);

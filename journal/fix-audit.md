@@ -9,6 +9,7 @@ An independent review compared every changed test with its version in 0.1.0, pla
 | Replica digests | They omit the holder fields, which the model cannot reproduce, so replicas could differ in them | Replicas at one CSN are also compared with each other, in all fields |
 | `ReplicatedLogTest` | The loss of the whole `raft/` directory became that of one file | It has both |
 | `OutboxTest` | The bound on the real file's size became a count of records in memory | It has both |
+| `InterfaceFidelityTest` | Its nodes had a missing temporary directory, which zstd-jni creates, so 0.1.0 ran with it too | The directory cannot be created, which stops 0.1.0 |
 | The view oracle | It skips views while a rebase changes the catalog | Unchanged, and counted: 67 of 55,663 views in 100 seeds |
 | Fault phases | On average 12.7 s instead of 20 s | Unchanged. 16,000 seeds have the fault time that 10,000 had |
 | Torture | Only the simulator blocked disks | Real processes' disks block too |

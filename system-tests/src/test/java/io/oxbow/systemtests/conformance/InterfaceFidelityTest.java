@@ -18,6 +18,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,10 +45,11 @@ class InterfaceFidelityTest {
   @BeforeAll
   static void startFixture() throws IOException {
     // The large writes here are compressed, which must not need a temporary directory.
+    // zstd-jni would create a missing one, so this one is below a regular file.
+    Path unusable = Files.createFile(directory.resolve("file")).resolve("temporary");
     fixture =
         new ClientFixture(
-            directory,
-            List.of("-XX:TieredStopAtLevel=1", "-Djava.io.tmpdir=" + directory.resolve("missing")));
+            directory, List.of("-XX:TieredStopAtLevel=1", "-Djava.io.tmpdir=" + unusable));
     clusterDirectory = directory.resolve("cluster");
   }
 

@@ -21,7 +21,7 @@ final class Leadership {
   private static final int LIVE_BLOCKS_PER_SECOND = 15_000;
 
   /** The same limit while a backlog drains, which needs the processors more. */
-  private static final int DRAINING_LIVE_BLOCKS_PER_SECOND = 10_000;
+  private static final int DRAINING_LIVE_BLOCKS_PER_SECOND = 5_000;
 
   /** A block and its frame also take processors from the sites, which are then busy too. */
   private static final int MIN_DRAINING_BLOCK_INTERVAL_MILLIS = 15;

@@ -47,7 +47,7 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
    */
   List<String> createCheckpoint(String directory);
 
-  /** While it is deferred, compaction starts only at three times as many new table files. */
+  /** While it is deferred, compaction waits for several times as many new table files and bytes. */
   void setCompactionDeferred(boolean deferred);
 
   /** Returns the new table files, which a read may all have to probe. */

@@ -102,6 +102,7 @@ final class Reconciler implements SnapshotHandoff.Listener {
                 && !parts.peerLinks.isStalled()
                 && !parts.watchdog.isLogStalled(),
             parts.uplink.isConnected(),
+            parts.uplink.isClaiming(),
             parts.handoff.isReceiving(),
             requiresLowLatency(),
             parts.watchdog.isStalled()),

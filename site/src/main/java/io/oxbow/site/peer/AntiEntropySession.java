@@ -29,6 +29,7 @@ public final class AntiEntropySession {
   public record Flags(
       boolean ready,
       boolean hasUplink,
+      boolean claimsUplink,
       boolean receivingSnapshot,
       boolean urgent,
       boolean diskStalled) {}
@@ -230,6 +231,7 @@ public final class AntiEntropySession {
                     .setUrgent(flags.urgent())
                     .setDiskStalled(flags.diskStalled())
                     .setHasUplink(flags.hasUplink())
+                    .setClaimsUplink(flags.claimsUplink())
                     .setReceivingSnapshot(flags.receivingSnapshot())));
     reportedPosition = position;
     reportedFlags = flags;

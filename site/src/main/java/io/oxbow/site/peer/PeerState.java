@@ -60,6 +60,10 @@ public final class PeerState {
     return isAlive() && status.getHasUplink();
   }
 
+  public boolean claimsUplink() {
+    return isAlive() && status.getClaimsUplink();
+  }
+
   public boolean isReceivingSnapshot() {
     return status.getReceivingSnapshot();
   }

@@ -111,6 +111,10 @@ final class FeedSubscriber implements MessageLink.Handler {
     return answered && subscribedPosition != null && receivedCsn > 0;
   }
 
+  long getHeldCsn() {
+    return heldFrames.getLastCsn();
+  }
+
   /** Returns the last CSN that the commit group was known to have. */
   long getCommitGroupCsn() {
     return commitGroupCsn;

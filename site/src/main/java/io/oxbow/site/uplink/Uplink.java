@@ -21,6 +21,10 @@ import java.util.Map;
  * while no peer of the site reports a working uplink, every node tries, and of those that succeed,
  * all but the first by name give up. An overlap only sends duplicates. Owned by the main loop.
  *
+ * <p>The first frame can take seconds on a slow link, which all nodes would share meanwhile. So a
+ * node claims the uplink as soon as a link opens, and the others give up then. Its claims are
+ * limited until the site is connected again, so a node whose links never work blocks nobody.
+ *
  * <p>A node that is behind a peer, or whose disk is stalled, does not report its uplink as working.
  * It keeps its links only until a peer has taken over, so the uplink ends up at a current node.
  */
@@ -29,6 +33,8 @@ public final class Uplink {
 
   /** The delay per earlier name before a node tries, so that normally only one does. */
   private static final long STAGGER_MILLIS = 200;
+
+  private static final long MAX_CLAIM_MILLIS = 1500;
 
   private final String nodeName;
   private final List<PeerState> peers;
@@ -42,6 +48,7 @@ public final class Uplink {
   private final Uploader uploader;
   private final LeaderWatch leaderWatch;
   private long vacantMillis;
+  private long claimedMillis;
   private long millisSinceReport;
 
   /** The parts of the node whose state decides whether its uplink works. */
@@ -87,6 +94,16 @@ public final class Uplink {
         && !isBehindPeer();
   }
 
+  /** Returns whether this node's uplink does not work yet, but probably will without a peer's. */
+  public boolean isClaiming() {
+    return claimedMillis < MAX_CLAIM_MILLIS
+        && (feed.getConnection().getOpenLink() != null
+            || uploader.getConnection().getOpenLink() != null)
+        && !watchdog.isStalled()
+        && !isBehindPeer()
+        && !isConnected();
+  }
+
   /** Returns whether any node of the site is known to reach the commit group. */
   public boolean isSiteConnected() {
     return (feed.isConnected() && !watchdog.isLogStalled())
@@ -107,7 +124,7 @@ public final class Uplink {
 
   /** Returns the CSN that this node has received, with the frames that it has yet to log. */
   public long getReceivedCsn() {
-    return replica.getCommitLog().getCsn();
+    return Math.max(replica.getCommitLog().getCsn(), feed.getHeldCsn());
   }
 
   public long getCommitGroupCsn() {
@@ -117,6 +134,11 @@ public final class Uplink {
   public void handleTick(long elapsedMillis) {
     boolean vacant = peers.stream().noneMatch(this::hasUsableUplink);
     vacantMillis = vacant ? vacantMillis + elapsedMillis : 0;
+    if (!vacant || isConnected()) {
+      claimedMillis = 0;
+    } else if (isClaiming()) {
+      claimedMillis += elapsedMillis;
+    }
     feed.handleTick(elapsedMillis);
     diagnosis.handleTick(elapsedMillis, isSiteConnected());
     millisSinceReport += elapsedMillis;
@@ -172,6 +194,9 @@ public final class Uplink {
     for (PeerState peer : peers) {
       boolean earlier = peer.getIdentity().name().compareTo(nodeName) < 0;
       if (hasUsableUplink(peer) && (earlier || !isConnected())) {
+        return false;
+      }
+      if (peer.claimsUplink() && !isConnected() && (earlier || !isClaiming())) {
         return false;
       }
       earlierPeerCount += earlier ? 1 : 0;

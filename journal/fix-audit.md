@@ -21,6 +21,7 @@ It cannot reach RocksDB's native I/O.
 
 - A holder had P1, and its claim of P1 with the alternative P2 was rejected. A release with those arguments freed P1. See [holdings.md](holdings.md).
 - A flipped bit left a hint with only its digest. The default length and checksum, both 0, describe a valid empty body, and decoding it stopped the member.
+- A member noticed the end of a rebuild up to 1 s late, so after four repairs in quick succession it refused to start. It now polls every 20 ms.
 - The upgrade steps said that members of different releases do not talk. No two nodes do, which decides the order of the steps.
 
 ## The upgrade

@@ -29,7 +29,9 @@ final class CommitRepair {
   private static final Logger LOG = LoggerFactory.getLogger(CommitRepair.class);
   private static final String DAMAGED_STORE_PREFIX = CommitState.STORE_NAME + ".damaged-";
   private static final String SITE_NODE_DIRECTORY = "tentative-log";
-  private static final long READINESS_POLL_MILLIS = 1000;
+
+  /** Until the next poll, a rebuild that has ended still counts towards the limit below. */
+  private static final long READINESS_POLL_MILLIS = 20;
 
   /** A disk that is damaged again this often, before any rebuild has ended, needs replacing. */
   private static final int MAX_DAMAGED_STORE_COUNT = 3;

@@ -56,6 +56,10 @@ public final class JvmOptions {
       List.of(
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=20",
+          // A pause copies the commands in flight, however small the young generation is. On a slow
+          // machine G1 would shrink it to meet its goal, and only pause ten times as often.
+          "-XX:+UnlockExperimentalVMOptions",
+          "-XX:G1NewSizePercent=25",
           // Pauses are short, and more threads only wait for one another on a busy machine.
           "-XX:ParallelGCThreads=4",
           // The cache fills half of the heap. G1's own threshold is lower, so it would always mark.

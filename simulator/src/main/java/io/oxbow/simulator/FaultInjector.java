@@ -83,6 +83,7 @@ final class FaultInjector implements Participant {
     meanGapMillis = random.nextInt(200, 1500);
     scheduleNextFault();
     HintFaults.startFaults(run);
+    new CheckpointFaults(run, actions).pollTransfers();
     // These can stop the group, or void a site's promises, for the rest of a run, so few have them.
     long seed = cluster.getSimulation().getSeed();
     if (seed % 7 == 1) {

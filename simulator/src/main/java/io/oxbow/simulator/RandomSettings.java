@@ -173,7 +173,7 @@ final class RandomSettings {
         drawLimit(16, defaults.maxPendingEntries()),
         drawLimit(8, defaults.markerIntervalEntries()),
         drawLimit(2 << 10, defaults.checkpointChunkBytes()),
-        defaults.checkpointBytesPerSecond());
+        drawLimit(256 << 10, defaults.checkpointBytesPerSecond()));
   }
 
   /** Returns the default a third of the time, and otherwise up to eight times the minimum. */

@@ -78,6 +78,8 @@ class SimulationTest {
             "killed_forwarders",
             "commit_resent_blocks",
             "consensus_checkpoints_fetched",
+            "consensus_incremental_checkpoints",
+            "consensus_checkpoints_resumed",
             "site_single_disk_writes",
             "site_retried_writes")) {
       assertThat(totals.get(name)).as(name).isPositive();

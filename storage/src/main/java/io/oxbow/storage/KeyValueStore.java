@@ -59,6 +59,9 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
   /** Returns about the number of keys, with each version that compaction has not dropped. */
   long estimateKeyCount();
 
+  /** Like {@link #estimateKeyCount()}, for the files that lie wholly in [startKey, endKey). */
+  long estimateKeyCount(byte[] startKey, byte[] endKey);
+
   /** Returns the size of the store's files. */
   long getSizeBytes();
 

@@ -1,6 +1,7 @@
 package io.oxbow.storage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -187,6 +188,17 @@ final class RocksStore implements KeyValueStore {
   @Override
   public long estimateKeyCount() {
     return callNative(() -> database.getLongProperty("rocksdb.estimate-num-keys"));
+  }
+
+  @Override
+  public long estimateKeyCount(byte[] startKey, byte[] endKey) {
+    return callNative(database::getLiveFilesMetaData).stream()
+        .filter(
+            file ->
+                Arrays.compareUnsigned(startKey, file.smallestKey()) <= 0
+                    && Arrays.compareUnsigned(file.largestKey(), endKey) < 0)
+        .mapToLong(file -> Math.max(0, file.numEntries() - 2 * file.numDeletions()))
+        .sum();
   }
 
   @Override

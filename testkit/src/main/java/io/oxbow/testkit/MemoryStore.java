@@ -143,6 +143,11 @@ final class MemoryStore implements KeyValueStore {
   }
 
   @Override
+  public long estimateKeyCount(byte[] startKey, byte[] endKey) {
+    return entries.subMap(startKey, endKey).size();
+  }
+
+  @Override
   public long getSizeBytes() {
     return log.getSizeBytes();
   }

@@ -57,6 +57,16 @@ final class KeyValueStoreContractTest {
   }
 
   @Test
+  void countsTheKeysOfARangeAfterReopening() {
+    store.ingest(
+        List.of(store.prepareRun(createBatch("a", "b", "c")), store.prepareRun(createBatch("x"))));
+    store.close();
+    store = disk.openStore("state", StoreOptions.forSiteNode());
+
+    assertThat(store.estimateKeyCount(encode("a"), encode("x"))).isEqualTo(3);
+  }
+
+  @Test
   void readsLeadingValuesUpToALargeOne() {
     byte[] largestValue = new byte[KeyValueStore.MAX_BATCHED_VALUE_BYTES];
     StoreBatch batch = createBatch("a", "f");

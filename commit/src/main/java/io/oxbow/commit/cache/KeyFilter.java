@@ -1,6 +1,7 @@
 package io.oxbow.commit.cache;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SplitRecords;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
@@ -8,6 +9,7 @@ import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 
 /**
  * A Bloom filter of every key that has a record, which answers most checks that a new id is absent
@@ -45,7 +47,7 @@ public final class KeyFilter {
 
   /** Returns false only if {@code key} has no record. */
   public boolean mayContain(RecordKey key) {
-    return !loaded || hasBits(getWordIndex(key), getBits(key)) || SetRecords.isVerdictRunKey(key);
+    return !loaded || hasBits(getWordIndex(key), getBits(key)) || isExcluded(key);
   }
 
   /**
@@ -66,12 +68,8 @@ public final class KeyFilter {
     Prefetching.loadElements(words, localityHashes);
   }
 
-  /**
-   * Adds {@code key}, unless it is a verdict run's: nearly each live write has one, and no write
-   * reads it.
-   */
   public void add(RecordKey key) {
-    if (SetRecords.isVerdictRunKey(key)) {
+    if (isExcluded(key)) {
       return;
     }
     int index = getWordIndex(key);
@@ -86,13 +84,17 @@ public final class KeyFilter {
     return !loaded && !isTooSmall && loadedKeyCount <= (long) MAX_KEYS_PER_WORD * words.length;
   }
 
-  /** Adds the next {@code maxKeyCount} keys of the store. Each call may pass a newer view. */
+  /** Adds up to {@code maxKeyCount} more keys of the store. Each call may pass a newer view. */
   public void loadKeys(StateView stored, int maxKeyCount) {
-    try (StateCursor cursor = stored.openCursor(unloadedRange, StateCursor.Direction.ASCENDING)) {
+    try (StateCursor cursor = stored.openHeadCursor(unloadedRange)) {
       for (int count = 1; count <= maxKeyCount; count++) {
         Effect record = cursor.readNext();
         if (record == null) {
           loaded = true;
+          return;
+        }
+        if (SetRecords.isVerdictRunKey(record.key())) {
+          skipVerdictRuns(record.key());
           return;
         }
         add(record.key());
@@ -102,6 +104,20 @@ public final class KeyFilter {
         }
       }
     }
+  }
+
+  /**
+   * No write checks that these keys are absent: none reads a verdict run, and a body is read only
+   * through its head. In a large store they are most of the keys and nearly all of the bytes.
+   */
+  private static boolean isExcluded(RecordKey key) {
+    return SetRecords.isVerdictRunKey(key) || SplitRecords.isBodyKey(key);
+  }
+
+  private void skipVerdictRuns(RecordKey runKey) {
+    byte[] prefix = Arrays.copyOf(runKey.getEncoded(), runKey.getPartitionLength() + 2);
+    unloadedRange =
+        new KeyRange(KeyRange.ofPrefix(RecordKey.wrap(prefix)).endKey(), unloadedRange.endKey());
   }
 
   private boolean hasBits(int index, long bits) {

@@ -242,7 +242,7 @@ public final class CommitState implements AutoCloseable {
   }
 
   private static KeyFilter createKeyFilter(CommittedStore store, PipelineSettings settings) {
-    return new KeyFilter(settings.getKeyFilterBytes(), store.getKeyValueStore().estimateKeyCount());
+    return new KeyFilter(settings.getKeyFilterBytes(), store.estimateHeadCount());
   }
 
   private static AppliedState loadAppliedState(CommittedStore store, RecordCache cache) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.SplitRecords;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
@@ -11,8 +12,10 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.testkit.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class KeyFilterTest {
@@ -65,6 +68,37 @@ final class KeyFilterTest {
     }
 
     assertThat(filter.isSelective()).isTrue();
+  }
+
+  @Test
+  void loadingSkipsTheBodiesAndVerdictRunsOfALargeStore() {
+    List<RecordKey> excludedKeys = new ArrayList<>();
+    storedKeys.forEach(key -> excludedKeys.add(SplitRecords.getBodyKey(key)));
+    for (int sequence = 1; sequence <= 20 * KEY_COUNT; sequence++) {
+      SetRecords set = new SetRecords("set-" + sequence % 2);
+      excludedKeys.add(set.createVerdictRunKey(SessionKey.of("ana", "s"), sequence));
+    }
+    RecordKey keyAfterRuns = RecordKey.of("_set.set-0", "z");
+    try (CommittedStore store = createStore()) {
+      store.apply(
+          Stream.concat(excludedKeys.stream(), Stream.of(keyAfterRuns))
+              .map(key -> new Effect(key, 2, new byte[] {1}))
+              .toList(),
+          Position.newBuilder().setCsn(2).build());
+      KeyFilter filter = new KeyFilter(2 * KEY_COUNT, store.estimateHeadCount());
+      int stepCount = 0;
+      for (; filter.isLoading(); stepCount++) {
+        try (StateView view = store.openView()) {
+          filter.loadKeys(view, 100);
+        }
+      }
+
+      assertThat(stepCount).isLessThan(KEY_COUNT / 100 + 5);
+      assertThat(filter.isSelective()).isTrue();
+      assertThat(storedKeys).allMatch(filter::mayContain);
+      assertThat(excludedKeys).allMatch(filter::mayContain);
+      assertThat(filter.mayContain(keyAfterRuns)).isTrue();
+    }
   }
 
   @Test

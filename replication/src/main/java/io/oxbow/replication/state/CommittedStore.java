@@ -1,12 +1,14 @@
 package io.oxbow.replication.state;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.storage.KeyValueStore;
 import io.oxbow.storage.StoreBatch;
 import io.oxbow.storage.StoreIterator;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,6 +64,17 @@ public final class CommittedStore implements AutoCloseable {
   /** Returns the underlying store, for checkpoints and statistics. */
   public KeyValueStore getKeyValueStore() {
     return store;
+  }
+
+  /** Returns about the number of keys that are neither bodies nor a replica set's records. */
+  public long estimateHeadCount() {
+    KeyRange bodies = StoredRecords.getBodyRange(KeyRange.ALL_RECORDS);
+    byte[] firstSetKey = Catalog.getSetPartition("").getBytes(StandardCharsets.UTF_8);
+    byte[] endSetKey = firstSetKey.clone();
+    endSetKey[endSetKey.length - 1]++;
+    return store.estimateKeyCount()
+        - store.estimateKeyCount(bodies.startKey(), bodies.endKey())
+        - store.estimateKeyCount(firstSetKey, endSetKey);
   }
 
   /** Returns the current state, without I/O; during an installation, the state before it. */

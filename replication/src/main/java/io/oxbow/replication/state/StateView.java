@@ -48,6 +48,11 @@ public interface StateView extends AutoCloseable {
   /** Opens a cursor over {@code range}, which may be empty. Close it before the view. */
   StateCursor openCursor(KeyRange range, Direction direction);
 
+  /** Like an ascending {@link #openCursor}, but it may leave out bodies, and so not read them. */
+  default StateCursor openHeadCursor(KeyRange range) {
+    return openCursor(range, Direction.ASCENDING);
+  }
+
   /** Returns the first {@code limit} live records under {@code prefix} and after {@code after}. */
   default List<Effect> scan(RecordKey prefix, @Nullable RecordKey after, int limit) {
     KeyRange range = KeyRange.ofPrefix(prefix);

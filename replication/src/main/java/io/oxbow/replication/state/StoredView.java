@@ -85,6 +85,12 @@ final class StoredView implements StateView {
   }
 
   @Override
+  public StateCursor openHeadCursor(KeyRange range) {
+    checkOpen();
+    return new Cursor(range.intersect(KeyRange.ALL_RECORDS), Direction.ASCENDING);
+  }
+
+  @Override
   public void close() {
     if (closed.compareAndSet(false, true)) {
       references.release();

@@ -28,12 +28,14 @@ final class CommitOrderCheck implements AutoCloseable {
   private static final int RANK_BITS = 2;
   private static final int EXECUTION_RANK = 0;
   private static final int DEPENDENCY_REJECTED_RANK = 1;
-  private static final int OBSERVATION_RANK = 2;
+  private static final int REPEATED_REJECTION_RANK = 2;
+  private static final int OBSERVATION_RANK = 3;
 
   private final CheckResult result;
   private final EventSorter sorter;
   private final GoodsCheck goodsCheck;
   private final LinkCheck linkCheck;
+  private final RestoreCheck restoreCheck;
   private final Map<String, SessionSite> sessionSites = new HashMap<>();
   private final Map<String, ExactDigest> lastDigestsByPartition = new HashMap<>();
   private final ModelState state = new ModelState();
@@ -42,7 +44,12 @@ final class CommitOrderCheck implements AutoCloseable {
   private @Nullable Verdict lastVerdict;
 
   CommitOrderCheck(
-      CheckResult result, EventSorter sorter, GoodsCheck goodsCheck, LinkCheck linkCheck) {
+      CheckResult result,
+      EventSorter sorter,
+      GoodsCheck goodsCheck,
+      LinkCheck linkCheck,
+      RestoreCheck restoreCheck) {
+    this.restoreCheck = restoreCheck;
     this.result = result;
     this.sorter = sorter;
     this.goodsCheck = goodsCheck;
@@ -56,6 +63,14 @@ final class CommitOrderCheck implements AutoCloseable {
     sorter.addEvent(key, verdict);
   }
 
+  /**
+   * Adds a write that a recovery rejected because a lost history had. The model does not run it.
+   */
+  void addRepeatedRejection(long csn, EncodedEvent write, EncodedEvent verdict) {
+    sorter.addEvent(createKey(csn, REPEATED_REJECTION_RANK), write);
+    sorter.addEvent(createKey(csn, REPEATED_REJECTION_RANK), verdict);
+  }
+
   void addSessionSite(SessionSite site) {
     sessionSites.put(site.session(), site);
   }
@@ -67,8 +82,13 @@ final class CommitOrderCheck implements AutoCloseable {
   void checkCommitOrder() {
     sorter.drainEvents(
         (encoded, key) -> {
+          if (restoreCheck.isLost(key >>> RANK_BITS)) {
+            return;
+          }
           switch (encoded.event()) {
             case Write write -> currentWrite = write;
+            case Verdict verdict when key == createKey(verdict.csn(), REPEATED_REJECTION_RANK) ->
+                linkCheck.visitVerdict(verdict);
             case Verdict verdict ->
                 checkVerdict(verdict, key == createKey(verdict.csn(), DEPENDENCY_REJECTED_RANK));
             case Read read -> checkRead(read);

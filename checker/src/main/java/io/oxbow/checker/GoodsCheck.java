@@ -47,7 +47,10 @@ final class GoodsCheck {
   private final BitSet usedIds = new BitSet();
   private final BitSet reusedIds = new BitSet();
 
-  GoodsCheck(CheckResult result) {
+  private final RestoreCheck restoreCheck;
+
+  GoodsCheck(CheckResult result, RestoreCheck restoreCheck) {
+    this.restoreCheck = restoreCheck;
     this.result = result;
   }
 
@@ -182,7 +185,9 @@ final class GoodsCheck {
       case "release_stock", "pick_stock", "cancel_booking", "reschedule_booking" -> {
         if ("holding_changed".equals(verdict.detail().get("code"))) {
           result.incrementCount(Counter.CHANGED_HOLDINGS);
-          if (!reusedIds.get(getFilterIndex(arguments))) {
+          // After a restore, the write that made the observed holding may run later, or never.
+          if (!reusedIds.get(getFilterIndex(arguments))
+              && !restoreCheck.followsRestore(verdict.csn())) {
             addViolation("only one write used the id of " + write + ", which has " + verdict);
           }
         }

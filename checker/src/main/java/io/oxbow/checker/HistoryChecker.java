@@ -31,7 +31,8 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
   private final CheckResult result = new CheckResult();
   private final FaultCheck faultCheck = new FaultCheck(result);
   private final LinkCheck linkCheck = new LinkCheck(result);
-  private final GoodsCheck goodsCheck = new GoodsCheck(result);
+  private final RestoreCheck restoreCheck = new RestoreCheck(result);
+  private final GoodsCheck goodsCheck = new GoodsCheck(result, restoreCheck);
   private final CommitOrderCheck commitOrderCheck;
   private final SessionOrderCheck sessionOrderCheck;
   private final ByteWriter encodingBuffer = new ByteWriter(256);
@@ -49,10 +50,18 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
   HistoryChecker(@Nullable Path spillDirectory, long sortBufferBytes) {
     commitOrderCheck =
         new CommitOrderCheck(
-            result, new EventSorter(spillDirectory, sortBufferBytes), goodsCheck, linkCheck);
+            result,
+            new EventSorter(spillDirectory, sortBufferBytes),
+            goodsCheck,
+            linkCheck,
+            restoreCheck);
     sessionOrderCheck =
         new SessionOrderCheck(
-            result, new EventSorter(spillDirectory, sortBufferBytes), commitOrderCheck, linkCheck);
+            result,
+            new EventSorter(spillDirectory, sortBufferBytes),
+            commitOrderCheck,
+            linkCheck,
+            restoreCheck);
   }
 
   /** Checks the history that {@code files} hold together. */
@@ -104,6 +113,8 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
       case Acknowledgement acknowledgement -> sessionOrderCheck.addAcknowledgement(acknowledgement);
       case HistoryEvent.Link link -> linkCheck.addLink(link);
       case HistoryEvent.Requirement requirement -> linkCheck.addRequirement(requirement);
+      case HistoryEvent.Restore restore -> restoreCheck.addRestore(restore);
+      case HistoryEvent.ListedWrite write -> restoreCheck.addListedWrite(write);
       case HistoryEvent.Skip skip -> linkCheck.addSkip(skip);
       case HistoryEvent.SessionSite site -> commitOrderCheck.addSessionSite(site);
       case HistoryEvent.Submission submission -> goodsCheck.addSubmission(submission);

@@ -46,6 +46,7 @@ final class SessionOrderCheck implements AutoCloseable {
   private final EventSorter sorter;
   private final CommitOrderCheck commitOrderCheck;
   private final LinkCheck linkCheck;
+  private final RestoreCheck restoreCheck;
   private final Map<String, Session> sessionsByName = new HashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private @Nullable SessionCursor cursor;
@@ -54,7 +55,9 @@ final class SessionOrderCheck implements AutoCloseable {
       CheckResult result,
       EventSorter sorter,
       CommitOrderCheck commitOrderCheck,
-      LinkCheck linkCheck) {
+      LinkCheck linkCheck,
+      RestoreCheck restoreCheck) {
+    this.restoreCheck = restoreCheck;
     this.result = result;
     this.sorter = sorter;
     this.linkCheck = linkCheck;
@@ -144,6 +147,8 @@ final class SessionOrderCheck implements AutoCloseable {
     private final BitSet rejectedSequences = new BitSet();
     private @Nullable EncodedEvent openWrite;
     private @Nullable Verdict openVerdict;
+    private @Nullable EncodedEvent encodedVerdict;
+    private final List<Verdict> lostVerdicts = new ArrayList<>();
     private long lastSequence;
     private long lastCsn;
 
@@ -169,16 +174,25 @@ final class SessionOrderCheck implements AutoCloseable {
         result.addViolation(Check.EXACTLY_ONE_VERDICT, "no client issued the write of " + verdict);
         return;
       }
+      if (restoreCheck.isLost(verdict.csn())) {
+        lostVerdicts.add(verdict);
+        return;
+      }
       if (openVerdict != null) {
         compareVerdicts(openVerdict, verdict);
         return;
       }
       openVerdict = verdict;
+      encodedVerdict = encoded;
       if (verdict.outcome() == Outcome.DEFERRED
           || verdict.isCommitted() == (verdict.outcome() == Outcome.CONFLICT)) {
         result.addViolation(Check.EXACTLY_ONE_VERDICT, "status contradicts outcome: " + verdict);
       }
-      if (!linkCheck.isSkipped(session.name, lastSequence)) {
+    }
+
+    private void addExecution(EncodedEvent write, Verdict verdict, EncodedEvent encoded) {
+      // A late report runs its writes after their successors.
+      if (!linkCheck.isSkipped(session.name, lastSequence) && lostVerdicts.isEmpty()) {
         if (verdict.csn() <= lastCsn) {
           result.addViolation(
               Check.SESSION_GUARANTEES, verdict + " precedes its predecessor at CSN " + lastCsn);
@@ -186,12 +200,20 @@ final class SessionOrderCheck implements AutoCloseable {
         lastCsn = verdict.csn();
       }
       rejectedSequences.set((int) lastSequence, !verdict.isCommitted());
-      commitOrderCheck.addExecution(
-          verdict.csn(), openWrite, encoded, isDependencyRejected((Write) openWrite.event()));
+      if (!verdict.isCommitted()
+          && lostVerdicts.stream().anyMatch(lost -> lost.detail().equals(verdict.detail()))) {
+        commitOrderCheck.addRepeatedRejection(verdict.csn(), write, encoded);
+      } else {
+        commitOrderCheck.addExecution(
+            verdict.csn(), write, encoded, isDependencyRejected((Write) write.event()));
+      }
     }
 
     void visitRead(Read read) {
       closeWrite();
+      if (restoreCheck.isLost(read.csn())) {
+        return;
+      }
       if (read.isTentativeView()) {
         exclusiveReadCheck.addRead(read, lastSequence);
       } else if (read.csn() < lastCsn) {
@@ -209,6 +231,11 @@ final class SessionOrderCheck implements AutoCloseable {
       if (openWrite == null) {
         return;
       }
+      if (openVerdict != null) {
+        addExecution(openWrite, openVerdict, Objects.requireNonNull(encodedVerdict));
+      }
+      lostVerdicts.forEach(lost -> restoreCheck.checkRecovery(lost, openVerdict));
+      lostVerdicts.clear();
       Write write = (Write) openWrite.event();
       boolean isSkipped = linkCheck.isSkipped(session.name, write.sequence());
       if (openVerdict == null && !isSkipped && write.sequence() <= session.acknowledgedSequence) {

@@ -22,7 +22,7 @@ final class GoodsCheckTest {
   private static final Map<String, Object> TWO_UNITS = Map.of("quantity", 2L);
 
   private final CheckResult result = new CheckResult();
-  private final GoodsCheck check = new GoodsCheck(result);
+  private final GoodsCheck check = new GoodsCheck(result, new RestoreCheck(result));
   private long sequence;
 
   @ParameterizedTest

@@ -7,6 +7,8 @@ import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.execution.ExecutionPipeline;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.feed.FeedServer;
+import io.oxbow.commit.recovery.RecoveryReads;
+import io.oxbow.commit.recovery.RecoveryServer;
 import io.oxbow.commit.requests.ChangeReads;
 import io.oxbow.commit.requests.CommitReads;
 import io.oxbow.commit.requests.CommitWrites;
@@ -79,6 +81,7 @@ public final class CommitNode implements NodeService {
   private final LogReads logReads;
   private final @Nullable Archiver archiver;
   private final AdminCommands adminCommands;
+  private final RecoveryReads recoveryReads;
   private final SealMonitor seals;
 
   /** Opens the member's state, and starts to take part in its group. It blocks on the disk. */
@@ -166,6 +169,8 @@ public final class CommitNode implements NodeService {
     archiver = Archiver.start(environment, nodeName, state, log, admission::isLeader);
     adminCommands = new AdminCommands(environment, disk, pipeline, reads, log);
     new VerdictExpiry(environment, settings.retention(), state, readers, admission).start();
+    recoveryReads = new RecoveryReads(environment.getMainLoop(), state, readers, reads);
+    RecoveryServer.startServer(environment, settings.link(), state, readers, admission);
     feed.start(settings.link());
     seals = new SealMonitor(environment.getMainLoop(), readers, state);
     seals.scheduleRefresh();
@@ -196,7 +201,9 @@ public final class CommitNode implements NodeService {
   /** Runs {@code backup}, {@code replace-member} or {@code override-restart-rule}. */
   public void runAdminCommand(
       String command, Map<String, Object> arguments, Responder<Map<String, Object>> responder) {
-    adminCommands.runCommand(command, arguments, responder);
+    if (!recoveryReads.tryCommand(command, arguments, responder)) {
+      adminCommands.runCommand(command, arguments, responder);
+    }
   }
 
   /** Calls {@code reader} with the latest applied state. Any thread may; it blocks on the disk. */

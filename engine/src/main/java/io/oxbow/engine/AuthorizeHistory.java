@@ -1,8 +1,10 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.value.ValueNode;
 import java.util.Map;
+import java.util.function.Function;
 
-/** The built-in procedure that lets the sites follow a restored history. */
+/** The built-in procedure that lets the sites follow a restored history, without a recovery. */
 final class AuthorizeHistory extends BuiltInProcedure {
   AuthorizeHistory() {
     super("authorize_history", Role.ADMIN, "{\"history_id\": \"name\"}");
@@ -15,7 +17,22 @@ final class AuthorizeHistory extends BuiltInProcedure {
 
   @Override
   Execution execute(Catalog catalog, Write write, RecordReader reader) {
-    String historyId = decodeArguments(write).getField("history_id").getString();
+    return updateRestore(
+        catalog,
+        decodeArguments(write),
+        restore ->
+            restore.isRecovered() && !restore.authorized()
+                ? Execution.createConflict(
+                    "recovery_running",
+                    "a recovery from the sites is running, and authorizes the history when it ends",
+                    Map.of())
+                : restore.authorize().createUpdate());
+  }
+
+  /** Applies {@code update} to the last restore, if that has the {@code history_id} argument. */
+  static Execution updateRestore(
+      Catalog catalog, ValueNode arguments, Function<RestoreRecord, Execution> update) {
+    String historyId = arguments.getField("history_id").getString();
     RestoreRecord latest = catalog.getRestores().findLatest();
     if (latest == null || !historyId.matches("(?i)0*" + Long.toHexString(latest.historyId()))) {
       return Execution.createConflict(
@@ -23,10 +40,6 @@ final class AuthorizeHistory extends BuiltInProcedure {
           "history_id '" + historyId + "' is not that of the commit group's last restore",
           Map.of("history_id", historyId));
     }
-    RestoreRecord authorized =
-        new RestoreRecord(
-            latest.generation(), latest.historyId(), latest.forkCsn(), /* authorized= */ true);
-    return Execution.createApplied(
-        authorized.encode(), authorized.createKey(), authorized.encode());
+    return update.apply(latest);
   }
 }

@@ -77,6 +77,7 @@ abstract class BuiltInProcedure {
       for (BuiltInProcedure procedure :
           List.of(
               new AuthorizeHistory(),
+              new RecoverHistory(),
               new RecordProcedures.Noop(),
               new PutRecords(),
               new DeviceBlocks.SetBlock("block_device", true),

@@ -74,6 +74,14 @@ public final class Execution {
     return new Execution(Outcome.CONFLICT, reason, NO_KEYS, NO_VALUES);
   }
 
+  /** Returns whether {@code value}, a canonical value, has the fields of a conflict's reason. */
+  public static boolean isReason(byte[] value) {
+    return Values.toJava(value) instanceof Map<?, ?> fields
+        && fields.get("code") instanceof String
+        && fields.get("message") instanceof String
+        && fields.get("details") instanceof Map;
+  }
+
   static byte[] encodeReason(String code, String message, Map<String, ?> details) {
     return Values.fromJava(Map.of("code", code, "message", message, "details", details));
   }

@@ -11,9 +11,34 @@ import java.util.Objects;
  * @param historyId the history that the restore started
  * @param forkCsn the backup's CSN. Later CSNs below {@link #getStartCsn} name lost commits.
  * @param authorized whether an admin has let the sites follow the history
+ * @param recoveryTimeoutSeconds how long the recovery from the sites waits for unreachable nodes;
+ *     negative if no admin has started one
  */
-public record RestoreRecord(int generation, long historyId, long forkCsn, boolean authorized) {
+public record RestoreRecord(
+    int generation, long historyId, long forkCsn, boolean authorized, long recoveryTimeoutSeconds) {
   static final String KEY_PREFIX = "restore/";
+
+  public RestoreRecord(int generation, long historyId, long forkCsn, boolean authorized) {
+    this(generation, historyId, forkCsn, authorized, -1);
+  }
+
+  /** Returns whether each site node reports its lost writes before it follows the history. */
+  public boolean isRecovered() {
+    return recoveryTimeoutSeconds >= 0;
+  }
+
+  public RestoreRecord authorize() {
+    return new RestoreRecord(generation, historyId, forkCsn, true, recoveryTimeoutSeconds);
+  }
+
+  RestoreRecord withRecovery(long timeoutSeconds) {
+    return new RestoreRecord(generation, historyId, forkCsn, authorized, timeoutSeconds);
+  }
+
+  /** Returns the execution that stores this record, and has it as its result. */
+  public Execution createUpdate() {
+    return Execution.createApplied(encode(), createKey(), encode());
+  }
 
   public long getStartCsn() {
     return Histories.getStartCsn(generation);
@@ -26,10 +51,16 @@ public record RestoreRecord(int generation, long historyId, long forkCsn, boolea
   public byte[] encode() {
     return Values.fromJava(
         Map.of(
-            "generation", generation,
-            "history_id", HexFormat.of().toHexDigits(historyId),
-            "fork_csn", forkCsn,
-            "authorized", authorized));
+            "generation",
+            generation,
+            "history_id",
+            HexFormat.of().toHexDigits(historyId),
+            "fork_csn",
+            forkCsn,
+            "authorized",
+            authorized,
+            "recovery_timeout_seconds",
+            recoveryTimeoutSeconds));
   }
 
   static RestoreRecord decode(byte[] value) {
@@ -38,6 +69,7 @@ public record RestoreRecord(int generation, long historyId, long forkCsn, boolea
         Math.toIntExact((Long) Objects.requireNonNull(fields.get("generation"))),
         HexFormat.fromHexDigitsToLong((String) Objects.requireNonNull(fields.get("history_id"))),
         (Long) Objects.requireNonNull(fields.get("fork_csn")),
-        (Boolean) Objects.requireNonNull(fields.get("authorized")));
+        (Boolean) Objects.requireNonNull(fields.get("authorized")),
+        (Long) Objects.requireNonNull(fields.get("recovery_timeout_seconds")));
   }
 }

@@ -1,5 +1,6 @@
 package io.oxbow.engine;
 
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,7 +17,7 @@ public final class Restores {
   }
 
   /** Returns a copy in which the encoded {@link RestoreRecord} is added or replaced. */
-  Restores withRecord(byte[] value) {
+  public Restores withRecord(byte[] value) {
     RestoreRecord record = RestoreRecord.decode(value);
     NavigableMap<Long, RestoreRecord> records = new TreeMap<>(recordsByStartCsn);
     records.put(record.getStartCsn(), record);
@@ -26,6 +27,16 @@ public final class Restores {
   /** Returns the restore that started the current history, or null for a founded history. */
   public @Nullable RestoreRecord findLatest() {
     return recordsByStartCsn.isEmpty() ? null : recordsByStartCsn.lastEntry().getValue();
+  }
+
+  public List<RestoreRecord> listRecords() {
+    return List.copyOf(recordsByStartCsn.values());
+  }
+
+  /** Returns the restore that lost the commit at {@code csn}, or null if the history holds it. */
+  public @Nullable RestoreRecord findFork(long csn) {
+    RestoreRecord restore = findFirstAfter(csn);
+    return restore != null && csn > restore.forkCsn() ? restore : null;
   }
 
   /** Returns the first restore since {@code csn} was issued, or null if there was none. */

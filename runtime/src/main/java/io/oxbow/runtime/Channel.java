@@ -15,7 +15,9 @@ public enum Channel {
   /** To any commit node: one comparison of a key range. */
   DIGEST(6),
   /** Between commit nodes: the hints of prepared blocks. */
-  HINTS(7);
+  HINTS(7),
+  /** To the commit leader: a site node's report after a restore. */
+  RECOVERY(8);
 
   private final int wireId;
 

@@ -10,8 +10,7 @@ public final class ForkCheck {
 
   /** Returns the restore that lost the commit at {@code csn}, or null if the history holds it. */
   public static @Nullable RestoreRecord findFork(Restores restores, long csn) {
-    RestoreRecord restore = restores.findFirstAfter(csn);
-    return restore != null && csn > restore.forkCsn() ? restore : null;
+    return restores.findFork(csn);
   }
 
   /**

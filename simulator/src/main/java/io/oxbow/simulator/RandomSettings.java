@@ -32,6 +32,7 @@ final class RandomSettings {
         drawLimit(500, defaults.logCatchUpBytes()),
         drawLimit(1000, defaults.retentionTombstoneMillis()),
         defaults.siteTailQuotaBytes(),
+        drawLimit(1 << 12, defaults.siteRetainedWriteBytes()),
         1 << 10,
         defaults.siteFailureTimeoutMillis(),
         defaults.siteSessionWaitMillis(),

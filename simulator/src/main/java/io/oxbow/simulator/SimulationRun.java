@@ -13,6 +13,7 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
+import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
@@ -75,31 +76,53 @@ public final class SimulationRun {
   private final RunContext run;
   private final RetentionSettings retention;
 
-  private SimulationRun(long seed, Recorder recorder, Consumer<String> trace) {
+  private SimulationRun(long seed, boolean hasRestores, Recorder recorder, Consumer<String> trace) {
     simulation = new Simulation(seed);
     this.recorder = recorder;
     this.trace = line -> trace.accept(simulation.getNowMillis() + " ms: " + line);
     RandomSettings settings = new RandomSettings(simulation.getRandom());
     CommitSettings commitSettings = settings.drawCommitSettings();
+    SiteSettings siteSettings = settings.drawSiteSettings();
+    // A recovery promises nothing beyond the retention of the verdicts and of the sites' writes.
+    while (hasRestores
+        && commitSettings.retention().acknowledgedVerdictMillis()
+            < RetentionSettings.DEFAULTS.acknowledgedVerdictMillis()) {
+      commitSettings = settings.drawCommitSettings();
+    }
+    while (hasRestores
+        && siteSettings.siteRetainedWriteBytes() < SiteSettings.DEFAULTS.siteRetainedWriteBytes()) {
+      siteSettings = settings.drawSiteSettings();
+    }
     retention = commitSettings.retention();
     cluster =
         new SimulatedCluster(
-            simulation,
-            settings.drawSiteSettings(),
-            commitSettings,
-            /* hasPeerSites= */ seed % 3 == 0);
+            simulation, siteSettings, commitSettings, /* hasPeerSites= */ seed % 3 == 0);
     WriteLedger ledger = new WriteLedger(cluster, recorder, retention);
     run =
         new RunContext(
             cluster, recorder, ledger, new WriteApi(cluster, recorder, ledger), this.trace);
   }
 
-  /** Runs {@code seed} on the calling thread. {@code trace} gets a line for each fault. */
+  /**
+   * Runs {@code seed} on the calling thread. {@code trace} gets a line for each fault. Every fourth
+   * seed then runs a second cluster, through a {@link RestoreScenario}.
+   */
   public static RunResult runSeed(long seed, Consumer<String> trace) {
+    RunResult first = runCluster(seed, /* hasRestores= */ false, trace);
+    if (seed % 4 != 1 || !first.violations().isEmpty()) {
+      return first;
+    }
+    RunResult second = runCluster(seed, /* hasRestores= */ true, trace);
+    first.counts().forEach((name, count) -> second.counts().merge(name, count, Long::sum));
+    return new RunResult(
+        seed, second.violations(), second.counts(), 31 * first.traceHash() + second.traceHash());
+  }
+
+  static RunResult runCluster(long seed, boolean hasRestores, Consumer<String> trace) {
     try (Recorder recorder = new Recorder()) {
-      SimulationRun run = new SimulationRun(seed, recorder, trace);
+      SimulationRun run = new SimulationRun(seed, hasRestores, recorder, trace);
       try {
-        run.runPhases();
+        run.runPhases(hasRestores);
       } catch (RuntimeException | AssertionError e) {
         StringWriter stackTrace = new StringWriter();
         e.printStackTrace(new PrintWriter(stackTrace));
@@ -120,7 +143,7 @@ public final class SimulationRun {
     }
   }
 
-  private void runPhases() {
+  private void runPhases(boolean hasRestores) {
     trace.accept(retention.toString());
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
     Administrator administrator = new Administrator(cluster);
@@ -131,6 +154,10 @@ public final class SimulationRun {
       return;
     }
 
+    if (hasRestores) {
+      runRestores();
+      return;
+    }
     ViewOracle oracle = new ViewOracle(recorder, run.ledger());
     VerdictAudit audit = new VerdictAudit(run, administrator, retention);
 
@@ -161,6 +188,21 @@ public final class SimulationRun {
     audit.checkWrites();
     oracle.checkAgainstVerdicts();
     run.ledger().finishHistory();
+    recorder.finishCheck();
+  }
+
+  private void runRestores() {
+    RestoreScenario scenario = new RestoreScenario(run);
+    scenario.runRestores();
+    trace.accept("all faults end");
+    scenario.stop();
+    if (!waitUntil(() -> hasConverged(0) && scenario.isFinished())) {
+      reportStatuses("the cluster did not converge after a restore");
+      return;
+    }
+    scenario.checkFinalState();
+    cluster.getNodes().forEach(this::recordDigests);
+    simulation.runFor(FINAL_REQUEST_MILLIS);
     recorder.finishCheck();
   }
 

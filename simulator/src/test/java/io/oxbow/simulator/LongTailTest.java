@@ -122,6 +122,7 @@ final class LongTailTest {
         defaults.logCatchUpBytes(),
         defaults.retentionTombstoneMillis(),
         quotaBytes,
+        defaults.siteRetainedWriteBytes(),
         defaults.siteDiskReserveBytes(),
         defaults.siteFailureTimeoutMillis(),
         defaults.siteSessionWaitMillis(),

@@ -35,6 +35,15 @@ final class RecoveryCluster {
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final RecordKey STOCK_KEY = RecordKey.of("global", "stock/bolt");
 
+  /** Each start of a member allocates a key filter of an eighth of the cache. */
+  private static final CommitSettings COMMIT_SETTINGS =
+      SettingsRecords.replaceComponents(
+          CommitSettings.DEFAULTS,
+          Map.of(
+              "pipeline",
+              SettingsRecords.replaceComponents(
+                  CommitSettings.DEFAULTS.pipeline(), Map.of("cacheBytes", 128L << 20))));
+
   final Simulation simulation;
   final SimulatedCluster cluster;
 
@@ -45,7 +54,7 @@ final class RecoveryCluster {
 
   RecoveryCluster(long seed, SiteSettings siteSettings, String... sites) {
     simulation = new Simulation(seed);
-    cluster = new SimulatedCluster(simulation, siteSettings, CommitSettings.DEFAULTS, false);
+    cluster = new SimulatedCluster(simulation, siteSettings, COMMIT_SETTINGS, false);
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
     Administrator administrator = new Administrator(cluster);
     for (String site : sites) {

@@ -19,6 +19,7 @@ import io.oxbow.storage.Disk;
  *     incremental snapshot
  * @param siteTailQuotaBytes the size of the tentative log and the replay scratch files at which
  *     writes are refused
+ * @param siteRetainedWriteBytes how much of the committed writes is kept for a recovery
  * @param siteDiskReserveBytes the free space at which writes are refused, so that sync goes on
  * @param siteFailureTimeoutMillis the silence after which a peer counts as failed
  * @param siteSessionWaitMillis how long a request waits for the view to cover its token
@@ -44,6 +45,7 @@ public record SiteSettings(
     long logCatchUpBytes,
     long retentionTombstoneMillis,
     long siteTailQuotaBytes,
+    long siteRetainedWriteBytes,
     long siteDiskReserveBytes,
     long siteFailureTimeoutMillis,
     long siteSessionWaitMillis,
@@ -71,6 +73,7 @@ public record SiteSettings(
           /* logCatchUpBytes= */ Disk.SIZE_FROM_CAPACITY,
           /* retentionTombstoneMillis= */ 14 * 86_400_000L,
           /* siteTailQuotaBytes= */ 32L << 30,
+          /* siteRetainedWriteBytes= */ 1L << 30,
           /* siteDiskReserveBytes= */ 256L << 20,
           /* siteFailureTimeoutMillis= */ 750,
           /* siteSessionWaitMillis= */ 250,
@@ -100,6 +103,7 @@ public record SiteSettings(
     checkRange("retention.tombstone_millis", retentionTombstoneMillis, 0, Long.MAX_VALUE);
     // The view addresses 64 GiB, and takes the writes of peers beyond the quota.
     checkRange("site.tail_quota_bytes", siteTailQuotaBytes, 1, 48L << 30);
+    checkRange("site.retained_write_bytes", siteRetainedWriteBytes, 0, Long.MAX_VALUE);
     checkPositive("site.disk_reserve_bytes", siteDiskReserveBytes);
     checkPositive("site.failure_timeout_millis", siteFailureTimeoutMillis);
     checkPositive("site.session_wait_millis", siteSessionWaitMillis);

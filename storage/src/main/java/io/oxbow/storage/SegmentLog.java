@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -228,6 +229,19 @@ public final class SegmentLog implements AutoCloseable {
           segment.getPath(), ExportedSegments.getPath(pathPrefix, segment.getStartPosition()));
     }
     disk.syncDirectory(Disk.getParent(pathPrefix));
+  }
+
+  /**
+   * Durably links the segments that {@link #truncatePrefix} would delete into {@code target}, and
+   * returns their size. No truncation may run concurrently.
+   */
+  public long linkSegmentsBelow(long position, String target) {
+    long linkedEnd = Objects.requireNonNull(segments.floorKey(position));
+    for (Segment segment : segments.headMap(linkedEnd).values()) {
+      disk.linkFile(segment.getPath(), getSegmentPath(target, segment.getStartPosition()));
+    }
+    disk.syncDirectory(target);
+    return linkedEnd - getStartPosition();
   }
 
   /** Closes the files without syncing. A later {@link #sync} does nothing. */

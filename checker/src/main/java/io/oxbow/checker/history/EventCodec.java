@@ -59,6 +59,8 @@ public final class EventCodec {
   private static final int PREDICTED_SUCCESS = 20;
   private static final int FINAL_GOODS = 21;
   private static final int EXACT_DIGEST = 22;
+  private static final int RESTORE = 40;
+  private static final int LISTED_WRITE = 41;
   private static final List<Outcome> OUTCOMES =
       List.of(Outcome.APPLIED, Outcome.MERGED, Outcome.CONFLICT, Outcome.DEFERRED);
   private static final List<Extent> EXTENTS = List.of(Extent.KEY, Extent.PREFIX, Extent.PAGE);
@@ -152,6 +154,12 @@ public final class EventCodec {
         writeHeader(output, EXACT_DIGEST, digest.node(), digest.partition(), digest.csn());
         output.writeLong(digest.digest());
       }
+      case HistoryEvent.Restore restore -> {
+        writeHeader(output, RESTORE, "", restore.forkCsn());
+        output.writeVarint(restore.startCsn());
+      }
+      case HistoryEvent.ListedWrite write ->
+          writeHeader(output, LISTED_WRITE, write.session(), write.sequence());
       case FinalStatus status -> {
         output.writeByte(FINAL_STATUS);
         output.writeString(status.node());
@@ -177,6 +185,8 @@ public final class EventCodec {
       case LINK -> new Link(name, input.readVarint(), input.readString(), input.readVarint());
       case REQUIREMENT ->
           new Requirement(name, input.readVarint(), input.readString(), input.readVarint());
+      case RESTORE -> new HistoryEvent.Restore(input.readVarint(), input.readVarint());
+      case LISTED_WRITE -> new HistoryEvent.ListedWrite(name, input.readVarint());
       case SKIP -> new Skip(name, input.readVarint());
       case ACKNOWLEDGEMENT -> new Acknowledgement(name, input.readVarint());
       case VERDICT ->

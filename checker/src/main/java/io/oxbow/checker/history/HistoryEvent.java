@@ -131,6 +131,12 @@ public sealed interface HistoryEvent {
   record FinalStatus(String node, boolean isReady, long csn, long tentativeCount)
       implements HistoryEvent {}
 
+  /** The final history stems from a restore, which lost the CSNs between these two. */
+  record Restore(long forkCsn, long startCsn) implements HistoryEvent {}
+
+  /** The report of a recovery lists this write's verdict as changed or unknown. */
+  record ListedWrite(String session, long sequence) implements HistoryEvent {}
+
   /** Which records a read claims to list. */
   enum Extent {
     /** The record with this key. */

@@ -23,6 +23,8 @@ import picocli.CommandLine.Command;
       GroupCommands.OverridePeerWait.class,
       GroupCommands.Backup.class,
       GroupCommands.Restore.class,
+      RecoveryCommands.Recover.class,
+      RecoveryCommands.Report.class,
       GroupCommands.AuthorizeHistory.class,
       AotCacheCommand.class,
       StatusCommand.class

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,7 @@ public final class Admission {
   private final Map<MessageLink, @Nullable MemberSession> sessionsByLink = new LinkedHashMap<>();
 
   private @Nullable Leadership leadership;
+  private long leaderTerm;
 
   public Admission(
       Environment environment,
@@ -74,6 +76,11 @@ public final class Admission {
 
   public boolean isLeader() {
     return leadership != null;
+  }
+
+  /** Returns the term that this member leads, or 0. */
+  public long getLeaderTerm() {
+    return leadership == null ? 0 : leaderTerm;
   }
 
   public LeaderLink getLeaderLink() {
@@ -118,6 +125,7 @@ public final class Admission {
   public void onLeaderReady(long term) {
     Leadership started = new Leadership(environment, term, settings, components, reports);
     leadership = started;
+    leaderTerm = term;
     sessionsByLink.replaceAll((link, _) -> started.openSession(link.getPeerName(), link::send));
     var _ = new Loopback(started);
   }
@@ -136,6 +144,20 @@ public final class Admission {
   /** Queues a section of the leader. False means that it will certainly not be proposed. */
   public boolean submitSection(Command.Kind kind, long submitterId, byte[] payload) {
     return leadership != null && leadership.submitSection(kind, submitterId, payload);
+  }
+
+  /** Queues a step as backlog. {@code onFinished} is called only while {@code term} lasts. */
+  public void submitRecoveryStep(
+      long term, byte[] payload, int rawBytes, Consumer<CommandResult.Status> onFinished) {
+    if (leadership != null && term == leaderTerm) {
+      Command.Section section =
+          new Command.Section(Command.Kind.RECOVERY, Catalog.HEADQUARTERS, 0, payload);
+      leadership
+          .getProposer()
+          .submit(
+              new SubmissionQueue(onFinished),
+              new SubmissionQueue.Submission(section, rawBytes, /* live= */ false, 1));
+    }
   }
 
   /** Connects the leader's own {@link LeaderLink} to a session, without the network. */

@@ -29,7 +29,9 @@ public record Command(
     /** Unstamped writes, each after its length. The submitter id names the batch. */
     DIRECT,
     /** Keys of verdict runs, each with its empty stub, or with no bytes to delete it. */
-    EXPIRY;
+    EXPIRY,
+    /** A {@code RecoveryStep}, whose writes name their own replica sets. */
+    RECOVERY;
 
     private static final List<Kind> BY_CODE = List.of(values());
   }

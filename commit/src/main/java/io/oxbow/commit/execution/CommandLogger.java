@@ -123,6 +123,9 @@ final class CommandLogger {
           case DecodedSection.Upload upload ->
               upload.entries().stream().map(DecodedSection.StampedWrites::writes).toList();
           case DecodedSection.Direct direct -> List.of(direct.writes());
+          case DecodedSection.Recovery recovery ->
+              List.of(
+                  recovery.writes().stream().map(DecodedSection.RecoveredWrite::pending).toList());
           case DecodedSection.Expiry _, DecodedSection.Malformed _ -> List.of();
         };
     groups.forEach(CommandLogger::prefetchWrites);

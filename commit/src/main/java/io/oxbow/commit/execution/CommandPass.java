@@ -105,6 +105,8 @@ final class CommandPass {
                 measureSection(upload.source(), () -> runUpload(upload));
             case DecodedSection.Direct direct ->
                 measureSection(direct.source(), () -> runDirect(direct));
+            case DecodedSection.Recovery recovery ->
+                measureSection(recovery.source(), () -> runRecovery(recovery));
             case DecodedSection.Expiry expiry -> {
               runExpiry(expiry);
               yield new SectionResult(Status.COMPLETED, 0);
@@ -216,7 +218,7 @@ final class CommandPass {
   private void runStampedWrite(Source source, PendingWrite pending) {
     SessionRecord record = sessions.getRecord(pending.session);
     if (!record.isDecided(pending.sequence)) {
-      executeWrite(source, pending, record);
+      executeWrite(source, pending, record, null);
       return;
     }
     csn++;
@@ -267,7 +269,7 @@ final class CommandPass {
       if (gap != null) {
         return gap;
       }
-      verdict = executeWrite(source, pending, record);
+      verdict = executeWrite(source, pending, record, null);
     } else if (verdicts != null) {
       duplicateCount++;
       verdict = verdicts.findFirstVerdict(pending, record);
@@ -283,17 +285,57 @@ final class CommandPass {
         : WriteStatus.fromVerdict(pending.session.key.getSession(), verdict);
   }
 
-  /** Gives the write the next CSN, and returns its verdict in the final pass. */
+  /** Runs reported writes until a budget ends. The others stay staged, for the next step. */
+  private Status runRecovery(DecodedSection.Recovery recovery) {
+    RecoveryWriter writer =
+        verdicts == null ? null : new RecoveryWriter(records, verdicts, recovery.step());
+    for (DecodedSection.RecoveredWrite recovered : recovery.writes()) {
+      if (csn >= maxCsn
+          || records.getBudget().isExhausted()
+          || steps.isExhausted(recovered.source().replicaSet())) {
+        break;
+      }
+      PendingWrite pending = recovered.pending();
+      SessionRecord record = sessions.getRecord(pending.session);
+      if (record.isDecided(pending.sequence)) {
+        csn++;
+        duplicateCount++;
+        if (writer != null) {
+          writer.addDuplicate(catalog, recovered, record, csn);
+        }
+      } else {
+        Verdict verdict =
+            executeWrite(recovered.source(), pending, record, recovered.repeatRejection());
+        if (writer != null && verdict != null) {
+          writer.addExecution(recovered, verdict);
+        }
+      }
+    }
+    if (csn >= maxCsn) {
+      return Status.INTERRUPTED;
+    }
+    csn++;
+    if (writer != null) {
+      catalog = writer.finishStep(recovery.stagedWrites(), catalog, csn);
+    }
+    return Status.COMPLETED;
+  }
+
+  /**
+   * Gives the write the next CSN, and returns its verdict in the final pass.
+   *
+   * @param rejection if not null, takes the place of the write's execution
+   */
   private @Nullable Verdict executeWrite(
-      Source source, PendingWrite pending, SessionRecord record) {
+      Source source, PendingWrite pending, SessionRecord record, @Nullable Execution rejection) {
     csn++;
     verdictCount++;
     boolean isLate = pending.sequence <= record.getHighWaterMark();
-    if (pending.formatVersion == 1) {
+    if (pending.formatVersion == 1 && !pending.isRecovered) {
       // The rule under which release 0.1.0 logged its commands.
       record.rejectThrough(pending.sequence - 1);
     }
-    Execution execution = sessions.checkDependencies(pending);
+    Execution execution = rejection != null ? rejection : sessions.checkDependencies(pending);
     boolean mispredicted;
     if (execution == null) {
       execution = runner.run(pending, catalog, source.replicaSet(), csn);

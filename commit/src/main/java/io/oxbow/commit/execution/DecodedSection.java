@@ -1,20 +1,30 @@
 package io.oxbow.commit.execution;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
 import io.oxbow.replication.Blocks;
 import io.oxbow.replication.Entry;
+import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Vectors;
+import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.Block;
+import io.oxbow.replication.wire.RecoveryStep;
+import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A section of a {@link Command}, ready to run. Decoding gives the same result on every member. */
 sealed interface DecodedSection {
@@ -29,6 +39,37 @@ sealed interface DecodedSection {
   record Direct(Source source, List<PendingWrite> writes) implements DecodedSection {}
 
   record Expiry(List<Effect> replacements) implements DecodedSection {}
+
+  /**
+   * A step of the recovery from the sites, with the writes that it stages or those that it runs.
+   */
+  record Recovery(
+      Source source,
+      RecoveryStep step,
+      List<ReportedWrite> stagedWrites,
+      List<RecoveredWrite> writes)
+      implements DecodedSection {}
+
+  /** A write that a site reported, with the verdict that it had, if known. */
+  record RecoveredWrite(
+      Source source,
+      PendingWrite pending,
+      ReportedWrite report,
+      @Nullable Verdict previousVerdict) {
+    /**
+     * Returns the write's former rejection, as its latest execution, or null if it had none. Its
+     * client may have repeated the work as another write, so it must not take effect now.
+     */
+    @Nullable Execution repeatRejection() {
+      if (previousVerdict == null || previousVerdict.outcome() != Outcome.CONFLICT) {
+        return null;
+      }
+      pending.execution =
+          Execution.createConflict(Objects.requireNonNull(previousVerdict.detail()));
+      pending.partitions = previousVerdict.partitions();
+      return pending.execution;
+    }
+  }
 
   /** A section that does not follow its format, and is skipped. */
   record Malformed(Source source, String problem) implements DecodedSection {}
@@ -46,6 +87,7 @@ sealed interface DecodedSection {
         case UPLOAD -> decodeUpload(source, Block.parseFrom(section.payload()), prepare);
         case DIRECT -> new Direct(source, prepareWrites(decodeDirectWrites(input), prepare));
         case EXPIRY -> decodeExpiry(input);
+        case RECOVERY -> decodeRecovery(source, RecoveryStep.parseFrom(section.payload()), prepare);
       };
     } catch (InvalidProtocolBufferException | MalformedDataException e) {
       return new Malformed(source, String.valueOf(e.getMessage()));
@@ -64,9 +106,14 @@ sealed interface DecodedSection {
                 .toList();
         case DIRECT -> decodeDirectWrites(new ByteReader(section.payload()));
         case EXPIRY -> List.of();
+        case RECOVERY ->
+            RecoveryStep.parseFrom(section.payload()).getReplay().getWritesList().stream()
+                .map(report -> Write.wrap(report.getWrite().toByteArray()))
+                .toList();
       };
     } catch (InvalidProtocolBufferException e) {
-      throw new MalformedDataException("an upload section holds no block", e);
+      throw new MalformedDataException(
+          "a section of kind " + section.kind() + " holds no message", e);
     }
   }
 
@@ -78,6 +125,30 @@ sealed interface DecodedSection {
       entries.add(new StampedWrites(entry.originId(), entry.timestamp(), writes));
     }
     return new Upload(source, Vectors.fromWire(block.getBase()), entries);
+  }
+
+  private static Recovery decodeRecovery(
+      Source source, RecoveryStep step, Function<Write, PendingWrite> prepare) {
+    List<ReportedWrite> stagedWrites = new ArrayList<>();
+    if (step.hasStage()) {
+      for (ReportedWrite report : ReportCodec.decompressWrites(step.getStage().getChunk())) {
+        stagedWrites.add(report.toBuilder().setReplicaSet(step.getStage().getReplicaSet()).build());
+      }
+    }
+    Map<String, Source> sourcesBySet = new HashMap<>();
+    List<RecoveredWrite> writes = new ArrayList<>();
+    for (ReportedWrite report : step.getReplay().getWritesList()) {
+      PendingWrite pending = prepare.apply(Write.wrap(report.getWrite().toByteArray()));
+      pending.isRecovered = true;
+      writes.add(
+          new RecoveredWrite(
+              sourcesBySet.computeIfAbsent(
+                  report.getReplicaSet(), set -> new Source(set, new SetRecords(set), 0)),
+              pending,
+              report,
+              ReportCodec.decodeVerdict(pending.sequence, report.getVerdict())));
+    }
+    return new Recovery(source, step, stagedWrites, writes);
   }
 
   private static List<Write> decodeDirectWrites(ByteReader input) {

@@ -47,6 +47,9 @@ final class PendingWrite {
 
   boolean mispredicted;
 
+  /** Whether a site reported the write after a restore. */
+  boolean isRecovered;
+
   /** Set if the final pass executed the write. */
   @Nullable Verdict verdict;
 

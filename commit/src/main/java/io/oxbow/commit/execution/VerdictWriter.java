@@ -46,7 +46,9 @@ final class VerdictWriter {
     private long lastSequence;
     private long firstCsn;
     private long version;
-    private boolean hasDuplicate;
+
+    /** Whether it has a duplicate's verdict, or one that no section of its replica set logs. */
+    private boolean isExplicit;
 
     private OpenRun(
         Source source, SessionProgress session, long sequence, boolean expired, long timeMillis) {
@@ -75,6 +77,7 @@ final class VerdictWriter {
     Verdict verdict = createVerdict(pending, execution, csn);
     OpenRun run = extendRun(source, pending, false, csn);
     run.builder.addVerdict(verdict);
+    run.isExplicit |= pending.isRecovered;
     record.addReplicaSet(source.replicaSet());
     pending.verdict = verdict;
     return verdict;
@@ -149,7 +152,7 @@ final class VerdictWriter {
     }
     if (ownRun == null) {
       OpenRun run = extendRun(source, pending, verdict == null, csn);
-      run.hasDuplicate = true;
+      run.isExplicit = true;
       if (verdict != null) {
         run.builder.addVerdict(verdict);
       }
@@ -177,7 +180,7 @@ final class VerdictWriter {
           run.source.setRecords().createVerdictRunKey(run.session.key, run.lastSequence);
       byte[] value = run.builder.build();
       writeRecord(key, run.version, value);
-      if (!run.hasDuplicate) {
+      if (!run.isExplicit) {
         derivableRuns.add(
             new DerivableRun(new Effect(key, run.version, value), run.firstSequence, run.firstCsn));
       }
@@ -223,7 +226,7 @@ final class VerdictWriter {
   }
 
   /** Returns the run of {@code replicaSet} that holds the write's sequence, in this command too. */
-  private @Nullable VerdictRun findRun(String replicaSet, PendingWrite pending) {
+  @Nullable VerdictRun findRun(String replicaSet, PendingWrite pending) {
     SessionProgress session = pending.session;
     long sequence = pending.sequence;
     VerdictRun known = session.storedRun;

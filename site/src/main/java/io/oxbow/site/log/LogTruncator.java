@@ -16,7 +16,12 @@ import java.util.concurrent.Executor;
  * @param csn durable in the store or the commit log
  */
 public record LogTruncator(
-    Disk disk, Executor storeLoop, SegmentLog tail, long historyId, long csn) {
+    Disk disk,
+    Executor storeLoop,
+    SegmentLog tail,
+    RetainedWrites retained,
+    long historyId,
+    long csn) {
   /** A repair deletes it with the commit log. */
   private static final String FILE = LogDirectories.COMMIT_LOG_DIRECTORY + "/truncation-csn";
 
@@ -44,12 +49,13 @@ public record LogTruncator(
   void truncatePrefix(SegmentLog log, long position) {
     storeLoop.execute(
         () -> {
-          if (log.hasSegmentBelow(position)) {
+          if (log.hasSegmentBelow(position) && !retained.isPinned()) {
             ByteWriter output = new ByteWriter(32);
             output.writeLong(historyId);
             output.writeVarint(csn);
             disk.replaceSmallFile(FILE, FORMAT_VERSION, output.toByteArray());
             if (log.equals(tail)) {
+              retained.retainSegments(log, position, csn);
               TailStart.recordPosition(disk, position);
             }
             log.truncatePrefix(position);

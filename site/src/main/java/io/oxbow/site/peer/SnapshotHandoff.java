@@ -1,7 +1,10 @@
 package io.oxbow.site.peer;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Restores;
+import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.snapshot.SnapshotSender;
@@ -20,14 +23,18 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.RetainedWrites;
 import io.oxbow.site.replica.ChangeList;
 import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.FrameApplier;
 import io.oxbow.site.replica.HistoryRule;
 import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.ReportReader;
+import io.oxbow.site.replica.ReportScan;
 import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.storage.Disk;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +75,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   private final Clock clock;
   private final Metrics.Counter prefetches;
+  private final Disk disk;
   private final SiteStorage storage;
   private final CommittedStore store;
   private final CommitLog commitLog;
@@ -98,6 +106,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   private Position target = Position.getDefaultInstance();
 
   private long refusedHistoryId;
+  private HistoryRule historyRule;
 
   public SnapshotHandoff(
       Environment environment,
@@ -107,7 +116,9 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
       EventLoop storeLoop,
       SiteSettings settings,
       Listener listener) {
+    this.disk = disk;
     this.storage = storage;
+    historyRule = new HistoryRule(settings.getFollowedHistoryId(), 0, 0);
     this.store = storage.getStore();
     this.commitLog = parts.commitLog();
     this.applier = parts.applier();
@@ -126,6 +137,19 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
             environment, disk, store, mainLoop, storeLoop, settings.snapshot(), this);
     source =
         new SnapshotSource(environment, mainLoop, storeLoop, settings.snapshot(), this::openView);
+    RetainedWrites retained = storage.getRetainedWrites();
+    environment
+        .getMetrics()
+        .registerGauge(
+            "site_retained_write_bytes",
+            "Committed writes kept for a recovery",
+            retained::getSizeBytes);
+    environment
+        .getMetrics()
+        .registerGauge(
+            "site_dropped_write_csn",
+            "The CSN after which all committed writes are kept",
+            retained::getDroppedCsn);
     installedSnapshots =
         environment.getMetrics().getCounter("site_installed_snapshots", "Snapshots installed");
   }
@@ -155,8 +179,33 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   /** Returns whether this node may take the committed state of a replica at {@code position}. */
   public boolean mayFollow(Position position) {
-    return new HistoryRule(settings.getFollowedHistoryId())
-        .mayFollow(commitLog.getPosition(), position);
+    return historyRule.mayFollow(commitLog.getPosition(), position);
+  }
+
+  /** Returns whether a restored history needs a release, and the store has every received frame. */
+  public boolean awaitsRelease() {
+    Position own = commitLog.getPosition();
+    return refusedHistoryId != 0
+        && Histories.haveCommonAncestor(own.getHistoryId(), refusedHistoryId)
+        && !historyRule.isReleased(own, refusedHistoryId)
+        && !isReceiving()
+        && applier.isIdle();
+  }
+
+  public ReportReader openReport(Restores restores, VersionVector uploadedVector) {
+    ReportScan.Scope scope =
+        new ReportScan.Scope(restores, uploadedVector, storage.getDiscardedVector());
+    return new ReportReader(storeLoop, () -> new ReportScan(disk, storage, scope));
+  }
+
+  /** Lets this node follow {@code historyId} for as long as it stays at {@code csn}. */
+  public void releaseHistory(long historyId, long csn) {
+    historyRule = new HistoryRule(settings.getFollowedHistoryId(), historyId, csn);
+    // A peer repeats its offer, but a member makes one for each subscription.
+    List.copyOf(refusalsByLink.keySet()).stream()
+        .filter(link -> link.getPeerSite().equals(Catalog.HEADQUARTERS))
+        .sorted(Comparator.comparing(MessageLink::getPeerName))
+        .forEach(MessageLink::close);
   }
 
   /** Returns why this node may not follow the history of {@code link}, or null if it may. */
@@ -187,7 +236,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
         refuseHistory(
             link,
             historyId,
-            "the restored history awaits `oxbow admin authorize-history %016x`"
+            "the restored history %016x awaits the end of `oxbow admin recover`, or `oxbow admin authorize-history`"
                 .formatted(historyId));
       }
       case SNAPSHOT_CHUNK -> handleChunk(link, message.getSnapshotChunk());
@@ -320,6 +369,13 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
       return;
     }
     Position own = commitLog.getPosition();
+    if (!mayFollow(offered) && HistoryRule.isLaterGeneration(offered, own)) {
+      refuseHistory(
+          link,
+          offered.getHistoryId(),
+          "the restored history awaits this node's report to the leader");
+      return;
+    }
     if (!mayFollow(offered)) {
       refuseHistory(
           link,

@@ -4,13 +4,15 @@ import io.oxbow.engine.Histories;
 import io.oxbow.replication.wire.Position;
 
 /**
- * Decides whether a site node may replace its committed state by another history's. The commit
- * group serves a restored history only once an admin has authorized it, so whichever node offers
- * one, the site may follow.
+ * Decides whether a site node may replace its committed state by another history's. A restored
+ * history needs the leader's release, whichever node offers it: the node's state has the verdicts
+ * that a recovery needs.
  *
  * @param followedHistoryId the value of {@code site.follow_history_id}; 0 for none
+ * @param releasedHistoryId the history of the last release; 0 for none
+ * @param releasedCsn the node's CSN for which that release holds
  */
-public record HistoryRule(long followedHistoryId) {
+public record HistoryRule(long followedHistoryId, long releasedHistoryId, long releasedCsn) {
   /** Returns whether {@code later} is a restore of a higher generation than {@code earlier}. */
   public static boolean isLaterGeneration(Position later, Position earlier) {
     return Histories.haveCommonAncestor(later.getHistoryId(), earlier.getHistoryId())
@@ -24,10 +26,14 @@ public record HistoryRule(long followedHistoryId) {
         && !Histories.haveCommonAncestor(first.getHistoryId(), second.getHistoryId());
   }
 
+  public boolean isReleased(Position own, long historyId) {
+    return historyId == releasedHistoryId && own.getCsn() == releasedCsn;
+  }
+
   public boolean mayFollow(Position own, Position offered) {
     return own.getHistoryId() == 0
         || own.getHistoryId() == offered.getHistoryId()
-        || isLaterGeneration(offered, own)
+        || (isLaterGeneration(offered, own) && isReleased(own, offered.getHistoryId()))
         || (offered.getHistoryId() == followedHistoryId && !isLaterGeneration(own, offered));
   }
 }

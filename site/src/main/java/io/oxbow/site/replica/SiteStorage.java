@@ -11,6 +11,7 @@ import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.log.LogTruncator;
+import io.oxbow.site.log.RetainedWrites;
 import io.oxbow.site.log.TailStart;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
@@ -36,10 +37,12 @@ public final class SiteStorage implements AutoCloseable {
   private static final int MAX_SWEEP_STEPS = 10;
 
   private final Disk disk;
+  private final SiteSettings settings;
   private final PeerRetention retention;
   private final CommittedStore store;
   private final SegmentLog tailSegments;
   private final SegmentLog commitSegments;
+  private final RetainedWrites retainedWrites;
   private final AtomicBoolean maintaining = new AtomicBoolean();
   private volatile long freeBytes;
   private VersionVector discardedVector;
@@ -47,6 +50,7 @@ public final class SiteStorage implements AutoCloseable {
 
   public SiteStorage(Disk disk, SiteSettings settings) {
     this.disk = disk;
+    this.settings = settings;
     retention = new PeerRetention(disk, settings);
     SegmentLogOptions options =
         SegmentLogOptions.withSegmentBytes(
@@ -71,7 +75,12 @@ public final class SiteStorage implements AutoCloseable {
       closers.forEach(Runnable::run);
       throw e;
     }
+    retainedWrites = new RetainedWrites(disk);
     freeBytes = disk.getFreeBytes();
+  }
+
+  public RetainedWrites getRetainedWrites() {
+    return retainedWrites;
   }
 
   public CommittedStore getStore() {
@@ -154,6 +163,7 @@ public final class SiteStorage implements AutoCloseable {
             disk,
             storeLoop,
             tailSegments,
+            retainedWrites,
             commitLog.getPosition().getHistoryId(),
             Math.min(replica.getCsn(), commitLog.getDurableCsn()));
     commitLog.truncateThrough(Math.min(expiredCsn, durableCsn), truncator);
@@ -173,6 +183,13 @@ public final class SiteStorage implements AutoCloseable {
     if (hasMore && stepCount > 1) {
       storeLoop.execute(() -> sweepStore(maxVersion, logStartCsn, stepCount - 1, storeLoop));
     } else {
+      // New writes need the space more, so twice the reserve stays free.
+      retainedWrites.dropBatches(
+          Math.min(
+              settings.siteRetainedWriteBytes(),
+              retainedWrites.getSizeBytes()
+                  + disk.getFreeBytes()
+                  - 2 * settings.siteDiskReserveBytes()));
       freeBytes = disk.getFreeBytes();
       maintaining.set(false);
     }

@@ -47,6 +47,7 @@ public final class Uplink {
   private final FeedSubscriber feed;
   private final Uploader uploader;
   private final LeaderWatch leaderWatch;
+  private final RecoveryReporter reporter;
   private long vacantMillis;
   private long claimedMillis;
   private long millisSinceReport;
@@ -82,6 +83,7 @@ public final class Uplink {
             identity,
             new TailUploadSource(replica, parts.tracer(), settings.siteBlockBytes()),
             onEvent);
+    reporter = new RecoveryReporter(environment, identity, parts);
     leaderWatch =
         new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
   }
@@ -140,6 +142,7 @@ public final class Uplink {
       claimedMillis += elapsedMillis;
     }
     feed.handleTick(elapsedMillis);
+    reporter.handleTick();
     diagnosis.handleTick(elapsedMillis, isSiteConnected());
     millisSinceReport += elapsedMillis;
     if (millisSinceReport >= REPORT_INTERVAL_MILLIS) {
@@ -166,6 +169,9 @@ public final class Uplink {
     uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
     leaderWatch.setEnabled(enabled && (feed.isConnected() || uploader.isConnected()));
     feed.sendRequests();
+    if (uploader.isConnected()) {
+      reporter.markUploading();
+    }
     uploader.sendNextBlock();
   }
 

@@ -1,0 +1,213 @@
+package io.oxbow.commit.execution;
+
+import com.google.protobuf.ByteString;
+import io.oxbow.commit.execution.DecodedSection.RecoveredWrite;
+import io.oxbow.commit.state.RecoveryRecords;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionCause;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Histories;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.ReportCodec;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.wire.CsnRanges;
+import io.oxbow.replication.wire.ListedWrite;
+import io.oxbow.replication.wire.NodeReport;
+import io.oxbow.replication.wire.RecoveryStep;
+import io.oxbow.replication.wire.RecoveryTotals;
+import io.oxbow.replication.wire.ReportedWrite;
+import io.oxbow.replication.wire.StagedChunk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the {@link RecoveryRecords} of one recovery section's final pass, on the executor loop.
+ */
+final class RecoveryWriter {
+  private final WorkingSet records;
+  private final VerdictWriter verdicts;
+  private final RecoveryStep step;
+  private final RecoveryRecords keys;
+  private final RecoveryTotals.Builder totals;
+  private final CsnRanges.Builder ranges = CsnRanges.newBuilder();
+
+  RecoveryWriter(WorkingSet records, VerdictWriter verdicts, RecoveryStep step) {
+    this.records = records;
+    this.verdicts = verdicts;
+    this.step = step;
+    keys = new RecoveryRecords(step.getGeneration());
+    totals =
+        RecoveryRecords.decodeValue(RecoveryTotals.parser(), read(keys.getTotalsKey())).toBuilder();
+  }
+
+  /** Records that the write has run, with the verdict {@code current}. */
+  void addExecution(RecoveredWrite recovered, Verdict current) {
+    totals.setExecutedCount(totals.getExecutedCount() + 1);
+    Verdict previous = recovered.previousVerdict();
+    if (previous == null || isChanged(previous, current)) {
+      listWrite(recovered, current, current.csn());
+    }
+    unstageWrite(recovered, current.csn());
+  }
+
+  /** Records that the write's sequence was decided before {@code csn}, which the write takes. */
+  void addDuplicate(Catalog catalog, RecoveredWrite recovered, SessionRecord session, long csn) {
+    PendingWrite pending = recovered.pending();
+    Verdict previous = recovered.previousVerdict();
+    Verdict first = verdicts.findFirstVerdict(pending, session);
+    unstageWrite(recovered, csn);
+    if (previous == null
+        && (first == null || Histories.getGeneration(first.csn()) < step.getGeneration())) {
+      // The backup holds the write, so the restore has not touched its verdict.
+      return;
+    }
+    Verdict current = first == null || first.contentHash() != pending.contentHash ? null : first;
+    if (previous == null ? !wasReported(recovered, current) : isChanged(previous, current)) {
+      listWrite(recovered, current, csn);
+    }
+    verdicts.addDuplicate(catalog, recovered.source(), pending, session, csn);
+  }
+
+  /** Applies the rest of the step at {@code csn}, and returns the catalog after it. */
+  Catalog finishStep(List<ReportedWrite> stagedWrites, Catalog catalog, long csn) {
+    for (ReportedWrite write : stagedWrites) {
+      write(keys.createStagedKey(write), csn, write.toByteArray());
+    }
+    totals.setReportedCount(totals.getReportedCount() + stagedWrites.size());
+    StagedChunk staged = step.getStage();
+    if (staged.getChunk().getLast()) {
+      NodeReport.Builder report =
+          NodeReport.newBuilder()
+              .setOfferedCsn(staged.getOfferedCsn())
+              .setIncomplete(staged.getChunk().getIncomplete());
+      write(keys.createNodeKey(staged.getNodeName()), csn, report.build().toByteArray());
+    }
+    if (ranges.getFirstCsnsCount() > 0) {
+      write(keys.createRangesKey(csn), csn, ranges.build().toByteArray());
+    }
+    Catalog result = catalog;
+    if (step.hasFinish()) {
+      totals.setFinishedCsn(csn);
+      if (totals.getAuthorizedCsn() == 0) {
+        totals.setAuthorizedCsn(csn);
+        Execution authorization =
+            Objects.requireNonNull(catalog.getRestores().findLatest()).authorize().createUpdate();
+        write(authorization.getEffectKey(0), csn, authorization.getEffectValue(0));
+        result = catalog.withEffects(authorization, csn);
+      }
+    }
+    if (!totals.build().equals(RecoveryTotals.getDefaultInstance())) {
+      write(keys.getTotalsKey(), csn, totals.build().toByteArray());
+    }
+    return result;
+  }
+
+  private static boolean isChanged(Verdict previous, @Nullable Verdict current) {
+    if (current == null) {
+      return previous.outcome() != Outcome.CONFLICT;
+    }
+    return previous.outcome() != current.outcome()
+        || !(Arrays.equals(previous.detail(), current.detail())
+            || Arrays.equals(previous.detail(), current.withholdDetail().detail()));
+  }
+
+  /** Before the authorization, only a report can have given the write's replica set a verdict. */
+  private boolean wasReported(RecoveredWrite recovered, @Nullable Verdict current) {
+    return current != null
+        && (totals.getAuthorizedCsn() == 0 || current.csn() < totals.getAuthorizedCsn())
+        && verdicts.findRun(recovered.source().replicaSet(), recovered.pending()) != null;
+  }
+
+  /** Lists a write once. Only a changed verdict replaces an unknown one. */
+  private void listWrite(RecoveredWrite recovered, @Nullable Verdict current, long csn) {
+    PendingWrite pending = recovered.pending();
+    Verdict previous = recovered.previousVerdict();
+    RecordKey key = keys.createListedKey(pending.session.key, pending.sequence);
+    byte[] listed = read(key);
+    if (listed != null) {
+      if (previous == null
+          || !RecoveryRecords.decodeValue(ListedWrite.parser(), listed)
+              .getPreviousVerdict()
+              .isEmpty()) {
+        return;
+      }
+      totals.setUnknownCount(totals.getUnknownCount() - 1);
+    }
+    ListedWrite.Builder entry =
+        ListedWrite.newBuilder()
+            .setSessionKey(ByteString.copyFrom(pending.session.key.getEncoded()))
+            .setSequence(pending.sequence)
+            .setSite(pending.write.getSite())
+            .setProcedure(pending.write.getProcedure())
+            .setPreviousVerdict(ReportCodec.encodeVerdict(previous))
+            .setCurrentVerdict(ReportCodec.encodeVerdict(current));
+    write(key, csn, entry.build().toByteArray());
+    if (previous == null) {
+      totals.setUnknownCount(totals.getUnknownCount() + 1);
+      return;
+    }
+    totals.setChangedCount(totals.getChangedCount() + 1);
+    if (current != null) {
+      addException(recovered, previous, current, csn);
+    }
+  }
+
+  /** Shows a changed verdict to the supervisors of the write's replica set. */
+  private void addException(RecoveredWrite recovered, Verdict previous, Verdict current, long csn) {
+    RecordKey key = recovered.source().setRecords().createExceptionKey(csn);
+    byte[] stored = read(key);
+    List<byte[]> causes =
+        new ArrayList<>(stored == null ? List.of() : ExceptionRecord.decode(stored).causes());
+    causes.add(
+        ExceptionCause.create(
+                "verdict_changed",
+                "a restore lost the write's first verdict, and its recovery gave another",
+                Map.of(
+                    "previous_csn",
+                    previous.csn(),
+                    "previous_outcome",
+                    previous.outcome().name().toLowerCase(Locale.ROOT)))
+            .reason());
+    // A duplicate's verdict may stem from a site with other rights.
+    Verdict shown = current.csn() == csn ? current : current.withholdDetail();
+    Verdict verdict =
+        new Verdict(
+            shown.sequence(),
+            csn,
+            shown.outcome(),
+            shown.detail(),
+            shown.contentHash(),
+            shown.partitions());
+    write(key, csn, new ExceptionRecord(recovered.pending().write, verdict, causes).encode());
+  }
+
+  private void unstageWrite(RecoveredWrite recovered, long csn) {
+    write(keys.createStagedKey(recovered.report()), csn, null);
+    Verdict previous = recovered.previousVerdict();
+    if (previous == null) {
+      return;
+    }
+    int lastIndex = ranges.getLastCsnsCount() - 1;
+    if (lastIndex >= 0 && ranges.getLastCsns(lastIndex) + 1 == previous.csn()) {
+      ranges.setLastCsns(lastIndex, previous.csn());
+    } else {
+      ranges.addFirstCsns(previous.csn()).addLastCsns(previous.csn());
+    }
+  }
+
+  private byte @Nullable [] read(RecordKey key) {
+    return records.readNow(records.getSlot(key));
+  }
+
+  private void write(RecordKey key, long version, byte @Nullable [] value) {
+    records.write(records.getSlot(key), version, value);
+  }
+}

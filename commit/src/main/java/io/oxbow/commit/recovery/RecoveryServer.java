@@ -1,0 +1,100 @@
+package io.oxbow.commit.recovery;
+
+import io.oxbow.commit.admission.Admission;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.RecoveryMessage;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the RECOVERY links, on which site nodes ask whether they may follow a restored history.
+ * Only the leader keeps a link open. Owned by the main loop.
+ */
+public final class RecoveryServer implements MessageLink.Handler {
+  static final long TICK_MILLIS = 200;
+
+  private final EventLoop loop;
+  private final CommitState state;
+  private final Executor readers;
+  private final Admission admission;
+  private final Map<MessageLink, ReportLink> links = new LinkedHashMap<>();
+
+  /** Null unless this member leads a history that is recovered from the sites. */
+  private @Nullable RecoveryCoordinator coordinator;
+
+  private RecoveryServer(EventLoop loop, CommitState state, Executor readers, Admission admission) {
+    this.loop = loop;
+    this.state = state;
+    this.readers = readers;
+    this.admission = admission;
+  }
+
+  public static void startServer(
+      Environment environment,
+      MessageLink.Timeouts timeouts,
+      CommitState state,
+      Executor readers,
+      Admission admission) {
+    EventLoop loop = environment.getMainLoop();
+    RecoveryServer server = new RecoveryServer(loop, state, readers, admission);
+    MessageLink.listen(environment, loop, timeouts, Channel.RECOVERY, _ -> server);
+    loop.schedule(TICK_MILLIS, server::runTick);
+  }
+
+  @Override
+  public void onOpen(MessageLink link) {
+    SiteRecord site = state.getApplied().catalog().getSite(link.getPeerSite());
+    if (site == null || !admission.isLeader()) {
+      link.close();
+    } else {
+      links.put(link, new ReportLink(link, site.replicaSet()));
+    }
+  }
+
+  @Override
+  public void onMessage(MessageLink link, Envelope message) {
+    ReportLink report = links.get(link);
+    RecoveryMessage body = message.getRecovery();
+    if (report != null && body.hasOfferedCsn()) {
+      report.recordOffer(body.getOfferedCsn());
+    } else if (report != null && body.hasChunk() && coordinator != null) {
+      coordinator.stageChunk(report, body.getChunk());
+    } else {
+      throw new MalformedDataException("unexpected " + body.getBodyCase() + " on a recovery link");
+    }
+  }
+
+  @Override
+  public void onClose(MessageLink link) {
+    links.remove(link);
+  }
+
+  private void runTick() {
+    loop.schedule(TICK_MILLIS, this::runTick);
+    long term = admission.getLeaderTerm();
+    RestoreRecord restore = state.getApplied().catalog().getRestores().findLatest();
+    if (restore == null || term == 0 || (coordinator != null && coordinator.getTerm() != term)) {
+      coordinator = null;
+      links.keySet().forEach(MessageLink::close);
+      links.clear();
+    } else if (restore.isRecovered()) {
+      if (coordinator == null) {
+        coordinator =
+            new RecoveryCoordinator(loop, state, readers, admission, restore.generation());
+      }
+      coordinator.handleTick(restore, links.values());
+    } else if (restore.authorized()) {
+      links.values().stream().filter(ReportLink::isWaiting).forEach(link -> link.release(restore));
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.oxbow.replication;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.wire.ReportChunk;
+import io.oxbow.replication.wire.ReportedWrite;
+import io.oxbow.replication.wire.ReportedWrites;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the writes that a site node reports after a restore. Any thread may use it. */
+public final class ReportCodec {
+  /** A chunk ends soon after 256 KiB, but never inside a write or its verdict. */
+  private static final int MAX_RAW_BYTES = 16 << 20;
+
+  private ReportCodec() {}
+
+  public static ReportChunk.Builder compressWrites(ReportedWrites writes) {
+    byte[] raw = writes.toByteArray();
+    byte[] output = new byte[(int) Zstd.compressBound(raw.length)];
+    int length = Blocks.CODEC.compressBytes(raw, raw.length, output, 0, output.length);
+    return ReportChunk.newBuilder()
+        .setPayload(ByteString.copyFrom(output, 0, length))
+        .setRawBytes(raw.length);
+  }
+
+  /** Throws {@link MalformedDataException} unless every write and verdict is well-formed. */
+  public static List<ReportedWrite> decompressWrites(ReportChunk chunk) {
+    if (chunk.getRawBytes() < 0 || chunk.getRawBytes() > MAX_RAW_BYTES) {
+      throw new MalformedDataException("report chunk declares raw_bytes " + chunk.getRawBytes());
+    }
+    byte[] payload = chunk.getPayload().toByteArray();
+    byte[] raw = new byte[chunk.getRawBytes()];
+    try {
+      int length = Blocks.CODEC.decompressBytes(payload, 0, payload.length, raw);
+      List<ReportedWrite> writes =
+          ReportedWrites.parser().parseFrom(raw, 0, length).getWritesList();
+      writes.forEach(ReportCodec::checkWrite);
+      return writes;
+    } catch (ZstdException | InvalidProtocolBufferException e) {
+      throw new MalformedDataException("report chunk holds no writes", e);
+    }
+  }
+
+  /** Returns no bytes for null. */
+  public static ByteString encodeVerdict(@Nullable Verdict verdict) {
+    if (verdict == null) {
+      return ByteString.EMPTY;
+    }
+    VerdictRun.Builder run = new VerdictRun.Builder(verdict.sequence(), 0);
+    run.addVerdict(verdict);
+    return UnsafeByteOperations.unsafeWrap(run.build());
+  }
+
+  public static @Nullable Verdict decodeVerdict(long sequence, ByteString encoded) {
+    return encoded.isEmpty()
+        ? null
+        : VerdictRun.decode(sequence, encoded.toByteArray()).findVerdict(sequence);
+  }
+
+  private static void checkWrite(ReportedWrite reported) {
+    Write write = Write.wrap(reported.getWrite().toByteArray());
+    Verdict verdict = decodeVerdict(write.getSequence(), reported.getVerdict());
+    if (verdict == null) {
+      return;
+    }
+    byte[] detail = verdict.detail();
+    if (detail != null) {
+      Values.validate(detail);
+    }
+    boolean lacksReason =
+        verdict.outcome() == Outcome.CONFLICT && (detail == null || !Execution.isReason(detail));
+    if (lacksReason || verdict.outcome() == Outcome.DEFERRED || verdict.csn() < 1) {
+      throw new MalformedDataException("reported write " + write + " has an invalid verdict");
+    }
+  }
+}

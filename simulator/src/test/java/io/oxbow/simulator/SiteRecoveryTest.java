@@ -1,0 +1,307 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.NODE_B;
+import static io.oxbow.simulator.RecoveryCluster.NODE_C;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
+import static io.oxbow.simulator.RestoreRunbook.SITE_NODES;
+import static io.oxbow.simulator.RestoreRunbook.createRecovery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.PendingRestore;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.service.View;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.SimulatedNetwork;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Recovery from the sites. The backup holds a stock of 100. */
+final class SiteRecoveryTest {
+  private static final String OTHER_NODE = "site-002-a";
+
+  /** Segments of 4 KiB, so that a few dozen writes leave the tentative log. */
+  private static final SiteSettings SETTINGS =
+      SettingsRecords.replaceComponents(
+          SiteSettings.DEFAULTS, Map.of("logRetentionBytes", 16L << 10));
+
+  @TempDir private Path backup;
+  private RestoreRunbook runbook;
+  private RecoveryCluster fleet;
+  private SimulatedNetwork network;
+
+  /** Site by site, either site's first reservation or its second would find too little stock. */
+  @Test
+  void runsTheSitesWritesInTheirOldOrder() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 50));
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 1, 150));
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 2, 30));
+    fleet.commitWrite(NODE_A, createReservation("a", 2, 25));
+    runbook.waitForCommonStock();
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(5);
+    assertThat(getStatus())
+        .containsEntry("recovered_writes", 4L)
+        .containsEntry("missing_nodes", List.of())
+        .containsEntry("incomplete_nodes", List.of());
+    assertThat(listWrites()).isEmpty();
+    assertThat(getMissingCsns()).containsEntry("count", 0L);
+    assertThat(fleet.commitWrite(NODE_B, createReservation("a", 2, 25)).csn())
+        .isGreaterThan(1L << 45);
+  }
+
+  @Test
+  void rejectedWriteStaysRejectedAndAWriteOfHeadquartersIsAMissingCsn() {
+    startFleet(SETTINGS);
+    long missingCsn = fleet.commitWrite("hq-1", createReservation("hq", 1, 100)).csn();
+    WriteStatus rejection = fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 10_000);
+    assertThat(rejection.isRejected()).isTrue();
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+    assertThat(fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 10_000).detail())
+        .isEqualTo(rejection.detail());
+    assertThat(listWrites()).isEmpty();
+    assertThat(getMissingCsns()).containsEntry("ranges", List.of(List.of(missingCsn, missingCsn)));
+  }
+
+  @Test
+  void lateReportRunsASequenceBelowTheSessionsMarkAndAChangedVerdictIsListed() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, createReceipt("roaming", 1, 50));
+    runbook.waitForCommonStock();
+    fleet.commitWrite(OTHER_NODE, createReservation("roaming", 2, 120));
+    fleet.cutSite(SITE);
+
+    recoverGroup(3);
+    assertThat(getStatus()).containsEntry("missing_nodes", SimulatedCluster.getNodeNames(SITE));
+    assertThat(getMissingCsns()).containsEntry("count", 1L);
+    network.healAll();
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(150);
+    assertThat(listWrites()).containsExactly("changed roaming 2");
+    assertThat(getMissingCsns()).containsEntry("count", 0L);
+    List<ExceptionRecord> exceptions =
+        fleet.sendRequest(
+            OTHER_NODE,
+            (service, responder) -> service.listExceptions(NodePair.CONTEXT, 0, 10, responder));
+    assertThat(exceptions).hasSize(1);
+    assertThat(Values.toJson(exceptions.getFirst().causes().getLast())).contains("verdict_changed");
+  }
+
+  @Test
+  void uploadedWriteWithoutAVerdictAtItsSiteIsListedButALaterOneIsNot() {
+    startFleet(SETTINGS);
+    fleet.submitWrite(NODE_A, createReceipt("a", 1, 10), 0);
+    fleet.simulation.runFor(15);
+    MEMBERS.forEach(
+        member ->
+            SimulatedCluster.getNodeNames(SITE).forEach(node -> network.cutOneWay(member, node)));
+    fleet.waitUntil(() -> fleet.readStock("hq-1", View.LATEST) == 110);
+    fleet.simulation.runFor(10_000);
+    fleet.submitWrite(NODE_A, createReceipt("a", 2, 1), 0);
+    MEMBERS.forEach(fleet::wipeNode);
+    fleet.simulation.runFor(5000);
+    network.healAll();
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(111);
+    assertThat(listWrites()).containsExactly("unknown a 1");
+  }
+
+  /**
+   * Node c gets the writes' effects only, and the other two have long dropped them from the log.
+   */
+  @Test
+  void recoversTwiceFromOneBackupWhileTheAcceptingNodeIsDown() {
+    startFleet(SETTINGS);
+    fleet.killNodes(List.of(NODE_C));
+    commitReceipts(200);
+    fleet.startNodes(List.of(NODE_C));
+    fleet.killNodes(List.of(NODE_A));
+
+    for (int count = 0; count < 2; count++) {
+      recoverGroup(8);
+      fleet.waitUntil(() -> fleet.getStatus(NODE_C).csn() == fleet.getStatus("hq-1").csn());
+      assertThat(fleet.readStock(NODE_C, View.COMMITTED)).isEqualTo(300);
+      fleet.commitWrite(NODE_B, createReservation("b", count + 1, 1));
+      fleet.commitWrite(NODE_B, createReceipt("c", count + 1, 1));
+      fleet.simulation.runFor(5000);
+    }
+    fleet.startNodes(SITE_NODES);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(300);
+    assertThat(listWrites()).isEmpty();
+    assertThat(getStatus()).containsEntry("missing_nodes", List.of());
+  }
+
+  @Test
+  void recoversAWriteWhoseVerdictCameInASnapshot() {
+    startFleet(SETTINGS);
+    fleet.submitWrite(NODE_A, createReceipt("a", 1, 10), 0);
+    fleet.simulation.runFor(15);
+    MEMBERS.forEach(
+        member ->
+            SimulatedCluster.getNodeNames(SITE).forEach(node -> network.cutOneWay(member, node)));
+    long snapshotCount = fleet.simulation.getCounterTotal("site_installed_snapshots");
+    fleet.commitWrite(
+        "hq-1",
+        WriteRequest.createCall(
+            "admin", 1, "put_site", fleet.cluster.describeSite(SITE, true, List.of())));
+    fleet.simulation.runFor(10_000);
+    SimulatedCluster.getNodeNames(SITE)
+        .forEach(node -> MEMBERS.forEach(member -> network.resetLinks(node, member)));
+    assertThat(fleet.getStatus(NODE_A).tentativeCount()).isEqualTo(1);
+    network.healAll();
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+    assertThat(fleet.simulation.getCounterTotal("site_installed_snapshots"))
+        .isGreaterThan(snapshotCount);
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+    assertThat(listWrites()).isEmpty();
+  }
+
+  @Test
+  void nodeThatLearnsOfOldCommitsAfterItsReportReportsAgain() {
+    startFleet(SETTINGS);
+    fleet.cutSite(SITE);
+    fleet.simulation.runFor(10_000);
+    fleet.submitWrite(NODE_B, createReceipt("b", 1, 10), 0);
+    fleet.simulation.runFor(1000);
+    network.healAll();
+    network.isolate(List.of(NODE_B));
+    fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
+    fleet.killNodes(List.of(NODE_A, NODE_C));
+    MEMBERS.forEach(fleet::wipeNode);
+    network.healAll();
+    PendingRestore restore = runbook.restoreGroup();
+    fleet.commitWrite("hq-1", createRecovery(restore, 600));
+    fleet.waitUntil(() -> getStatus().get("reported_node_count").equals(7));
+    assertThat(getStatus()).containsEntry("reported_copies", 0L);
+
+    MEMBERS.forEach(member -> network.cutOneWay(NODE_A, member));
+    fleet.startNodes(List.of(NODE_A));
+
+    fleet.waitUntil(() -> getStatus().get("reported_copies").equals(1L));
+    assertThat(getStatus()).containsEntry("missing_nodes", List.of(NODE_A, NODE_C));
+  }
+
+  @Test
+  void quotaBoundsTheRetainedWritesAndTheReportSaysSo() {
+    startFleet(
+        SettingsRecords.replaceComponents(SETTINGS, Map.of("siteRetainedWriteBytes", 8L << 10)));
+    commitReceipts(400);
+
+    recoverGroup(600);
+
+    long lostCount = 500 - runbook.waitForCommonStock();
+    assertThat(lostCount).isBetween(1L, 399L);
+    assertThat(getMissingCsns()).containsEntry("count", lostCount);
+    assertThat((List<?>) getStatus().get("incomplete_nodes")).isNotEmpty();
+  }
+
+  @Test
+  void writesThatAnAdminGaveUpDoNotReturnInALaterRecovery() {
+    startFleet(SETTINGS);
+    commitReceipts(100);
+    PendingRestore restore = runbook.restoreGroup();
+    runbook.authorizeHistory(restore);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+    assertThat(fleet.submitWrite("hq-1", createRecovery(restore, 1), 0).isRejected()).isTrue();
+    fleet.commitWrite(NODE_A, createReceipt("later", 1, 7));
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(107);
+  }
+
+  @Test
+  void noSiteFollowsUntilEveryNodeHasReportedOrTheAdminEndsTheWait() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 1, 10));
+    fleet.killNodes(List.of(NODE_C));
+    PendingRestore restore = runbook.restoreGroup();
+    fleet.commitWrite("hq-1", createRecovery(restore, 600));
+    fleet.simulation.runFor(20_000);
+    assertThat(fleet.submitWrite("hq-1", RestoreRunbook.createAuthorization(restore), 0).outcome())
+        .isEqualTo(Outcome.CONFLICT);
+    assertThat(fleet.getStatus(OTHER_NODE).csn()).isLessThan(1L << 45);
+    fleet.killNodes(MEMBERS);
+    fleet.startNodes(MEMBERS);
+
+    fleet.commitWrite("hq-1", createRecovery(restore, 0));
+
+    fleet.waitUntil(() -> fleet.getStatus(OTHER_NODE).csn() > 1L << 45);
+    assertThat(fleet.readStock(OTHER_NODE, View.COMMITTED)).isEqualTo(110);
+  }
+
+  private void startFleet(SiteSettings settings) {
+    runbook = RestoreRunbook.startFleetAndBackUp(1, settings, backup);
+    fleet = runbook.fleet();
+    network = fleet.simulation.getNetwork();
+  }
+
+  private void commitReceipts(int count) {
+    for (int sequence = 1; sequence <= count; sequence++) {
+      fleet.submitWrite(NODE_A, createReceipt("many", sequence, 1), 0);
+      fleet.simulation.runFor(20);
+    }
+    fleet.simulation.runFor(5000);
+  }
+
+  private void recoverGroup(long timeoutSeconds) {
+    fleet.commitWrite("hq-1", createRecovery(runbook.restoreGroup(), timeoutSeconds));
+    fleet.simulation.runFor(500);
+    fleet.waitUntil(() -> getStatus().get("authorized").equals(true));
+  }
+
+  private Map<String, Object> getStatus() {
+    return runbook.runCommand("recovery-status", Map.of());
+  }
+
+  private Map<String, Object> getMissingCsns() {
+    return runbook.runCommand("recovery-missing-csns", Map.of());
+  }
+
+  private List<String> listWrites() {
+    return ((List<?>) runbook.runCommand("recovery-verdicts", Map.of()).get("writes"))
+        .stream()
+            .map(write -> (Map<?, ?>) write)
+            .map(
+                write ->
+                    write.get("kind") + " " + write.get("session") + " " + write.get("sequence"))
+            .toList();
+  }
+
+  private static WriteRequest createReservation(String session, long sequence, long quantity) {
+    return WriteRequest.createCall(
+        session,
+        sequence,
+        "reserve_stock",
+        Map.of(
+            "partition",
+            "global",
+            "sku",
+            "bolt",
+            "reservation_id",
+            session + sequence,
+            "quantity",
+            quantity));
+  }
+}

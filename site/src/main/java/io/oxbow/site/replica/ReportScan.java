@@ -1,0 +1,210 @@
+package io.oxbow.site.replica;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.engine.Restores;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.Write;
+import io.oxbow.replication.Entry;
+import io.oxbow.replication.ReportCodec;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictRun;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.wire.ReportChunk;
+import io.oxbow.replication.wire.ReportedWrite;
+import io.oxbow.replication.wire.ReportedWrites;
+import io.oxbow.site.log.RetainedWrites;
+import io.oxbow.site.log.TentativeLog;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.LogPrefixReader;
+import io.oxbow.storage.SegmentLog;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a node's report for a restored history, chunk by chunk: the writes that committed at a CSN
+ * which that history lacks, and the tentative ones that may have. The writes come from the retained
+ * and the live segments of the tentative log, and the verdicts from the store. Owned by the store's
+ * loop; every call blocks on the disk.
+ */
+public final class ReportScan implements AutoCloseable {
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  /** Bounds the time for which a chunk with few lost writes holds the store's loop. */
+  private static final int MAX_SCANNED_BYTES = 4 << 20;
+
+  private static final int MAX_CACHED_BYTES = 4 << 20;
+
+  private record StoredRun(VerdictRun run, long version) {}
+
+  /**
+   * What selects the writes.
+   *
+   * @param uploadedVector covers the tentative entries that may have reached the lost history
+   * @param discardedVector covers the entries that committed in a history which the node has left
+   */
+  public record Scope(
+      Restores restores, VersionVector uploadedVector, VersionVector discardedVector) {}
+
+  private final Disk disk;
+  private final RetainedWrites retained;
+  private final Scope scope;
+  private final CommittedPrefix prefix;
+  private final VersionVector committedVector;
+  private final ArrayDeque<RetainedWrites.Batch> batches = new ArrayDeque<>();
+  private final SegmentLog.Cursor tailCursor;
+  private final long tailEndPosition;
+  private final Map<SessionKey, StoredRun> runsBySession = new HashMap<>();
+  private final Map<Long, Long> lastCsnsByOrigin = new HashMap<>();
+  private @Nullable LogPrefixReader batchReader;
+  private Iterator<Map.Entry<Stamp, Write>> entryWrites = Collections.emptyIterator();
+  private long cachedBytes;
+  private long batchEndPosition;
+  private boolean isIncomplete;
+
+  public ReportScan(Disk disk, SiteStorage storage, Scope scope) {
+    this.disk = disk;
+    this.scope = scope;
+    retained = storage.getRetainedWrites();
+    prefix = CommittedPrefix.load(storage.getStore().openView());
+    committedVector = prefix.getSetReader().readCommittedVector();
+    retained.pinBatches().stream().filter(batch -> isLost(batch.csn())).forEach(batches::add);
+    isIncomplete = isLost(retained.getDroppedCsn());
+    SegmentLog tail = storage.getTailSegments();
+    tailCursor = tail.scan(tail.getStartPosition());
+    tailEndPosition = tail.getEndPosition();
+  }
+
+  public ReportChunk readChunk() {
+    ReportedWrites.Builder writes = ReportedWrites.newBuilder();
+    long scannedBytes = 0;
+    long chunkBytes = 0;
+    while (chunkBytes < CHUNK_BYTES && scannedBytes < MAX_SCANNED_BYTES) {
+      if (!entryWrites.hasNext()) {
+        byte[] record = readRecord();
+        if (record == null) {
+          return ReportCodec.compressWrites(writes.build())
+              .setLast(true)
+              .setIncomplete(isIncomplete)
+              .build();
+        }
+        scannedBytes += record.length;
+        Entry entry = TentativeLog.decodeEntry(record);
+        List<Write> decoded = entry.decodeWrites();
+        entryWrites =
+            IntStream.range(0, decoded.size())
+                .mapToObj(index -> Map.entry(entry.getStamp(index), decoded.get(index)))
+                .iterator();
+      }
+      Map.Entry<Stamp, Write> next = entryWrites.next();
+      ReportedWrite reported = createReport(next.getKey(), next.getValue());
+      if (reported != null) {
+        writes.addWrites(reported);
+        chunkBytes += reported.getSerializedSize();
+      }
+    }
+    return ReportCodec.compressWrites(writes.build()).build();
+  }
+
+  @Override
+  public void close() {
+    if (batchReader != null) {
+      batchReader.close();
+    }
+    prefix.close();
+    retained.unpin();
+  }
+
+  private boolean isLost(long csn) {
+    return scope.restores().findFork(csn) != null;
+  }
+
+  private byte @Nullable [] readRecord() {
+    while (batchReader != null || !batches.isEmpty()) {
+      if (batchReader == null) {
+        RetainedWrites.Batch batch = batches.removeFirst();
+        batchReader = new LogPrefixReader(disk, batch.getPath());
+        batchEndPosition = batchReader.getPosition() + batch.sizeBytes();
+      }
+      byte[] record = batchReader.readNext();
+      if (record != null) {
+        return record;
+      }
+      isIncomplete |= batchReader.getPosition() != batchEndPosition;
+      batchReader.close();
+      batchReader = null;
+    }
+    return tailCursor.getPosition() < tailEndPosition ? tailCursor.readNext() : null;
+  }
+
+  /** Returns null if the restored history needs no report of {@code write}. */
+  private @Nullable ReportedWrite createReport(Stamp stamp, Write write) {
+    ReportedWrite.Builder report = ReportedWrite.newBuilder();
+    boolean isCommitted = committedVector.covers(stamp.originId(), stamp.timestamp());
+    StoredRun stored = findRun(write.getSessionKey(), write.getSequence());
+    Verdict verdict = stored == null ? null : stored.run().findVerdict(write.getSequence());
+    if (stored != null && verdict != null) {
+      if (isCommitted) {
+        lastCsnsByOrigin.merge(stamp.originId(), verdict.csn(), Math::max);
+      }
+      if (verdict.contentHash() != write.getContentHash() || !isLost(verdict.csn())) {
+        return null;
+      }
+      report
+          .setVerdict(ReportCodec.encodeVerdict(verdict))
+          .setOrderCsn(verdict.csn())
+          .setRunVersion(stored.version());
+    } else if (scope.discardedVector().covers(stamp.originId(), stamp.timestamp())) {
+      // An earlier restore was authorized without a recovery, which gave the write up.
+      return null;
+    } else if (isCommitted) {
+      report.setOrderCsn(lastCsnsByOrigin.getOrDefault(stamp.originId(), 0L));
+    } else if (!scope.uploadedVector().covers(stamp.originId(), stamp.timestamp())) {
+      return null;
+    }
+    return report
+        .setWrite(
+            UnsafeByteOperations.unsafeWrap(
+                write.getBuffer(), write.getOffset(), write.getLength()))
+        .setTimestamp(stamp.timestamp())
+        .setOriginId(stamp.originId())
+        .setEntryIndex(stamp.index())
+        .build();
+  }
+
+  /** Returns the session's first run that ends at or after {@code sequence}. */
+  private @Nullable StoredRun findRun(SessionKey session, long sequence) {
+    StoredRun cached = runsBySession.get(session);
+    if (cached != null && cached.run().findVerdict(sequence) != null) {
+      return cached;
+    }
+    SetRecords set = prefix.getSetRecords();
+    Effect record =
+        prefix
+            .getState()
+            .findCeiling(
+                set.createSessionPrefix(session), set.createVerdictRunKey(session, sequence));
+    if (record == null) {
+      return null;
+    }
+    if (cachedBytes >= MAX_CACHED_BYTES) {
+      runsBySession.clear();
+      cachedBytes = 0;
+    }
+    StoredRun stored =
+        new StoredRun(
+            VerdictRun.decode(SetRecords.getKeyNumber(record.key()), record.getLiveValue()),
+            record.version());
+    runsBySession.put(session, stored);
+    cachedBytes += record.getSizeBytes();
+    return stored;
+  }
+}

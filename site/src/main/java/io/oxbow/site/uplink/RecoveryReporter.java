@@ -1,0 +1,138 @@
+package io.oxbow.site.uplink;
+
+import com.google.protobuf.ByteString;
+import io.oxbow.engine.Restores;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.RecoveryMessage;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.peer.PeerState;
+import io.oxbow.site.peer.ReconnectingLink;
+import io.oxbow.site.peer.SnapshotHandoff;
+import io.oxbow.site.replica.ReportReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obtains the leader's permission to follow a restored history, and first sends the node's report
+ * if the leader asks for it. Every node reports for itself, since it lacks the entries that
+ * committed before they reached it. A report holds for one CSN: if a peer brings further commits of
+ * the old history, the node reports again. Owned by the main loop.
+ */
+final class RecoveryReporter implements MessageLink.Handler {
+  private final EventLoop mainLoop;
+  private final CommitLog commitLog;
+  private final TentativeLog tail;
+  private final SnapshotHandoff handoff;
+  private final List<PeerState> peers;
+  private final ReconnectingLink connection;
+  private final Metrics.Counter reportedBytes;
+
+  /** Covers every tentative entry that a node of the replica set may have uploaded. */
+  private VersionVector uploadedVector;
+
+  private boolean mayHaveUploaded;
+  private long offeredCsn;
+
+  private @Nullable ReportReader report;
+
+  RecoveryReporter(Environment environment, SiteIdentity identity, Uplink.Parts parts) {
+    mainLoop = environment.getMainLoop();
+    commitLog = parts.replica().getCommitLog();
+    tail = parts.replica().getTail();
+    handoff = parts.handoff();
+    peers = parts.membership().getPeers();
+    uploadedVector = tail.getReceivedVector();
+    connection =
+        new ReconnectingLink(environment, Channel.RECOVERY, identity.commitNodeNames(), 0, this);
+    reportedBytes =
+        environment
+            .getMetrics()
+            .getCounter("site_reported_bytes", "Bytes of reports after a restore");
+  }
+
+  /** Notes that this node can upload, if only until the next tick. */
+  void markUploading() {
+    mayHaveUploaded = true;
+  }
+
+  void handleTick() {
+    boolean hasPeerUplink = peers.stream().anyMatch(PeerState::hasUplink);
+    if (mayHaveUploaded || hasPeerUplink) {
+      uploadedVector = tail.getReceivedVector();
+    }
+    mayHaveUploaded = hasPeerUplink;
+    connection.setEnabled(handoff.awaitsRelease() && peers.stream().noneMatch(this::isAhead));
+    MessageLink link = connection.getOpenLink();
+    if (link != null && offeredCsn != commitLog.getCsn()) {
+      link.close();
+    }
+  }
+
+  @Override
+  public void onOpen(MessageLink link) {
+    if (handoff.awaitsRelease()) {
+      offeredCsn = commitLog.getCsn();
+      sendMessage(link, RecoveryMessage.newBuilder().setOfferedCsn(offeredCsn));
+    } else {
+      link.close();
+    }
+  }
+
+  @Override
+  public void onMessage(MessageLink link, Envelope message) {
+    RecoveryMessage body = message.getRecovery();
+    if (body.hasReleasedHistoryId()) {
+      handoff.releaseHistory(body.getReleasedHistoryId(), offeredCsn);
+      connection.setEnabled(false);
+    } else if (body.hasRequest() && report == null) {
+      Restores restores = Restores.NONE;
+      for (ByteString record : body.getRequest().getRestoreRecordsList()) {
+        restores = restores.withRecord(record.toByteArray());
+      }
+      report = handoff.openReport(restores, uploadedVector);
+      sendChunk(link, report);
+    } else if (body.hasChunkAcknowledged() && report != null) {
+      sendChunk(link, report);
+    } else {
+      throw new MalformedDataException("unexpected " + body.getBodyCase() + " on a recovery link");
+    }
+  }
+
+  @Override
+  public void onClose(MessageLink link) {
+    if (report != null) {
+      report.close();
+      report = null;
+    }
+  }
+
+  /** Such a peer may know the verdicts of entries that only this node holds. */
+  private boolean isAhead(PeerState peer) {
+    return peer.isAlive()
+        && peer.getPosition().getHistoryId() == commitLog.getPosition().getHistoryId()
+        && peer.getPosition().getCsn() > commitLog.getCsn();
+  }
+
+  private void sendChunk(MessageLink link, ReportReader reader) {
+    reader.readChunk(
+        chunk ->
+            mainLoop.execute(
+                () -> {
+                  reportedBytes.add(chunk.getSerializedSize());
+                  sendMessage(link, RecoveryMessage.newBuilder().setChunk(chunk));
+                }));
+  }
+
+  private static void sendMessage(MessageLink link, RecoveryMessage.Builder message) {
+    link.send(Envelope.newBuilder().setRecovery(message));
+  }
+}

@@ -25,7 +25,7 @@ SITE_NODES = [f"site-001-{letter}" for letter in "abc"]
 OTHER_SITE_NODES = [f"site-002-{letter}" for letter in "abc"]
 SETTINGS = {"log.retention_bytes": 1 << 20}
 TIMEOUT_SECONDS = 600
-IDLE_BYTES_PER_SECOND = 200_000
+IDLE_BYTES_PER_SECOND = 1_000_000
 
 
 def wait_until(condition: Callable[[], bool], interval_seconds: float = 0.05) -> None:
@@ -43,6 +43,7 @@ class CatchUpRun:
         self.change_count = change_count
         self.texts_by_key: dict[str, str] = {}
         self.import_count = 0
+        self.process_ids = self.fetch_process_ids()
         self.import_records(PARTITION, range(record_count))
         self.wait_for_csn(SITE_NODES, self.fetch_highest_csn())
         cluster.run_command("fault", "delay", "sites", "50ms")
@@ -59,6 +60,9 @@ class CatchUpRun:
                     self.texts_by_key[key] = text
         self.cluster.run_command("import", str(path), "--partition", partition, "--run", f"run-{self.import_count}")
         path.unlink()
+
+    def fetch_process_ids(self) -> dict[str, int]:
+        return {node["name"]: node["pid"] for node in self.cluster.fetch_status()["nodes"]}
 
     def fetch_status(self, name: str) -> Json:
         try:
@@ -78,13 +82,13 @@ class CatchUpRun:
     def measure_use(self, names: list[str]) -> Counter[str]:
         """Sums the counters of the nodes' processes. Reads include sockets and the page cache."""
         use: Counter[str] = Counter()
-        for node in self.cluster.fetch_status()["nodes"]:
-            if node["name"] in names and node.get("pid"):
-                io = dict(re.findall(r"(\w+): (\d+)", Path(f"/proc/{node['pid']}/io").read_text()))
-                stat = Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")", 1)[1].split()
-                use["read_bytes"] += int(io["rchar"])
-                use["written_bytes"] += int(io["write_bytes"])
-                use["cpu_millis"] += (int(stat[11]) + int(stat[12])) * 1000 // os.sysconf("SC_CLK_TCK")
+        for name in names:
+            directory = Path("/proc", str(self.process_ids[name]))
+            io = dict(re.findall(r"(\w+): (\d+)", (directory / "io").read_text()))
+            stat = (directory / "stat").read_text().rsplit(")", 1)[1].split()
+            use["read_bytes"] += int(io["rchar"])
+            use["written_bytes"] += int(io["write_bytes"])
+            use["cpu_millis"] += (int(stat[11]) + int(stat[12])) * 1000 // os.sysconf("SC_CLK_TCK")
         return use
 
     def sum_metric(self, names: list[str], metric: str) -> int:
@@ -92,20 +96,20 @@ class CatchUpRun:
         pattern = re.compile(rf"^\w*{metric}\w*(?:{{.*}})? (\S+)$", re.MULTILINE)
         return round(sum(float(value) for text in texts for value in pattern.findall(text)))
 
-    def wait_for_idle_disks(self) -> None:
+    def wait_for_idle_disks(self, names: list[str]) -> None:
         """Keeps the compaction of the load out of the measurement."""
 
         def is_idle() -> bool:
-            start_bytes = self.measure_use(MEMBERS + SITE_NODES)["written_bytes"]
+            start_bytes = self.measure_use(names)["written_bytes"]
             time.sleep(3)
-            return self.measure_use(MEMBERS + SITE_NODES)["written_bytes"] - start_bytes < 30 * IDLE_BYTES_PER_SECOND
+            return self.measure_use(names)["written_bytes"] - start_bytes < 3 * IDLE_BYTES_PER_SECOND
 
         wait_until(is_idle)
 
     def measure_return(self, senders: list[str], receivers: list[str], fault: list[str], is_restart: bool) -> Json:
-        self.wait_for_idle_disks()
-        csn = self.fetch_highest_csn()
         counted = [] if is_restart else receivers
+        self.wait_for_idle_disks(senders + counted)
+        csn = self.fetch_highest_csn()
         sender_use, receiver_use = self.measure_use(senders), self.measure_use(counted)
         sent_bytes = self.sum_metric(senders, "link_sent_bytes")
         snapshot_count = self.sum_metric(counted, "site_installed_snapshots")
@@ -117,8 +121,10 @@ class CatchUpRun:
             "sent_bytes": self.sum_metric(senders, "link_sent_bytes") - sent_bytes,
             "snapshots": self.sum_metric(receivers, "site_installed_snapshots") - snapshot_count,
             "senders": self.measure_use(senders) - sender_use,
-            "receivers": self.measure_use(receivers) - receiver_use,
         }
+        if is_restart:
+            self.process_ids = self.fetch_process_ids()
+        result["receivers"] = self.measure_use(receivers) - receiver_use
         self.check_records(receivers)
         return result
 

@@ -27,9 +27,12 @@ final class CoverageSampler implements AutoCloseable {
   private static final String BODIES = "site_applied_bodies";
   private static final String VIEW_CHECKPOINTS = "site_view_checkpoints";
   private static final String RESTORED_WRITES = "site_restored_writes";
+  private static final String PREFETCHES = "site_prefetches";
+  private static final String REDIRECTS = "site_feed_redirects";
+  private static final String INDEXED_CHUNKS = "snapshot_indexed_chunks";
   private static final List<String> METRICS =
       List.of(
-          SNAPSHOTS,
+          SNAPSHOTS, PREFETCHES, REDIRECTS, INDEXED_CHUNKS,
           HEADS,
           BODIES,
           VIEW_CHECKPOINTS,
@@ -65,6 +68,14 @@ final class CoverageSampler implements AutoCloseable {
 
   long getSnapshotCount() {
     return sumIncreases(SNAPSHOTS);
+  }
+
+  Map<String, Long> getCatchUpCounts() {
+    return new TreeMap<>(
+        Map.of(
+            "prefetches", sumIncreases(PREFETCHES),
+            "redirects", sumIncreases(REDIRECTS),
+            "indexed_chunks", sumIncreases(INDEXED_CHUNKS)));
   }
 
   Map<String, Long> getCheckpointCounts() {

@@ -96,6 +96,7 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     report.putField("faults", faultCounts);
     report.putField("device_faults", deviceFaultCounts);
     report.putField("snapshots", coverage.getSnapshotCount());
+    report.putField("catch_up", coverage.getCatchUpCounts());
     report.putField("checkpoints", coverage.getCheckpointCounts());
     report.putField("split_rows", coverage.getSplitRowCounts());
     report.putField("view_checkpoints", coverage.getViewCheckpointCounts());
@@ -131,6 +132,14 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     tasks.add(
         () -> {
           clients.injectFaults(endMicros);
+          return List.of();
+        });
+    SubscriptionChanges subscriptions =
+        new SubscriptionChanges(
+            run.getCluster(), run.getCluster().getSiteNames().getLast(), random.split());
+    tasks.add(
+        () -> {
+          subscriptions.changeSubscriptions(endMicros);
           return List.of();
         });
     Map<String, Long> counts = new TreeMap<>();

@@ -32,7 +32,10 @@ final class CoverageSampler implements AutoCloseable {
   private static final String INDEXED_CHUNKS = "snapshot_indexed_chunks";
   private static final List<String> METRICS =
       List.of(
-          SNAPSHOTS, PREFETCHES, REDIRECTS, INDEXED_CHUNKS,
+          SNAPSHOTS,
+          PREFETCHES,
+          REDIRECTS,
+          INDEXED_CHUNKS,
           HEADS,
           BODIES,
           VIEW_CHECKPOINTS,

@@ -54,10 +54,12 @@ final class SubscriptionChanges {
           .commitCall(
               "put_site",
               CatalogAdmin.describeSite(
-                  new Topology.Site(site.name(), site.replicaSet(), subscriptions, site.writablePartitions()),
+                  new Topology.Site(
+                      site.name(), site.replicaSet(), subscriptions, site.writablePartitions()),
                   cluster.getNodes(site.name()).stream().map(ClusterNode::name).toList()));
     } catch (OxbowException | ClusterException e) {
-      ProgressLog.printMessage("the change of " + site.name() + " was interrupted: " + e.getMessage());
+      ProgressLog.printMessage(
+          "the change of " + site.name() + " was interrupted: " + e.getMessage());
     }
   }
 }

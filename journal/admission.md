@@ -47,3 +47,14 @@ The weight is the backlog over the mean, from 1 to 4, so a short backlog keeps a
 
 Backlog used to be proposed whenever a command completed, so most commands had a Raft exchange and a sync of their own. It now leaves with the live lane's rounds.
 [commit-pipeline.md](commit-pipeline.md#second-round-the-leader-executes) has the figures, and those of the latency target. With it, `bench commit` shows a live p99 of 77-116 ms.
+
+## Pacing to the slowest member
+
+Since every member validates every write, the leader's progress says little about the others'. [prepared-blocks.md](prepared-blocks.md) describes the rig of these single runs.
+
+| Option | Outcome |
+| --- | --- |
+| A budget that shrinks whenever a proposal takes over 20 ms | Release 0.1.0. Slow links and live load kept it at its floor. Replaced by the delay above a base, which a round without backlog ahead of it measures |
+| That budget at the leader, and a stop while two followers lag | A member that was merely slower fell seconds behind, with a fifth of the sites |
+| A stop, and a smaller budget, while any follower is 30 ms behind | 116,000 verdicts/s. One of four followers is nearly always in a collection or descheduled, so the budget stayed near its floor with the machines 25 to 54% idle |
+| Backlog stays in the budget until the slowest member has executed it | Chosen: 161,000 at the same latency, on busier hosts. One controller replaces two, and the members' round trip becomes part of the base, so its separate measurement was deleted |

@@ -1,0 +1,87 @@
+# Using all five commit members
+
+## Problem
+
+Release 0.1.0 healed 48 million writes in 156 s, against a target of 60. Its leader held all links, executed every backlog write, read every cold key and sent the followers the effects,
+while the followers were 50 to 80% idle. **The redesign below does not reach the target.** It spreads the work as intended, and then drains at the pace of the slowest of five machines.
+
+## The rig
+
+Five members and one driver, each on a virtual machine of 8 cores (AMD EPYC) and 32 GiB, with TLS:
+
+```
+oxbow bench commit --topology ... --workload standard --sites 120 --writes N --live-sites 180 --live-rate 222
+```
+
+There were two such rigs, A and B. Their traffic passes a software tunnel that takes about a core of each machine. The hosts are shared: a machine lost 0 to 22% of its time to them,
+which changed by the minute, and the same work cost the slowest member of A up to twice the CPU time of the fastest. **So a single run below shows a direction at best.**
+Rates are of backlog writes. Latency includes a round trip of 50 ms, so its limit is 150 ms.
+
+| Calibration | Rig | Verdicts/s | Live p99, ms |
+| --- | --- | --- | --- |
+| Release 0.1.0 in a real fleet | | 341,000 | 184 |
+| Release 0.1.0 with its own driver, which has no WAN delay and the first freight pack | A | 529,000 | 129, without the round trip |
+| c388840: the same design, with today's stand-ins and freight pack | A | 251,000 | 260 |
+| The same | B | 504,000 | 180 to 460 in most seconds |
+
+The two rigs bracket the fleet's figure, and neither is within 20% of it.
+
+## Design
+
+| Change | Commit | Chosen | Not chosen |
+| --- | --- | --- | --- |
+| Admission | cfbc0a6 | Control the delay that backlog adds above a measured base; see [admission.md](admission.md#pacing-to-the-slowest-member) | A fixed deep pipeline, which doubles live latency |
+| Hints | b0e607f | Each execution lists the values that it read, and the ordinary final pass validates it. So there is one validator, and a changed read costs one write's execution | Validating a block as a whole: 5% of the writes use shared partitions, so nearly every block would fail |
+| Uploads at every member | 4ef7c76 | A member keeps each block until it is executed, and sends the leader one batch per round | |
+| Verdicts in the write log | ac9807a | A large run is stored as a reference, and derived from the logged command when it is read | |
+
+Hints replaced the leader's effects (13ffe62) before either was measured on separate machines. That was the main mistake: installing effects cost a follower 1.5 µs a write, and following a hint costs it 4.7.
+The four commits were not measured one by one. Between two runs of one build the rig varies by more than their likely gains.
+
+## Each later change
+
+| Build | Rig | Verdicts/s | Live p99, ms | CPU of the median member, µs a write | Disk writes, bytes a write |
+| --- | --- | --- | --- | --- | --- |
+| All four changes; backlog stops while a follower is 30 ms behind | A | 116,000 | 175 in most seconds | 23 | |
+| The same with a target of 200 ms and a cache of 2 GiB | A | 185,000 | 668 | 19.2 | 312 |
+| A window that the slowest member releases; preparers at low priority | A | 161,000 | 185 | 18.1 | 331 |
+| Also caches sized from the machine, and generations that fill | A | 207,000 | 186 | 13 | |
+| The same with a target of 80 ms | A | 263,000 | 286 | 12.7 | 202 |
+| Also compaction deferred throughout, and half as many decoded commands; target of 50 ms | B | 402,000 | 295 | 9.6 | 144 |
+| The same with 3 workers in place of 8 | B | 420,000 | 380 | 8.9 | 145 |
+| Also 5,000 live blocks a second in place of 10,000; 4 workers, target of 30 ms | A | 368,000 | 237 | 9.3 | |
+| Also a young generation of at least a quarter of the heap; defaults | B | 411,000 | 234 | 8.2 | 120 |
+| The same, with the profiler on | A | 286,000 | 188 | 10.9 | |
+
+CPU time is over backlog and live writes together. A run's p99 is mostly its first second, in which the driver makes 360 TLS handshakes on the loops that also time the live writes.
+
+- **Generations never filled.** The limit on one partition's bytes, which bounds a frame, also counted the session records, which no frame carries. They ended a generation every second or two.
+- **Compaction was never deferred in effect.** Level 0 reached its 512 MiB long before its 72 files.
+- **G1 shrank the young generation to meet its pause goal**, and paused for 15 ms every 0.4 s. With the larger one it pauses for 25 ms every 1.3 s.
+- **The number of workers hardly matters**, although a guess was that fewer would keep the evaluator in the processors' caches.
+
+## Roofline
+
+A member's CPU time at 420,000 backlog and 40,000 live writes a second, from the threads' counters, less what live load alone takes:
+
+| Stage | µs a backlog write | The leader of c388840 | Its followers |
+| --- | --- | --- | --- |
+| Workers: decoding, hints, and executing again the 8% whose reads changed | 1.4 | 3.7 | 0 |
+| Preparing a fifth of the blocks, or encoding the effects | 1.1 | 0.7 | |
+| Serial stage | 0.7 | 0.8 | 0.5 |
+| Sorting and table files | 0.7 | 0.6 | 0.5 |
+| Write log and its history index | 0.6 | | |
+| Collection, compaction and the rest | 0.2 | 0.5 | 0.5 |
+| All | 4.7 | 6.3 | 1.5 |
+
+Live load and the tunnel take 2.5 cores besides. So a typical member could do 1,170,000 a second with all cores busy, and the slowest of rig A, which needs 1.7 times as much, about 470,000.
+That member sets the pace. It is then 25 to 30% idle, and its serial stage runs 65 to 70% of the time and waits for a processor for most of the rest. The fastest is 58% idle.
+No function takes over 2.3% of a member's samples. Most of the largest are the first touch of an object that another thread made, or of the record cache, and those are what the slow machines are slow at.
+
+Live load costs every member 45 µs a write, of which 12 are its execution. The same write takes 3.7 µs in a backlog, where code and data stay in the processor's caches.
+
+### Argued, not built
+
+- **A hint that carries encoded effects** for the writes of a site's own partition, with CSNs as offsets, so that a member neither decodes those writes nor builds objects for them. That would approach the 1.5 µs of the old followers, plus 1.1 for preparing.
+  The hint would also have to carry the verdict runs, the write log's deltas and the history postings. This is the step that the target needs.
+- **Not waiting for the slowest member** would gain up to a third on these rigs, but its sites' verdicts would take 1.5 s until it counts as lagging.

@@ -43,6 +43,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private final ProgressSupervisor supervisor;
   private final RetentionHolds holds = new RetentionHolds();
   private final PeerReports peerReports = new PeerReports();
+  private final ReplacementConfirmations confirmations = new ReplacementConfirmations();
 
   private RaftCore core;
   private @Nullable Leadership leadership;
@@ -127,7 +128,8 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       result.completeExceptionally(
           new ConsensusException("only the leader replaces members; the leader is " + leader));
     } else {
-      leadership.replaceMember(oldMember, newMember, result);
+      leadership.replaceMember(
+          oldMember, newMember, confirmations.awaitConfirmation(oldMember, result));
     }
   }
 
@@ -149,6 +151,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     targets.addAll(RaftModels.listMembers(log.getLatestMembership()));
     messenger.links().setTargets(targets);
     peerReports.runTick();
+    confirmations.completeConfirmed(context.name(), getCommittedMembership(), peerReports);
     supervisor.runTick(core, getPhase() == Phase.ACTIVE);
     sendReports();
     if (leadership != null) {
@@ -178,10 +181,14 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     if (!restartedMembers.isEmpty()) {
       sendReports();
     }
-    if (!restartRule.isCurrent(sender, message.getIncarnationsList()) || core.isRemoved()) {
+    if (!restartRule.isCurrent(sender, message.getIncarnationsList())) {
       return;
     }
-    if (message.hasReport()) {
+    if (core.isRemoved()) {
+      if (message.hasReport()) {
+        peerReports.recordReport(sender, message.getReport());
+      }
+    } else if (message.hasReport()) {
       handleReport(sender, message.getReport());
     } else if (restartRule.isAdmitted()) {
       handleRaftMessage(sender, message);

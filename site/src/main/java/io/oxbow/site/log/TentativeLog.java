@@ -53,6 +53,7 @@ public final class TentativeLog {
   private long markedPosition;
   private long lastTimestamp;
   private long writeCount;
+  private long oldestAcceptTimeMillis;
   private double syncMillis;
   private @Nullable Entry lastReadEntry;
   private List<Write> lastReadWrites = List.of();
@@ -95,6 +96,7 @@ public final class TentativeLog {
         indexEntry(entry, position);
       }
     }
+    readOldestAcceptTime();
     durableVector = receivedVector;
     markedPosition = log.getEndPosition();
   }
@@ -139,9 +141,13 @@ public final class TentativeLog {
     entry.writeBody(output);
     byte[] record = output.toByteArray();
     long position = log.append(record);
+    boolean isFirstOfOrigin = !origins.containsKey(entry.originId());
     indexEntry(entry, position);
     // The entry may be a slice of a whole block, which the cache must not retain.
     recentEntries.addRecord(position, decodeEntry(record));
+    if (isFirstOfOrigin) {
+      readOldestAcceptTime();
+    }
   }
 
   public void requestSync() {
@@ -193,9 +199,15 @@ public final class TentativeLog {
   }
 
   /** Returns the wall-clock accept time of the first write, or 0 if the tail is empty. */
-  public long readOldestAcceptTimeMillis() {
+  public long getOldestAcceptTimeMillis() {
+    return oldestAcceptTimeMillis;
+  }
+
+  /** Runs whenever the first entry may have changed, so that a status request reads no disk. */
+  private void readOldestAcceptTime() {
     Entry oldest = readEntryAfter(VersionVector.EMPTY);
-    return oldest == null ? 0 : oldest.decodeWrites().getFirst().getAcceptTimeMillis();
+    oldestAcceptTimeMillis =
+        oldest == null ? 0 : oldest.decodeWrites().getFirst().getAcceptTimeMillis();
   }
 
   public long countWritesAfter(VersionVector cursor) {
@@ -225,6 +237,7 @@ public final class TentativeLog {
 
   /** Forgets the entries that {@code committed} covers. Their verdicts must be durable here. */
   public void removeCommitted(VersionVector committed) {
+    long previousWriteCount = writeCount;
     origins
         .entrySet()
         .removeIf(
@@ -237,6 +250,9 @@ public final class TentativeLog {
             });
     receivedVector = receivedVector.subtract(committed);
     durableVector = durableVector.subtract(committed);
+    if (writeCount < previousWriteCount) {
+      readOldestAcceptTime();
+    }
   }
 
   /** Deletes the segments that hold only committed entries. */

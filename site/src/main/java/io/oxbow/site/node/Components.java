@@ -202,7 +202,7 @@ final class Components implements AutoCloseable {
     details.put("log_covered_hours", replica.getCommitLog().getCoveredMillis() / 3.6e6);
     details.put("tentative_bytes", replica.getTail().getSizeBytes());
     details.put("scratch_bytes", getScratchBytes());
-    details.put("oldest_accept_time_millis", replica.getTail().readOldestAcceptTimeMillis());
+    details.put("oldest_accept_time_millis", replica.getTail().getOldestAcceptTimeMillis());
     details.put("logs_to_salvage", salvage.getPendingLogCount());
     handoff.describe(details);
     details.put("peers", membership.getPeers().stream().map(PeerState::describe).toList());

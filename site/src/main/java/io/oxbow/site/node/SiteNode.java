@@ -316,7 +316,7 @@ public final class SiteNode implements NodeService {
             tail.getWriteCount() == 0
                 ? 0
                 : (support.environment().getClock().getWallClockMillis()
-                        - tail.readOldestAcceptTimeMillis())
+                        - tail.getOldestAcceptTimeMillis())
                     / 1e3);
     metrics.registerGauge(
         "site_commit_log_bytes", "Size of the commit log", replica.getCommitLog()::getSizeBytes);

@@ -67,7 +67,7 @@ final class TailUploadSource implements UploadSource {
     return SiteReport.newBuilder()
         .setCsn(replica.getCsn())
         .setTentativeCount(replica.getTail().getWriteCount())
-        .setOldestAcceptTimeMillis(replica.getTail().readOldestAcceptTimeMillis())
+        .setOldestAcceptTimeMillis(replica.getTail().getOldestAcceptTimeMillis())
         .build();
   }
 }

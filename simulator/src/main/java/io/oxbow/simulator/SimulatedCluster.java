@@ -44,7 +44,7 @@ final class SimulatedCluster {
   record Answer<T>(@Nullable T value, SessionToken token, @Nullable Refusal refusal) {}
 
   private final Simulation simulation;
-  private final SiteSettings siteSettings;
+  private SiteSettings siteSettings;
   private final CommitSettings commitSettings;
   private final boolean hasPeerSites;
   private final CsnMonitor csnMonitor = new CsnMonitor();
@@ -115,6 +115,11 @@ final class SimulatedCluster {
                 !node.getSite().equals(Catalog.HEADQUARTERS)
                     || memberNames.contains(node.getName()))
         .toList();
+  }
+
+  /** Applies to the site nodes that start from now on. */
+  void setSiteSettings(SiteSettings settings) {
+    siteSettings = settings;
   }
 
   CsnMonitor getCsnMonitor() {

@@ -3,9 +3,11 @@ package io.oxbow.simulator;
 import static io.oxbow.simulator.RecoveryCluster.NODE_A;
 import static io.oxbow.simulator.RecoveryCluster.NODE_B;
 import static io.oxbow.simulator.RecoveryCluster.NODE_C;
-import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
+import static io.oxbow.simulator.RestoreRunbook.SITE_NODES;
+import static io.oxbow.simulator.RestoreRunbook.THIRD_SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.LogFilter;
@@ -17,13 +19,13 @@ import io.oxbow.service.ForkCheck;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
 import io.oxbow.service.View;
+import io.oxbow.site.SiteSettings;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,14 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follows the runbook of docs/operations.md. The backup holds a stock of 100. */
 final class RestoreTest {
-  private static final String THIRD_SITE = "site-003";
-  private static final List<String> MEMBERS = SimulatedCluster.COMMIT_NODES;
-  private static final List<String> SITE_NODES =
-      Stream.of(SITE, OTHER_SITE, THIRD_SITE)
-          .flatMap(site -> SimulatedCluster.getNodeNames(site).stream())
-          .toList();
-
   @TempDir private Path backup;
+  private RestoreRunbook runbook;
   private RecoveryCluster fleet;
   private SimulatedNetwork network;
 
@@ -58,11 +54,11 @@ final class RestoreTest {
     fleet.simulation.runFor(3000);
     assertThat(fleet.readStock("site-002-a", View.COMMITTED)).isEqualTo(110);
 
-    authorizeHistory(restoreGroup());
+    runbook.authorizeHistory(runbook.restoreGroup());
     fleet.simulation.runFor(10_000);
     fleet.startNodes(stoppedNodes);
 
-    assertThat(waitForCommonStock()).isEqualTo(110);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
   }
 
   @Test
@@ -72,19 +68,19 @@ final class RestoreTest {
     fleet.killNodes(List.of(NODE_C));
     fleet.simulation.runFor(3000);
     fleet.killNodes(List.of(NODE_A, NODE_B));
-    authorizeHistory(restoreGroup());
+    runbook.authorizeHistory(runbook.restoreGroup());
 
     fleet.startNodes(List.of(NODE_A, NODE_C));
 
     fleet.startNodes(SITE_NODES);
-    assertThat(waitForCommonStock()).isEqualTo(100);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
   }
 
   @Test
   void sitesFollowOnlyAnAuthorizedHistory() {
     startFleetAndBackUp(1);
     fleet.commitWrite(NODE_A, createReceipt("s", 2, 10));
-    PendingRestore restore = restoreGroup();
+    PendingRestore restore = runbook.restoreGroup();
     fleet.submitWrite(NODE_A, createReceipt("s", 3, 1), 0);
     WriteRequest mistyped =
         WriteRequest.createCall("typo", 1, "authorize_history", Map.of("history_id", "abc"));
@@ -94,22 +90,38 @@ final class RestoreTest {
     assertSiteStaysDisconnected("authorize-history");
     assertThat(fleet.readStock(NODE_A, View.TENTATIVE)).isEqualTo(111);
 
-    authorizeHistory(restore);
-    assertThat(waitForCommonStock()).isEqualTo(101);
+    runbook.authorizeHistory(restore);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(101);
     fleet.commitWrite(NODE_A, createReceipt("s", 4, 1));
   }
 
   @Test
-  void sitesRefuseAGroupThatWasFoundedAgain() {
+  void sitesRefuseAGroupThatWasFoundedAgainUntilTheirSettingNamesIt() {
     startFleetAndBackUp(1);
     MEMBERS.forEach(fleet::wipeNode);
-    CommitNode.createGroup(fleet.getDisk("hq-1"), MEMBERS, fleet.simulation.getRandom().nextLong());
+    long historyId = fleet.simulation.getRandom().nextLong();
+    CommitNode.createGroup(fleet.getDisk("hq-1"), MEMBERS, historyId);
     fleet.startNodes(MEMBERS);
     new Administrator(fleet.cluster).putSite(SITE, false);
     fleet.simulation.runFor(15_000);
 
     assertSiteStaysDisconnected("site.follow_history_id");
     assertThat(fleet.readStock(NODE_A, View.COMMITTED)).isEqualTo(100);
+
+    fleet.submitWrite(NODE_A, createReceipt("pending", 1, 7), 0);
+    List<String> names = SimulatedCluster.getNodeNames(SITE);
+    fleet.killNodes(names);
+    names.forEach(fleet.cluster.getCsnMonitor()::recordDiskLoss);
+    fleet.cluster.setSiteSettings(
+        SettingsRecords.replaceComponents(
+            SiteSettings.DEFAULTS, Map.of("siteFollowHistoryId", Long.toHexString(historyId))));
+    fleet.startNodes(names);
+
+    fleet.waitUntil(
+        () -> names.stream().allMatch(name -> fleet.getStatus(name).tentativeCount() == 0));
+    fleet.simulation.runFor(2000);
+    assertThat(names).allMatch(name -> fleet.readStock(name, View.COMMITTED) == 7);
+    assertThat(fleet.readStock("hq-1", View.LATEST)).isEqualTo(7);
   }
 
   @ParameterizedTest
@@ -117,10 +129,10 @@ final class RestoreTest {
   void twoRestoresOfOneBackupUseDifferentCsns(boolean isFirstAuthorized) {
     startFleetAndBackUp(1);
     fleet.cutSite(THIRD_SITE);
-    PendingRestore first = restoreGroup();
+    PendingRestore first = runbook.restoreGroup();
     long firstCsn = fleet.commitWrite("hq-1", createReceipt("first", 1, 10)).csn();
     if (isFirstAuthorized) {
-      authorizeHistory(first);
+      runbook.authorizeHistory(first);
       fleet.waitUntil(() -> fleet.getStatus(NODE_A).csn() > firstCsn);
     }
     SITE_NODES.forEach(name -> fleet.simulation.getNode(name).crash());
@@ -129,13 +141,13 @@ final class RestoreTest {
     fleet.cutSite(SITE);
     fleet.startNodes(SITE_NODES);
 
-    PendingRestore second = restoreGroup();
+    PendingRestore second = runbook.restoreGroup();
     long secondCsn = fleet.commitWrite("hq-1", createReceipt("second", 1, 1)).csn();
-    authorizeHistory(second);
+    runbook.authorizeHistory(second);
     network.healAll();
 
     assertThat(List.of(firstCsn, secondCsn)).containsExactly((1L << 45) + 1, (2L << 45) + 1);
-    assertThat(waitForCommonStock()).isEqualTo(101);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(101);
     Restores restores = fleet.cluster.findService(NODE_A).getCatalog().getRestores();
     assertThat(ForkCheck.findFork(restores, firstCsn).forkCsn()).isEqualTo(second.forkCsn());
   }
@@ -145,7 +157,7 @@ final class RestoreTest {
     startFleetAndBackUp(1);
     fleet.cutSite(THIRD_SITE);
     fleet.killNodes(List.of(NODE_B, NODE_C));
-    startRestore(0);
+    runbook.startRestore(0);
     fleet.simulation.runFor(30_000);
     assertThat(MEMBERS).noneMatch(fleet.cluster::isReady);
 
@@ -160,7 +172,7 @@ final class RestoreTest {
   void writeLogContinuesFromTheBackupWithoutTheLostWrites() {
     startFleetAndBackUp(1);
     fleet.commitWrite(NODE_A, createReceipt("lost", 1, 10));
-    restoreGroup();
+    runbook.restoreGroup();
     fleet.commitWrite("hq-3", createReceipt("new", 1, 1));
 
     LogRequest request = new LogRequest(0, 10, 0, new LogFilter("global", null, null));
@@ -178,7 +190,7 @@ final class RestoreTest {
   void explicitGenerationNeedsNoSite() {
     startFleetAndBackUp(1);
     fleet.killNodes(SITE_NODES);
-    startRestore(7);
+    runbook.startRestore(7);
     fleet.startNodes(MEMBERS);
 
     assertThat(fleet.commitWrite("hq-2", createReceipt("s", 2, 1)).csn()).isEqualTo((7L << 45) + 1);
@@ -193,9 +205,9 @@ final class RestoreTest {
     long requiredBits = 0;
     for (int index = 0; index < 14; index++) {
       if (index == 7) {
-        PendingRestore restore = startRestore(1);
+        PendingRestore restore = runbook.startRestore(1);
         fleet.startNodes(MEMBERS);
-        authorizeHistory(restore);
+        runbook.authorizeHistory(restore);
       }
       String name = drawNode();
       long quantity = 1L << (2 * index);
@@ -209,7 +221,7 @@ final class RestoreTest {
     network.healAll();
     fleet.startNodes(SITE_NODES);
 
-    long receivedBits = waitForCommonStock() - 100;
+    long receivedBits = runbook.waitForCommonStock() - 100;
 
     assertThat(receivedBits & ~allowedBits).isZero();
     assertThat(receivedBits & requiredBits).isEqualTo(requiredBits);
@@ -232,43 +244,9 @@ final class RestoreTest {
   }
 
   private void startFleetAndBackUp(long seed) {
-    fleet = new RecoveryCluster(seed, SITE, OTHER_SITE, THIRD_SITE);
+    runbook = RestoreRunbook.startFleetAndBackUp(seed, SiteSettings.DEFAULTS, backup);
+    fleet = runbook.fleet();
     network = fleet.simulation.getNetwork();
-    fleet.startNodes(SITE_NODES);
-    fleet.simulation.runFor(2000);
-    fleet.commitWrite(NODE_A, createReceipt("s", 1, 100));
-    fleet.<Map<String, Object>>sendRequest(
-        "hq-2",
-        (service, responder) ->
-            ((CommitNode) service)
-                .runAdminCommand("backup", Map.of("directory", backup.toString()), responder));
-  }
-
-  private PendingRestore startRestore(int generation) {
-    MEMBERS.forEach(fleet::wipeNode);
-    PendingRestore restore =
-        CommitNode.restoreGroup(
-            fleet.getDisk("hq-1"),
-            backup,
-            MEMBERS,
-            fleet.simulation.getRandom().nextLong(),
-            generation);
-    MEMBERS.forEach(fleet.cluster::startNode);
-    return restore;
-  }
-
-  private PendingRestore restoreGroup() {
-    PendingRestore restore = startRestore(0);
-    fleet.startNodes(MEMBERS);
-    return restore;
-  }
-
-  private void authorizeHistory(PendingRestore restore) {
-    String historyId = Long.toHexString(restore.historyId());
-    fleet.commitWrite(
-        "hq-1",
-        WriteRequest.createCall(
-            "restore", 1, "authorize_history", Map.of("history_id", historyId)));
   }
 
   private void assertSiteStaysDisconnected(String expectedAdvice) {
@@ -282,22 +260,5 @@ final class RestoreTest {
     assertThat(fleet.getStatus(NODE_A).details().get("uplink_error"))
         .asString()
         .contains(expectedAdvice);
-  }
-
-  private long waitForCommonStock() {
-    for (int second = 0; !hasConverged(); second++) {
-      assertThat(second).as("seconds to converge").isLessThan(60);
-      fleet.simulation.runFor(1000);
-    }
-    long stock = fleet.readStock("hq-1", View.LATEST);
-    assertThat(SITE_NODES).allMatch(name -> fleet.readStock(name, View.TENTATIVE) == stock);
-    return stock;
-  }
-
-  private boolean hasConverged() {
-    long csn = fleet.getStatus("hq-1").csn();
-    return SITE_NODES.stream()
-        .map(fleet::getStatus)
-        .allMatch(status -> status.csn() == csn && status.tentativeCount() == 0);
   }
 }

@@ -64,9 +64,7 @@ final class RecoveryWriter {
     Verdict previous = recovered.previousVerdict();
     Verdict first = verdicts.findFirstVerdict(pending, session);
     unstageWrite(recovered, csn);
-    if (previous == null
-        && (first == null || Histories.getGeneration(first.csn()) < step.getGeneration())) {
-      // The backup holds the write, so the restore has not touched its verdict.
+    if (previous == null && (first == null || isUnchangedByRestores(first))) {
       return;
     }
     Verdict current = first == null || first.contentHash() != pending.contentHash ? null : first;
@@ -83,6 +81,10 @@ final class RecoveryWriter {
     }
     totals.setReportedCount(totals.getReportedCount() + stagedWrites.size());
     StagedChunk staged = step.getStage();
+    if (!stagedWrites.isEmpty()
+        && Histories.getGeneration(staged.getOfferedCsn()) < step.getGeneration() - 1) {
+      totals.setSpansGenerations(true);
+    }
     if (staged.getChunk().getLast()) {
       NodeReport.Builder report =
           NodeReport.newBuilder()
@@ -119,9 +121,16 @@ final class RecoveryWriter {
             || Arrays.equals(previous.detail(), current.withholdDetail().detail()));
   }
 
+  /** Returns whether the backup holds {@code verdict}, and no reporting node precedes it. */
+  private boolean isUnchangedByRestores(Verdict verdict) {
+    int generation = Histories.getGeneration(verdict.csn());
+    return generation == 0 || (generation < step.getGeneration() && !totals.getSpansGenerations());
+  }
+
   /** Before the authorization, only a report can have given the write's replica set a verdict. */
   private boolean wasReported(RecoveredWrite recovered, @Nullable Verdict current) {
     return current != null
+        && !totals.getSpansGenerations()
         && (totals.getAuthorizedCsn() == 0 || current.csn() < totals.getAuthorizedCsn())
         && verdicts.findRun(recovered.source().replicaSet(), recovered.pending()) != null;
   }

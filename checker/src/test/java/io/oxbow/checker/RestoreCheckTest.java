@@ -1,0 +1,92 @@
+package io.oxbow.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.checker.history.HistoryEvent;
+import io.oxbow.checker.history.HistoryEvent.Verdict;
+import io.oxbow.checker.history.Operation;
+import io.oxbow.checker.history.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Ann and Bob counted 1 and 3 units after the fork point, in that order. */
+final class RestoreCheckTest {
+  private static final long START_CSN = 1L << 45;
+
+  private final List<HistoryEvent> events =
+      new ArrayList<>(
+          List.of(
+              createWrite("ann", 1),
+              createWrite("bob", 3),
+              createVerdict("ann", 11, 1),
+              createVerdict("bob", 12, 2),
+              new HistoryEvent.Restore(10, START_CSN)));
+
+  @Test
+  void acceptsUnchangedVerdictsAtNewCsns() {
+    assertThat(
+            checkEvents(
+                createVerdict("ann", START_CSN + 1, 1), createVerdict("bob", START_CSN + 2, 2)))
+        .isEmpty();
+  }
+
+  @Test
+  void detectsAWriteThatWasNotRecovered() {
+    assertThat(checkEvents(createVerdict("ann", START_CSN + 1, 1)))
+        .singleElement()
+        .asString()
+        .contains("AcknowledgedWriteSurvives", "bob");
+  }
+
+  @Test
+  void detectsAChangedVerdictUnlessItIsListed() {
+    assertThat(
+            checkEvents(
+                createVerdict("bob", START_CSN + 1, 3),
+                createVerdict("ann", START_CSN + 2, -2),
+                new HistoryEvent.ListedWrite("ann", 1)))
+        .singleElement()
+        .asString()
+        .contains("CommitIsDurable", "bob");
+    assertThat(checkEvents(new HistoryEvent.ListedWrite("bob", 1))).isEmpty();
+  }
+
+  @Test
+  void detectsAWriteThatRanTwice() {
+    assertThat(
+            checkEvents(
+                createVerdict("ann", START_CSN + 1, 1),
+                createVerdict("bob", START_CSN + 2, 2),
+                createVerdict("bob", START_CSN + 3, 0)))
+        .singleElement()
+        .asString()
+        .contains("one write has both");
+  }
+
+  private List<String> checkEvents(HistoryEvent... addedEvents) {
+    events.addAll(List.of(addedEvents));
+    try (HistoryChecker checker = new HistoryChecker()) {
+      events.forEach(checker);
+      return checker.finishCheck().getMessages();
+    }
+  }
+
+  private static HistoryEvent.Write createWrite(String session, long counted) {
+    Operation count =
+        new Operation("count_stock", Map.of("partition", "p", "sku", "A", "counted", counted));
+    return new HistoryEvent.Write(session, 1, count, List.of(), false);
+  }
+
+  private static Verdict createVerdict(String session, long csn, long difference) {
+    return new Verdict(
+        session,
+        1,
+        csn,
+        true,
+        Outcome.APPLIED,
+        Map.of("counted", session.equals("ann") ? 1L : 3L, "difference", difference),
+        false);
+  }
+}

@@ -1,5 +1,6 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.value.ValueValidator;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -526,7 +527,9 @@ public final class Write {
     checkRange("prediction", reader.readByte(), Outcome.DEFERRED.getCode() + 1);
     int payloadLength = reader.readLength();
     if (payloadLength > 0) {
-      Values.validate(reader.readRaw(payloadLength));
+      int payloadStart = reader.skip(payloadLength);
+      ValueValidator.validate(
+          reader.getBuffer(), payloadStart, reader.getPosition(), Values.MAX_DEPTH);
     }
     if (reader.hasRemaining()) {
       throw new MalformedDataException("write is followed by trailing bytes");

@@ -65,10 +65,20 @@ public final class VerdictDeltas {
 
   /** Adds the verdict of the list's write at {@code writeIndex}, which exceeds all earlier ones. */
   public void addVerdict(int writeIndex, Write write, Verdict verdict) {
+    encodeVerdict(
+        writeIndex,
+        verdict,
+        /* isExplicit= */ verdict.outcome() != write.getPredictedOutcome()
+            || !Arrays.equals(verdict.detail(), getPredictedDetail(write)));
+  }
+
+  /** Like {@link #addVerdict}, for a verdict that is known to equal its write's prediction. */
+  public void addPredictedVerdict(int writeIndex, Verdict verdict) {
+    encodeVerdict(writeIndex, verdict, /* isExplicit= */ false);
+  }
+
+  private void encodeVerdict(int writeIndex, Verdict verdict, boolean isExplicit) {
     byte[] detail = verdict.detail();
-    boolean isExplicit =
-        verdict.outcome() != write.getPredictedOutcome()
-            || !Arrays.equals(detail, getPredictedDetail(write));
     boolean startsRange = writeIndex != lastWriteIndex + 1 || verdict.csn() != lastCsn + 1;
     int tag = partitionLists.findTag(verdict.partitions());
     output.writeByte(

@@ -8,7 +8,6 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Write;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictDeltas;
 import io.oxbow.replication.state.Effect;
@@ -133,9 +132,14 @@ final class CommandLogger {
     int writeIndex = 0;
     for (List<PendingWrite> writes : groups) {
       for (PendingWrite pending : writes) {
-        if (pending.verdict != null) {
-          verdicts.addVerdict(writeIndex, pending.write, pending.verdict);
-          indexChanges(writer, pending.verdict, pending.execution);
+        Verdict verdict = pending.verdict;
+        if (verdict != null) {
+          if (pending.isPredictedSuccess(verdict.outcome(), verdict.detail())) {
+            verdicts.addPredictedVerdict(writeIndex, verdict);
+          } else {
+            verdicts.addVerdict(writeIndex, pending.write, verdict);
+          }
+          indexChanges(writer, verdict, pending.execution);
         }
         writeIndex++;
       }
@@ -147,12 +151,11 @@ final class CommandLogger {
   private static void prefetchWrites(List<PendingWrite> writes) {
     long sum = 0;
     for (PendingWrite pending : writes) {
-      sum += pending.write.getLength() + (pending.verdict == null ? 0 : pending.verdict.csn());
+      sum += pending.verdict == null ? 0 : pending.verdict.csn();
       sum += pending.execution == null ? 0 : pending.execution.getEffectCount();
     }
     for (PendingWrite pending : writes) {
-      Write write = pending.write;
-      sum += write.getBuffer()[write.getOffset() + write.getLength() - 1];
+
       Execution execution = pending.execution;
       for (int index = 0; execution != null && index < execution.getEffectCount(); index++) {
         sum += Prefetching.loadBytes(execution.getEffectKey(index).getEncoded());

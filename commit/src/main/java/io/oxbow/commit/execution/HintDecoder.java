@@ -79,9 +79,7 @@ final class HintDecoder {
     }
     Outcome outcome = Outcome.fromCode(outcomeCode & ~HintFormat.AS_PREDICTED);
     byte[] detail =
-        (outcomeCode & HintFormat.AS_PREDICTED) != 0
-            ? pending.write.getPredictedResult()
-            : readValue(null);
+        (outcomeCode & HintFormat.AS_PREDICTED) != 0 ? pending.predictedResult : readValue(null);
     Execution execution = new Execution(outcome, detail, keys, values);
     for (int count = input.readLength(); count > 0; count--) {
       String replicaSet = input.readByte() == 0 ? null : input.readString();

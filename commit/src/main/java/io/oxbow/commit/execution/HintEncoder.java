@@ -57,8 +57,7 @@ final class HintEncoder {
   }
 
   private void writeExecution(PendingWrite pending, Execution execution) {
-    boolean isAsPredicted =
-        Arrays.equals(pending.write.getPredictedResult(), execution.getDetail());
+    boolean isAsPredicted = Arrays.equals(pending.predictedResult, execution.getDetail());
     executions.writeByte(
         execution.getOutcome().getCode() | (isAsPredicted ? HintFormat.AS_PREDICTED : 0));
     executions.writeVarint(pending.excessSteps);

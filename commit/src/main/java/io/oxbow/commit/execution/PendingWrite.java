@@ -2,10 +2,12 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.replication.Verdict;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,11 @@ final class PendingWrite {
   final long[] requires;
   final List<WriteId> requiredIds;
   final @Nullable WriteLink link;
+
+  /** Read while the write's bytes are in the processor's cache. */
+  final byte @Nullable [] predictedResult;
+
+  private final @Nullable Outcome predictedOutcome;
 
   @Nullable Execution execution;
 
@@ -63,5 +70,14 @@ final class PendingWrite {
     this.requires = write.getRequires();
     this.requiredIds = write.getRequiredIds();
     this.link = write.getLink();
+    this.predictedResult = write.getPredictedResult();
+    this.predictedOutcome = write.getPredictedOutcome();
+  }
+
+  /** Returns whether the write was predicted to succeed with this outcome and result. */
+  boolean isPredictedSuccess(Outcome outcome, byte @Nullable [] detail) {
+    return outcome == predictedOutcome
+        && (outcome == Outcome.APPLIED || outcome == Outcome.MERGED)
+        && Arrays.equals(detail, predictedResult);
   }
 }

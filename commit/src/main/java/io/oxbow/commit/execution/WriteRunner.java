@@ -11,6 +11,7 @@ import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +40,9 @@ final class WriteRunner implements RecordReader {
   private List<String> lastPartitions = List.of();
 
   private @Nullable RecordKey lastPartitionKey;
+
+  /** Later stages compare the lists, which is quick for the same instance. */
+  private final Map<String, List<String>> singlePartitionLists = new HashMap<>();
 
   WriteRunner(WorkingSet records, WriteExecutor executor, int writeCount) {
     this.records = records;
@@ -166,7 +170,9 @@ final class WriteRunner implements RecordReader {
         execution.getOutcome() == Outcome.CONFLICT && write.getBindingReason() != null
             ? ArgumentPartitions.listPartitions(catalog, write)
             : listAccessedPartitions(pending.accessIndex);
-    pending.mispredicted = isMispredicted(write, execution);
+    pending.mispredicted =
+        !pending.isPredictedSuccess(execution.getOutcome(), execution.getDetail())
+            && isMispredicted(write, execution);
   }
 
   private List<String> listAccessedPartitions(int firstIndex) {
@@ -189,7 +195,7 @@ final class WriteRunner implements RecordReader {
     }
     if (lastPartitionKey == null || !firstKey.hasSamePartition(lastPartitionKey)) {
       lastPartitionKey = firstKey;
-      lastPartitions = List.of(firstKey.getPartition());
+      lastPartitions = singlePartitionLists.computeIfAbsent(firstKey.getPartition(), List::of);
     }
     return lastPartitions;
   }

@@ -38,7 +38,3 @@ Such tokens are refused too, although some of them lost nothing. Tokens are chec
   write that it had seen commit. `startingNodeLearnsOfACommitThatTheRestoreHasLost` is that schedule.
 - On real processes, `cluster start` waited for the commit group before it started the sites, and the restored group waited for the sites.
 - Peer links also restart when the new history is published, because they have reported the old committed vector. That is reasoned only: no seed has needed it.
-
-## Left open
-
-The write log, archiving and recovery from the sites are not built. Their reports belong in the phase before `authorize_history`, when every site still has its old state.

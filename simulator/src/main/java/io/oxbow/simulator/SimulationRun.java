@@ -228,6 +228,7 @@ public final class SimulationRun {
     participants.add(new SimulatedObserver(run, oracle));
     participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 150));
     participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 4000));
+    participants.add(new WriteLogConsumer(run));
     participants.add(new PermissionChanges(run, administrator));
     participants.add(new LargeRecordEditor(run, administrator));
     return participants;

@@ -50,10 +50,14 @@ public record StoreOptions(
   public static StoreOptions forCommitNode(long memoryBytes, int backgroundThreadCount) {
     long totalBytes = Math.max(memoryBytes, MIN_COMMIT_NODE_BYTES);
     long memtableBytes = Math.min(totalBytes / 8, 64 << 20);
+    // The base level holds four files. If it is much larger than the flushes that fill level 0,
+    // their
+    // compactions run back to back and keep its own from starting (journal/sustained-load.md).
+    long tableFileBytes = Math.min(totalBytes / 4, 128 << 20);
     return new StoreOptions(
         totalBytes - 2 * memtableBytes,
         memtableBytes,
-        128 << 20,
+        tableFileBytes,
         COMMIT_NODE_LEVEL0_FILE_COUNT,
         /* delaysWrites= */ false,
         Math.max(2, backgroundThreadCount));

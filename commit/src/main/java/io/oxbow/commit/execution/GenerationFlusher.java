@@ -52,6 +52,9 @@ final class GenerationFlusher {
   /** More parts would flush no faster than execution fills generations, and add table files. */
   private static final int MAX_PART_COUNT = 2;
 
+  /** The number of files in level 0, more than their size, decides whether compaction keeps up. */
+  private static final long MIN_PART_BYTES = 32 << 20;
+
   private final Clock clock;
   private final StoreClock storeClock;
   private final EventLoop loop;
@@ -215,9 +218,9 @@ final class GenerationFlusher {
 
   private static List<Part> splitPartitions(Generation generation, int maxPartCount) {
     List<PartitionChanges> partitions = generation.listPartitions();
+    long totalBytes = partitions.stream().mapToLong(PartitionChanges::getSizeBytes).sum();
     long partBytes =
-        Math.ceilDiv(
-            partitions.stream().mapToLong(PartitionChanges::getSizeBytes).sum(), maxPartCount);
+        Math.ceilDiv(totalBytes, Math.clamp(totalBytes / MIN_PART_BYTES, 1, maxPartCount));
     List<Part> parts = new ArrayList<>();
     for (PartitionChanges changes : partitions) {
       if (parts.isEmpty() || parts.getLast().sizeBytes >= partBytes) {

@@ -60,6 +60,9 @@ public final class JvmOptions {
           // machine G1 would shrink it to meet its goal, and only pause ten times as often.
           "-XX:+UnlockExperimentalVMOptions",
           "-XX:G1NewSizePercent=25",
+          // What survives one pause stays until its generation is flushed, so it is copied only
+          // twice.
+          "-XX:MaxTenuringThreshold=1",
           // Pauses are short, and more threads only wait for one another on a busy machine.
           "-XX:ParallelGCThreads=4",
           // The cache fills half of the heap. G1's own threshold is lower, so it would always mark.

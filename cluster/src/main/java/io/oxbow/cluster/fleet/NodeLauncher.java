@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the command that runs a node with the JVM options of its role. */
 public final class NodeLauncher {
+  private static final int MAX_COLLECTOR_THREAD_COUNT = 8;
+
   private NodeLauncher() {}
 
   public static ProcessBuilder createCommand(
@@ -27,7 +29,7 @@ public final class NodeLauncher {
             ? JvmOptions.forCommitNode(
                 NodeConfiguration.read(configurationFile).settings(),
                 computeMemoryShareBytes(machineNodes),
-                extraJvmOptions)
+                machineNodes.size() == 1 ? addCollectorThreads(extraJvmOptions) : extraJvmOptions)
             : JvmOptions.forSiteNode(addCacheOptions(extraJvmOptions));
     ProcessBuilder builder =
         processes.createCommand(
@@ -40,6 +42,14 @@ public final class NodeLauncher {
     // only two, a commit node's parallel reads wait for one another.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", node.isCommitNode() ? "16" : "2");
     return builder.redirectErrorStream(true);
+  }
+
+  /** During a pause, nothing else needs the processors of a node's own machine. */
+  private static List<String> addCollectorThreads(List<String> overrides) {
+    int threadCount =
+        Math.min(MAX_COLLECTOR_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+    return Stream.concat(Stream.of("-XX:ParallelGCThreads=" + threadCount), overrides.stream())
+        .toList();
   }
 
   private static List<String> addCacheOptions(List<String> overrides) {

@@ -14,8 +14,6 @@ final class CommitNodeSizing {
   /** More workers than this would only wait for the serial stage. */
   private static final int MAX_WORKER_COUNT = 8;
 
-  private static final int MAX_FLUSH_THREAD_COUNT = 4;
-
   private CommitNodeSizing() {}
 
   /** Returns {@code settings}, with a value that suits the machine for each size that they lack. */
@@ -23,8 +21,7 @@ final class CommitNodeSizing {
       Map<String, String> settings, long memoryBytes, int processorCount) {
     long cacheBytes =
         Math.clamp(memoryBytes / MEMORY_PER_CACHE_BYTE, MIN_CACHE_BYTES, MAX_CACHE_BYTES);
-    // A burst of workers on every processor would keep the serial stage from running.
-    int workerCount = Math.clamp(processorCount / 2, 2, MAX_WORKER_COUNT);
+    int workerCount = Math.clamp(processorCount, 2, MAX_WORKER_COUNT);
     Map<String, String> sized = new TreeMap<>(settings);
     sized.putIfAbsent("pipeline.cache_bytes", Long.toString(cacheBytes));
     sized.putIfAbsent(
@@ -32,8 +29,7 @@ final class CommitNodeSizing {
     sized.putIfAbsent("pipeline.store_memory_bytes", Long.toString(cacheBytes / 2));
     sized.putIfAbsent("pipeline.worker_thread_count", Integer.toString(workerCount));
     sized.putIfAbsent(
-        "pipeline.flush_thread_count",
-        Integer.toString(Math.min(workerCount, MAX_FLUSH_THREAD_COUNT)));
+        "pipeline.flush_thread_count", Integer.toString(Math.ceilDiv(workerCount, 2)));
     return sized;
   }
 }

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class CommitNodeSizingTest {
   @ParameterizedTest
-  @CsvSource({"4, 1, 3072, 2", "30, 8, 7168, 4", "512, 96, 17408, 8"})
+  @CsvSource({"4, 1, 3072, 2", "30, 8, 7168, 8", "512, 96, 17408, 8"})
   void heapAndWorkersFollowTheMachineWithinBounds(
       long memoryGibibytes, int processorCount, int expectedHeapMegabytes, String expectedWorkers) {
     long memoryBytes = memoryGibibytes << 30;

@@ -73,6 +73,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Writes expired before they were archived. Take a new backup.
+      - alert: OxbowRecoveryWindowExceeded
+        expr: oxbow_site_dropped_write_csn > scalar(max(oxbow_commit_archived_csn) > 0)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has dropped writes that are not archived, so a recovery would be incomplete."
       - alert: OxbowDiskFilling
         expr: predict_linear(oxbow_node_disk_free_bytes[1h], 6 * 3600) < 2^30
         for: 15m

@@ -36,7 +36,7 @@ final class RecoveryCluster {
   private static final RecordKey STOCK_KEY = RecordKey.of("global", "stock/bolt");
 
   /** Each start of a member allocates a key filter of an eighth of the cache. */
-  private static final CommitSettings COMMIT_SETTINGS =
+  static final CommitSettings COMMIT_SETTINGS =
       SettingsRecords.replaceComponents(
           CommitSettings.DEFAULTS,
           Map.of(
@@ -53,8 +53,13 @@ final class RecoveryCluster {
   }
 
   RecoveryCluster(long seed, SiteSettings siteSettings, String... sites) {
+    this(seed, siteSettings, COMMIT_SETTINGS, sites);
+  }
+
+  RecoveryCluster(
+      long seed, SiteSettings siteSettings, CommitSettings commitSettings, String... sites) {
     simulation = new Simulation(seed);
-    cluster = new SimulatedCluster(simulation, siteSettings, COMMIT_SETTINGS, false);
+    cluster = new SimulatedCluster(simulation, siteSettings, commitSettings, false);
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
     Administrator administrator = new Administrator(cluster);
     for (String site : sites) {

@@ -7,6 +7,7 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitNode;
+import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.View;
@@ -26,10 +27,20 @@ record RestoreRunbook(RecoveryCluster fleet, Path backup) {
           .toList();
 
   static RestoreRunbook startFleetAndBackUp(long seed, SiteSettings settings, Path backup) {
-    RecoveryCluster fleet = new RecoveryCluster(seed, settings, SITE, OTHER_SITE, THIRD_SITE);
+    return startFleetAndBackUp(seed, settings, RecoveryCluster.COMMIT_SETTINGS, backup);
+  }
+
+  static RestoreRunbook startFleetAndBackUp(
+      long seed, SiteSettings siteSettings, CommitSettings commitSettings, Path backup) {
+    RecoveryCluster fleet =
+        new RecoveryCluster(seed, siteSettings, commitSettings, SITE, OTHER_SITE, THIRD_SITE);
     fleet.startNodes(SITE_NODES);
     fleet.simulation.runFor(2000);
     fleet.commitWrite(NODE_A, createReceipt("s", 1, 100));
+    return takeBackup(fleet, backup);
+  }
+
+  static RestoreRunbook takeBackup(RecoveryCluster fleet, Path backup) {
     RestoreRunbook runbook = new RestoreRunbook(fleet, backup);
     runbook.runCommand("backup", Map.of("directory", backup.toString()));
     return runbook;
@@ -75,7 +86,7 @@ record RestoreRunbook(RecoveryCluster fleet, Path backup) {
 
   static WriteRequest createRecovery(PendingRestore restore, long timeoutSeconds) {
     return WriteRequest.createCall(
-        "recover-" + timeoutSeconds,
+        "recover-" + Long.toHexString(restore.historyId()) + "-" + timeoutSeconds,
         1,
         "recover_history",
         Map.of(

@@ -10,7 +10,11 @@ import static io.oxbow.simulator.RestoreRunbook.SITE_NODES;
 import static io.oxbow.simulator.RestoreRunbook.createRecovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.commit.Backups;
+import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
+import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
@@ -105,12 +109,7 @@ final class SiteRecoveryTest {
   @Test
   void uploadedWriteWithoutAVerdictAtItsSiteIsListedButALaterOneIsNot() {
     startFleet(SETTINGS);
-    fleet.submitWrite(NODE_A, createReceipt("a", 1, 10), 0);
-    fleet.simulation.runFor(15);
-    MEMBERS.forEach(
-        member ->
-            SimulatedCluster.getNodeNames(SITE).forEach(node -> network.cutOneWay(member, node)));
-    fleet.waitUntil(() -> fleet.readStock("hq-1", View.LATEST) == 110);
+    commitWithoutVerdictAtSite();
     fleet.simulation.runFor(10_000);
     fleet.submitWrite(NODE_A, createReceipt("a", 2, 1), 0);
     MEMBERS.forEach(fleet::wipeNode);
@@ -152,11 +151,7 @@ final class SiteRecoveryTest {
   @Test
   void recoversAWriteWhoseVerdictCameInASnapshot() {
     startFleet(SETTINGS);
-    fleet.submitWrite(NODE_A, createReceipt("a", 1, 10), 0);
-    fleet.simulation.runFor(15);
-    MEMBERS.forEach(
-        member ->
-            SimulatedCluster.getNodeNames(SITE).forEach(node -> network.cutOneWay(member, node)));
+    commitWithoutVerdictAtSite();
     long snapshotCount = fleet.simulation.getCounterTotal("site_installed_snapshots");
     fleet.commitWrite(
         "hq-1",
@@ -249,6 +244,80 @@ final class SiteRecoveryTest {
 
     fleet.waitUntil(() -> fleet.getStatus(OTHER_NODE).csn() > 1L << 45);
     assertThat(fleet.readStock(OTHER_NODE, View.COMMITTED)).isEqualTo(110);
+  }
+
+  @Test
+  void writeThatAnAdminGaveUpDoesNotReturnFromASiteThatMissedThatRestore(
+      @TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
+    fleet.cutSite(SITE);
+    runbook.authorizeHistory(runbook.restoreGroup());
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    recoverGroup(3);
+
+    network.healAll();
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+  }
+
+  @Test
+  void verdictOfALaterGenerationDoesNotHideAnUnknownOne() {
+    startFleet(SETTINGS);
+    commitWithoutVerdictAtSite();
+    fleet.killNodes(List.of(NODE_A));
+    MEMBERS.forEach(fleet::wipeNode);
+    network.healAll();
+    recoverGroup(5);
+    fleet.waitUntil(() -> fleet.getStatus(NODE_B).csn() > 1L << 45);
+    MEMBERS.forEach(fleet::wipeNode);
+    fleet.cluster.startNode(NODE_A);
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+    assertThat(listWrites()).containsExactly("unknown a 1");
+  }
+
+  @Test
+  void archiveReplaysARecovery(@TempDir Path archive) {
+    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
+    WriteLogSettings writeLog =
+        SettingsRecords.replaceComponents(
+            settings.writeLog(), Map.of("archiveDirectory", archive.toString()));
+    runbook =
+        RestoreRunbook.startFleetAndBackUp(
+            1,
+            SETTINGS,
+            SettingsRecords.replaceComponents(settings, Map.of("writeLog", writeLog)),
+            backup);
+    fleet = runbook.fleet();
+    commitReceipts(20);
+    recoverGroup(600);
+    fleet.simulation.runFor(5000);
+    long csn = fleet.getStatus("hq-1").csn();
+    MEMBERS.forEach(fleet::wipeNode);
+
+    PendingRestore restore =
+        Backups.restoreBackup(
+            backup, new ArchiveReplay(archive, 0), fleet.getDisk("hq-1"), MEMBERS, 77, 0);
+    fleet.startNodes(MEMBERS);
+    fleet.commitWrite("hq-1", createRecovery(restore, 600));
+
+    assertThat(restore.forkCsn()).isEqualTo(csn);
+    fleet.waitUntil(() -> getStatus().get("authorized").equals(true));
+    assertThat(runbook.waitForCommonStock()).isEqualTo(120);
+    assertThat(getStatus()).containsEntry("reported_copies", 0L);
+  }
+
+  /** Commits a receipt of 10, whose verdict a one-way cut keeps from the site. */
+  private void commitWithoutVerdictAtSite() {
+    fleet.submitWrite(NODE_A, createReceipt("a", 1, 10), 0);
+    fleet.simulation.runFor(15);
+    for (String member : MEMBERS) {
+      SimulatedCluster.getNodeNames(SITE).forEach(node -> network.cutOneWay(member, node));
+    }
+    fleet.waitUntil(() -> fleet.readStock("hq-1", View.LATEST) == 110);
   }
 
   private void startFleet(SiteSettings settings) {

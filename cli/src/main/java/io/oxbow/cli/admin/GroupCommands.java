@@ -162,9 +162,14 @@ final class GroupCommands {
           """
           Restored %s to CSN %d. Start it, and the other commit nodes with empty data directories.
           Repeat the catalog changes made since the backup, and then let the sites follow:
-            oxbow admin authorize-history %s\
+            oxbow admin %s %s\
           """
-              .formatted(founder.nodeName, restore.forkCsn(), history),
+              // A recovery would bring back the writes that --to-csn is meant to drop.
+              .formatted(
+                  founder.nodeName,
+                  restore.forkCsn(),
+                  toCsn == null ? "recover" : "authorize-history",
+                  history),
           Map.of("history_id", history, "fork_csn", restore.forkCsn()));
       return ExitCode.OK;
     }
@@ -172,7 +177,8 @@ final class GroupCommands {
 
   @Command(
       name = "authorize-history",
-      description = "Lets the sites replace their committed state by a restored history's.")
+      description =
+          "Lets the sites follow a restored history without `recover`, and so give up its lost writes.")
   static final class AuthorizeHistory implements Runnable {
     @Parameters(paramLabel = "HISTORY_ID", description = "The id that `restore` printed.")
     private String historyId;

@@ -40,6 +40,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the operator's questions about a recovery; docs/operations.md lists the fields. */
@@ -128,7 +129,9 @@ public final class RecoveryReads {
     status.put(
         "missing_nodes",
         catalog.getSites().stream()
-            .flatMap(site -> site.nodes().stream())
+            // Release 0.1.0 registered a site without its nodes.
+            .flatMap(
+                site -> site.nodes().isEmpty() ? Stream.of(site.name()) : site.nodes().stream())
             .filter(node -> !nodeRecords.containsKey(node))
             .toList());
     status.put(

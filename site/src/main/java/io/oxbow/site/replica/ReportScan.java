@@ -1,6 +1,7 @@
 package io.oxbow.site.replica;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
@@ -123,8 +124,10 @@ public final class ReportScan implements AutoCloseable {
     retained.unpin();
   }
 
+  /** Returns false also for a commit that an admin gave up, by a restore without a recovery. */
   private boolean isLost(long csn) {
-    return scope.restores().findFork(csn) != null;
+    RestoreRecord fork = scope.restores().findFork(csn);
+    return fork != null && (fork.isRecovered() || !fork.authorized());
   }
 
   private byte @Nullable [] readRecord() {

@@ -24,8 +24,12 @@ public record CommittedOrigins(VersionVector vector, VersionVector csns, boolean
   /** Applies one of the set's origin records. */
   public CommittedOrigins withRecord(Effect record) {
     long originId = SetRecords.getKeyNumber(record.key());
-    VersionVector nextVector =
-        vector.advance(originId, SetRecords.decodeTimestamp(record.getLiveValue()));
+    long timestamp = SetRecords.decodeTimestamp(record.getLiveValue());
+    if (timestamp == 0) {
+      // A budget interrupted the origin's first entry, so none of its entries has committed.
+      return this;
+    }
+    VersionVector nextVector = vector.advance(originId, timestamp);
     VersionVector nextCsns = csns.advance(originId, record.version());
     int size = nextCsns.size();
     if (size <= MAX_ORIGIN_COUNT) {

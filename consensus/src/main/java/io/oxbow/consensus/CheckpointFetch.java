@@ -57,6 +57,7 @@ final class CheckpointFetch {
   /** Null before the manifest. */
   private @Nullable IncomingCheckpoint files;
 
+  private boolean senderIsCreating;
   private boolean transferring;
   private int nextFileIndex;
   private long nextOffset;
@@ -121,6 +122,8 @@ final class CheckpointFetch {
     if (files == null) {
       if (response.hasManifest()) {
         handleManifest(response.getManifest());
+      } else if (response.getIsCreating()) {
+        senderIsCreating = true;
       } else if (response.hasUnavailablePosition()
           && response.getUnavailablePosition() == request.getAfterPosition()) {
         listener.onRefusal();
@@ -138,7 +141,7 @@ final class CheckpointFetch {
   }
 
   private long getMaxSilentTicks() {
-    if (files == null && !request.hasResumedCheckpointId()) {
+    if (files == null && !request.hasResumedCheckpointId() && !senderIsCreating) {
       return MAX_TICKS_BEFORE_MANIFEST;
     }
     long bytes = files == null ? resumedBytes : files.getWrittenBytes();

@@ -162,6 +162,9 @@ final class CheckpointSource {
     } else if (peersInCreation.add(peer)) {
       discardCheckpoint(peer);
       startCreation(peer, request);
+    } else if (request.getAfterPosition() > 0) {
+      // Otherwise slow flushes during a storm would leave the peer only a full copy.
+      sender.accept(peer, TransferMessage.newBuilder().setIsCreating(true));
     }
   }
 

@@ -148,6 +148,21 @@ class RebuildTest {
   }
 
   @Test
+  void memberWaitsForSlowIncrementalCheckpointsBeforeItAsksForAFullCopy() {
+    TestGroup group = startTruncatedGroup(SMALL_LIMITS);
+    String name = group.getFollowers().getFirst();
+    group.getNode(name).crash();
+    group.commitCommands(300);
+    group.getRunningMembers().forEach(TestMember::stallCheckpoints);
+    group.startMember(name);
+
+    group.simulation.runFor(TIMEOUT_MILLIS);
+
+    assertThat(group.getRunningMembers().stream().filter(TestMember::hasIncrementalRequest))
+        .hasSizeBetween(1, 2);
+  }
+
+  @Test
   void transferMovesOnFromASenderThatStaysDown() {
     TestGroup group = startTruncatedGroup(SLOW_TRANSFER);
     String sender = group.awaitLeader().getName();

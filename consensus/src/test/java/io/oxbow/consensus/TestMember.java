@@ -33,6 +33,7 @@ final class TestMember implements LogListener, CheckpointStore {
   private long executedCount;
   private long stateBytes;
   private boolean checkpointsStalled;
+  private boolean hasIncrementalRequest;
   private boolean acknowledging = true;
 
   TestMember(
@@ -95,6 +96,10 @@ final class TestMember implements LogListener, CheckpointStore {
 
   long getExecutedCount() {
     return executedCount;
+  }
+
+  boolean hasIncrementalRequest() {
+    return hasIncrementalRequest;
   }
 
   void stallCheckpoints() {
@@ -189,7 +194,10 @@ final class TestMember implements LogListener, CheckpointStore {
   @Override
   public CompletableFuture<OptionalLong> createIncrementalCheckpoint(
       String directory, long afterPosition) {
-    return CompletableFuture.completedFuture(OptionalLong.empty());
+    hasIncrementalRequest = true;
+    return checkpointsStalled
+        ? new CompletableFuture<>()
+        : CompletableFuture.completedFuture(OptionalLong.empty());
   }
 
   @Override

@@ -1,0 +1,66 @@
+# Small changes to large records
+
+In release 0.1.0, moving a 1 KB pallet cost 22 bytes of upload, but the whole record in the retained log, in every frame and in each store. One site's 400,000 writes healed in 83 s at 20 Mbit/s.
+The target is 15 s with one core a node, and 60 bytes a write each way.
+
+## Options
+
+**Only head and body was built into Oxbow.** The other rows are of a standalone RocksDB program with a site node's options, which is not in this repository. It makes 400,000 uniform moves of 200,000 pallets of 1 KB, and checks every read.
+Three alternating rounds on a busy machine, in CPU time:
+
+| Layout | Read, µs a move | All, µs a move | Bytes written a move |
+| --- | --- | --- | --- |
+| Whole records | 18.0-20.7 | 46.8-51.4 | 5,190-5,280 |
+| Field deltas as merge operands | 20.9-23.4 | 28.3-32.6 | 74 |
+| Head and body, interleaved in one key range | 13.3-14.3 | 20.7-22.2 | 65 |
+| Head and body in two column families | 10.5-11.1 | 16.2-20.8 | 65 |
+
+Deltas write as little, but every read still loads the large value and merges it. They would also have changed every layer: a delta is no after-image, so coalesced frames, snapshots, hints and the replay's comparison of values would each need the old record.
+
+What was built lies between the last two rows. Bodies are in the heads' column family, but under the prefix `0xfe`, so a partition's heads are contiguous and share no block with bodies. One family keeps a batch and an ingestion atomic, and both rows are ordinary to every
+layer below the executor. The hot fields follow from the catalog's procedures and from what writes change, so nothing is declared. A body is keyed without its version, so a crash cannot leak one. The change feed pays for that: it needs the body of an old head, which `ReplacedBodies` keeps.
+
+A first rule gave a one-field record a body at its first small change, which the next change replaced. Such a record now stays whole.
+
+## Writes that replace whole records
+
+`oxbow import` of 100,000 pallets of 1 KB into a local cluster with one site, three times over: new records, the same with another location, and new texts. Three alternating runs on a busy machine, for each node and record, including the 6 s after the import.
+The newer build is `7858d20`, which also has the write log and other changes, so the members' columns are not the layout's alone. Their first import includes the JVM's warm-up.
+
+| Import | Build | Site, disk bytes | Site, CPU µs | Member, disk bytes | Member, CPU µs |
+| --- | --- | --- | --- | --- | --- |
+| New records | 0.1.0 | 4,150-4,630 | 39-45 | 2,530-2,550 | 74-84 |
+| | Split | 4,280-4,580 | 57-66 | 3,270-3,300 | 170-190 |
+| One field differs | 0.1.0 | 5,260-5,280 | 37-43 | 2,560-2,580 | 38-50 |
+| | Split | 280-300 | 15-16 | 1,770-2,650 | 73-107 |
+| The text differs | 0.1.0 | 5,860-5,910 | 39-43 | 4,330-4,360 | 44-71 |
+| | Split | **12,090-12,240** | **100-113** | 4,350-4,880 | 89-113 |
+
+Replacing a body doubles a site's disk writes, because the old one is read and written again for the change feed. Keeping it in place under its hash would avoid the copy, but needs a sweep that is safe across snapshots. That was not built.
+
+## The site's bottleneck
+
+`oxbow bench storm --workload warehouse --sites 1 --cut-sites 1 --backlog 400000`, on an 8-core virtual machine with one core for each site node and five for the members. It sends 42 bytes a write and receives 55, so the link alone needs 8.8 s.
+A profiled run healed in 16.9 s, and the core of the node with the clients was 95% busy:
+
+| Thread | CPU s | Of which |
+| --- | --- | --- |
+| Main loop | 6.7 | Rebases 40%, live requests 17%. Reads of the store are under a fifth of its native samples |
+| Compaction and flushes | 4.4 | |
+| Store loop | 1.8 | Mostly memtable inserts |
+| Compilers | 1.2 | |
+| Log syncs | 1.1 | |
+
+The wrong guess was cold reads. A drain does not read the store for writes that commit as predicted. They cost while the backlog is taken, about a quarter of the main loop's time.
+
+Each table file of a drain spans the key range, so deferring compaction to 12 files while the tail is long looked promising. In the one pair of runs that was made it healed in 14.1 s against 12.2 s without, with 32.5
+against 29.9 CPU-seconds at the site, and it was not kept. The 12.2 s is the only run of the kept code without a profiler. The peak memory of these runs was 420 to 520 MB, which includes loading the pallets through the node.
+
+## One site with 7 GB
+
+Not yet measured.
+
+## Tests
+
+`SplitRecordsTest` compares random writes with their execution on whole records, limits included. `LargeRecordsTest` runs the freight procedures with the bodies removed. The simulator has a client that edits large records, and counts its checks. Two minutes of
+`torture --workload warehouse --sites 3 --records 2000` applied 107,831 heads and 1,714 bodies, with no violation. A cluster of release 0.1.0 with 3,000 pallets of 1 KB was restarted on this build, and one pallet was moved; a site's export then had every record whole.

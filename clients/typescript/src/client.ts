@@ -1,7 +1,7 @@
 import { Semaphore } from "./concurrency.js";
 import { OxbowError, hasErrorCode } from "./errors.js";
 import { Exchange, dropReadGuarantees } from "./exchange.js";
-import type { Json } from "./json.js";
+import { formatJson, type Json } from "./json.js";
 import { NodePool, type ClientOptions } from "./node-pool.js";
 import type { OutboxStore } from "./outbox-store.js";
 import { Outbox } from "./outbox.js";
@@ -41,9 +41,12 @@ export interface LogOptions {
   principal?: string;
 }
 
-export interface ScanOptions {
+export interface ScanOptions extends LookUpOptions {
   prefix?: string;
-  /** The scan starts after this key. */
+}
+
+export interface LookUpOptions {
+  /** The previous page's `next`. A scan also takes any key to start after. */
   after?: string;
   /** The most records in a page, up to 10,000. Default 1,000. */
   limit?: number;
@@ -94,16 +97,37 @@ export class OxbowClient {
   }
 
   /** Yields the records in key order, and fetches pages on demand. Pages may differ in CSN. */
-  async *scanRecords<Value = Json>(
+  scanRecords<Value = Json>(
     partition: string,
     options: ScanOptions = {},
   ): AsyncGenerator<RecordReply<Value>> {
-    let after = options.after;
-    do {
-      const page = await this.scanPage<Value>(partition, { ...options, after });
-      yield* page.records;
-      after = page.next ?? undefined;
-    } while (after !== undefined);
+    return readPages(options.after, (after) =>
+      this.scanPage<Value>(partition, { ...options, after }),
+    );
+  }
+
+  /** Returns one page of the records whose leading fields in `index` equal `values`, in its order. */
+  async lookUpPage<Value = Json>(
+    partition: string,
+    index: string,
+    values: readonly Json[],
+    { after, limit, view }: LookUpOptions = {},
+  ): Promise<ScanReply<Value>> {
+    const equals = formatJson(values);
+    const target = formatTarget(["indexes", partition, index], { equals, after, limit, view });
+    return this.#fetchReply(target, { mayAwaitUplink: true });
+  }
+
+  /** Yields all records of `lookUpPage`, and fetches pages on demand. Pages may differ in CSN. */
+  lookUpRecords<Value = Json>(
+    partition: string,
+    index: string,
+    values: readonly Json[],
+    options: LookUpOptions = {},
+  ): AsyncGenerator<RecordReply<Value>> {
+    return readPages(options.after, (after) =>
+      this.lookUpPage<Value>(partition, index, values, { ...options, after }),
+    );
   }
 
   /** Returns a page of the write log. The client's nodes must be commit nodes. */
@@ -197,4 +221,16 @@ export class OxbowClient {
       hasErrorCode(error, "not_found") ? undefined : Promise.reject(error),
     );
   }
+}
+
+async function* readPages<Value>(
+  start: string | undefined,
+  fetchPage: (after: string | undefined) => Promise<ScanReply<Value>>,
+): AsyncGenerator<RecordReply<Value>> {
+  let after = start;
+  do {
+    const page = await fetchPage(after);
+    yield* page.records;
+    after = page.next ?? undefined;
+  } while (after !== undefined);
 }

@@ -1,4 +1,4 @@
-export { OxbowClient, type LogOptions, type ScanOptions } from "./client.js";
+export { OxbowClient, type LogOptions, type LookUpOptions, type ScanOptions } from "./client.js";
 export {
   OutboxInUseError,
   OutcomeUnknownError,

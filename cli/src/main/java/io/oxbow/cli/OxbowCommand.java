@@ -11,7 +11,9 @@ import io.oxbow.cli.data.DevicesCommand;
 import io.oxbow.cli.data.ExceptionsCommand;
 import io.oxbow.cli.data.GetCommand;
 import io.oxbow.cli.data.HistoryCommand;
+import io.oxbow.cli.data.IndexCommand;
 import io.oxbow.cli.data.LogCommand;
+import io.oxbow.cli.data.LookupCommand;
 import io.oxbow.cli.data.ProcedureCommand;
 import io.oxbow.cli.data.ScanCommand;
 import io.oxbow.cli.data.VerdictCommand;
@@ -43,6 +45,8 @@ public final class OxbowCommand {
           WriteCommand.class,
           GetCommand.class,
           ScanCommand.class,
+          LookupCommand.class,
+          IndexCommand.class,
           VerdictCommand.class,
           LogCommand.class,
           HistoryCommand.class,

@@ -24,6 +24,7 @@ import io.oxbow.client.http.HttpCall;
 import io.oxbow.client.http.HttpCodec;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -127,7 +129,39 @@ public final class OxbowClient {
 
   /** Returns the records in key order, and fetches pages on demand. Pages may differ in CSN. */
   public Stream<RecordReply> scanRecords(String partition, String prefix, View view) {
-    ScanReply firstPage = scanPage(partition, prefix, null, PAGE_SIZE, view);
+    return streamPages(after -> scanPage(partition, prefix, after, PAGE_SIZE, view));
+  }
+
+  /**
+   * Returns one page of the records whose leading fields in {@code index} equal {@code values}, in
+   * the index's order and from one consistent view.
+   *
+   * @param after the previous page's {@code next}, or null for the first page
+   */
+  public ScanReply lookUpPage(
+      String partition,
+      String index,
+      List<?> values,
+      @Nullable String after,
+      int limit,
+      View view) {
+    return fetchReply(
+        HttpCall.create(ScanReply.class, "GET", "/v1/indexes/%s/%s", partition, index)
+            .withParameter("equals", new String(Json.encodeValue(values), StandardCharsets.UTF_8))
+            .withParameter("after", after)
+            .withParameter("limit", limit)
+            .withUplinkWait()
+            .withParameter("view", formatView(view)));
+  }
+
+  /** Returns all records of {@link #lookUpPage}, and fetches pages on demand. */
+  public Stream<RecordReply> lookUpRecords(
+      String partition, String index, List<?> values, View view) {
+    return streamPages(after -> lookUpPage(partition, index, values, after, PAGE_SIZE, view));
+  }
+
+  private static Stream<RecordReply> streamPages(Function<@Nullable String, ScanReply> fetchPage) {
+    ScanReply firstPage = fetchPage.apply(null);
     Spliterator<ScanReply> pages =
         new Spliterators.AbstractSpliterator<>(Long.MAX_VALUE, Spliterator.ORDERED) {
           private @Nullable ScanReply page;
@@ -137,10 +171,7 @@ public final class OxbowClient {
             if (page != null && page.next() == null) {
               return false;
             }
-            page =
-                page == null
-                    ? firstPage
-                    : scanPage(partition, prefix, page.next(), PAGE_SIZE, view);
+            page = page == null ? firstPage : fetchPage.apply(page.next());
             action.accept(page);
             return true;
           }

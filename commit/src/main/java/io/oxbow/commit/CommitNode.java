@@ -1,6 +1,7 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.admission.Admission;
+import io.oxbow.commit.admission.IndexBuilder;
 import io.oxbow.commit.admission.VerdictExpiry;
 import io.oxbow.commit.archive.Archiver;
 import io.oxbow.commit.execution.CommandResult;
@@ -169,6 +170,7 @@ public final class CommitNode implements NodeService {
     archiver = Archiver.start(environment, nodeName, state, log, admission::isLeader);
     adminCommands = new AdminCommands(environment, disk, pipeline, reads, log);
     new VerdictExpiry(environment, settings.retention(), state, readers, admission).start();
+    new IndexBuilder(environment, state, readers, admission).start();
     recoveryReads = new RecoveryReads(environment.getMainLoop(), state, readers, reads);
     RecoveryServer.startServer(environment, settings.link(), state, readers, admission);
     feed.start(settings.link());

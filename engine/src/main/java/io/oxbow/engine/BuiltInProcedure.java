@@ -86,6 +86,8 @@ abstract class BuiltInProcedure {
               new CatalogProcedures.RegisterProcedure(),
               new CatalogProcedures.SetVersionState("open_procedure_version", true),
               new CatalogProcedures.SetVersionState("close_procedure_version", false),
+              new IndexProcedures.RegisterIndex(),
+              new IndexProcedures.DropIndex(),
               new CatalogProcedures.Revoke(),
               new CatalogProcedures.Reinstate(),
               new TopologyProcedures.ApplyTopology(),

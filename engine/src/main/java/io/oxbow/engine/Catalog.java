@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code site/NAME} and {@code retired_site/NAME}: a {@link SiteRecord}.
  *   <li>{@code procedure/NAME/VERSION}: a {@link ProcedureRecord}.
  *   <li>{@code procedure_state/NAME/VERSION}: the {@link VersionState} of a superseded version.
+ *   <li>{@code index/NAME}: an {@link IndexRecord}.
  *   <li>{@code revocation/credential/ID} and {@code revocation/principal/NAME}: a {@link
  *       Revocation}.
  * </ul>
@@ -58,6 +59,7 @@ public final class Catalog {
   private final NameIndex<SiteRecord> sitesByName;
   private final NameIndex<NavigableMap<Integer, ProcedureRecord>> procedureVersions;
   private final List<ProcedureRecord> latestProcedures;
+  private final List<IndexRecord> maintainedIndexes;
   private final NameIndex<VersionState[]> supersededVersions;
   private final NameIndex<Revocation> revokedCredentials;
   private final NameIndex<Revocation> revokedPrincipals;
@@ -80,6 +82,10 @@ public final class Catalog {
     }
     procedureVersions = new NameIndex<>(versions);
     latestProcedures = versions.values().stream().map(each -> each.lastEntry().getValue()).toList();
+    maintainedIndexes =
+        records.indexes.values().stream()
+            .filter(index -> index.state() != IndexRecord.State.DROPPING)
+            .toList();
     revokedCredentials = new NameIndex<>(records.revokedCredentials);
     revokedPrincipals = new NameIndex<>(records.revokedPrincipals);
     Map<String, VersionState[]> states = records.collectVersionStates(versions);
@@ -201,6 +207,29 @@ public final class Catalog {
     return latestProcedures;
   }
 
+  /** Returns the indexes in every state, ordered by name. */
+  public List<IndexRecord> getIndexes() {
+    return List.copyOf(records.indexes.values());
+  }
+
+  public @Nullable IndexRecord getIndex(String name) {
+    return records.indexes.get(name);
+  }
+
+  /** Returns the indexes whose entries writes keep current. */
+  List<IndexRecord> getMaintainedIndexes() {
+    return maintainedIndexes;
+  }
+
+  /** Returns whether a write changes the same index entries under {@code other}. */
+  public boolean hasSameIndexes(Catalog other) {
+    return equals(other) || listMaintainedIndexIds().equals(other.listMaintainedIndexIds());
+  }
+
+  private List<Long> listMaintainedIndexIds() {
+    return maintainedIndexes.stream().map(IndexRecord::id).toList();
+  }
+
   TopologyRecord getTopology() {
     return records.topology;
   }
@@ -319,6 +348,7 @@ public final class Catalog {
     private final Map<String, VersionState> versionStates = new TreeMap<>();
     private final Map<String, Revocation> revokedCredentials = new TreeMap<>();
     private final Map<String, Revocation> revokedPrincipals = new TreeMap<>();
+    private final Map<String, IndexRecord> indexes = new TreeMap<>();
     private TopologyRecord topology = TopologyRecord.EMPTY;
     private Restores restores = Restores.NONE;
 
@@ -345,6 +375,12 @@ public final class Catalog {
             name,
             VERSION_STATE_PREFIX,
             value == null ? null : VersionState.decode(value, version));
+      } else if (name.startsWith(IndexRecord.KEY_PREFIX)) {
+        update(
+            indexes,
+            name,
+            IndexRecord.KEY_PREFIX,
+            value == null ? null : IndexRecord.decode(value, version));
       } else if (name.startsWith(RETIRED_SITE_PREFIX)) {
         update(
             retiredSites,
@@ -406,6 +442,7 @@ public final class Catalog {
       copy.retiredSites.putAll(retiredSites);
       copy.procedureCsns.putAll(procedureCsns);
       copy.versionStates.putAll(versionStates);
+      copy.indexes.putAll(indexes);
       copy.topology = topology;
       copy.restores = restores;
       copy.revokedCredentials.putAll(revokedCredentials);

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The built-in procedures that change the {@link Catalog}'s procedures and revocations. */
 final class CatalogProcedures {
+  /** The names of procedures and indexes. */
+  static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_]{0,63}");
+
   private CatalogProcedures() {}
 
   /** A procedure that only an admin may call, and only at a commit node. */
@@ -41,7 +44,6 @@ final class CatalogProcedures {
    * version that it supersedes is closed, unless {@code keep_previous_open} is true.
    */
   static final class RegisterProcedure extends CatalogProcedure {
-    private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_]{0,63}");
     private static final int MAX_DEFINITION_BYTES = 128 << 10;
 
     RegisterProcedure() {

@@ -3,6 +3,7 @@ package io.oxbow.engine;
 import io.oxbow.engine.value.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -113,6 +114,14 @@ public final class Execution {
     RecordKey[] newKeys = effects.keySet().toArray(NO_KEYS);
     byte[][] newValues = effects.values().toArray(NO_VALUES);
     return new Execution(outcome, resultOrReason, newKeys, newValues, causes, observed);
+  }
+
+  SequencedMap<RecordKey, byte @Nullable []> copyEffects() {
+    SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
+    for (int index = 0; index < keys.length; index++) {
+      effects.put(keys[index], values[index]);
+    }
+    return effects;
   }
 
   Execution withObserved(byte[] observedValues) {

@@ -6,7 +6,6 @@ import io.oxbow.engine.value.FieldNames;
 import io.oxbow.engine.value.RecordHead;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,13 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class RowMapper implements RecordReader {
   private static final int MAX_LINEAR_SEARCH_ROWS = 16;
 
+  private final IndexMaintainer maintainer = new IndexMaintainer();
   private final List<RecordKey> keys = new ArrayList<>();
   private final List<byte @Nullable []> rows = new ArrayList<>();
 
   /** Indexes a prefix of {@link #keys}, once those are too many for a linear search. */
   private @Nullable Map<RecordKey, Integer> keyIndexes;
 
-  /** The field names that the latest procedures of {@link #namesCatalog} use. */
+  /** The field names that the latest procedures and the indexes of {@link #namesCatalog} use. */
   private FieldNames usedNames = new FieldNames(Stream.empty());
 
   private Catalog namesCatalog = Catalog.EMPTY;
@@ -47,6 +47,11 @@ final class RowMapper implements RecordReader {
     isJoining = false;
     hasReturnedHead = false;
     readByteCount = 0;
+  }
+
+  /** Returns the cost of all index expressions so far. */
+  long getTotalCostSteps() {
+    return maintainer.getTotalCostSteps();
   }
 
   void enableJoins() {
@@ -76,7 +81,10 @@ final class RowMapper implements RecordReader {
     return reader.holdsPartition(key);
   }
 
-  /** Returns {@code execution} with its effects on records replaced by effects on rows. */
+  /**
+   * Returns {@code execution} with its effects on records replaced by effects on rows, which
+   * include index entries.
+   */
   Execution mapEffects(Catalog catalog, Write write, Execution execution) {
     SequencedMap<RecordKey, byte @Nullable []> effects = null;
     for (int index = 0; index < execution.getEffectCount(); index++) {
@@ -85,11 +93,13 @@ final class RowMapper implements RecordReader {
       if (record != null && SplitRecords.isHead(key, record)) {
         checkHead(key, record);
       } else if (!key.isInternal() && mayAffectBody(write, key, record)) {
-        effects = effects == null ? copyEffects(execution) : effects;
+        effects = effects == null ? execution.copyEffects() : effects;
         putRows(catalog, key, record, effects);
       }
     }
-    return effects == null ? execution : execution.withEffects(effects);
+    Execution mapped = effects == null ? execution : execution.withEffects(effects);
+    List<IndexRecord> indexes = catalog.getMaintainedIndexes();
+    return indexes.isEmpty() ? mapped : maintainer.addEntryEffects(indexes, mapped, this::readRow);
   }
 
   /** A head can be stored only beside the body that it was read with. */
@@ -147,8 +157,10 @@ final class RowMapper implements RecordReader {
       namesCatalog = catalog;
       usedNames =
           new FieldNames(
-              catalog.getLatestProcedures().stream()
-                  .flatMap(record -> record.procedure().getFieldNames().stream()));
+              Stream.concat(
+                      catalog.getLatestProcedures().stream().map(ProcedureRecord::procedure),
+                      catalog.getMaintainedIndexes().stream().map(IndexRecord::program))
+                  .flatMap(procedure -> procedure.getFieldNames().stream()));
     }
     return usedNames;
   }
@@ -181,13 +193,5 @@ final class RowMapper implements RecordReader {
       keyIndexes.put(keys.get(index), index);
     }
     return keyIndexes.getOrDefault(key, -1);
-  }
-
-  private static SequencedMap<RecordKey, byte @Nullable []> copyEffects(Execution execution) {
-    SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
-    for (int index = 0; index < execution.getEffectCount(); index++) {
-      effects.put(execution.getEffectKey(index), execution.getEffectValue(index));
-    }
-    return effects;
   }
 }

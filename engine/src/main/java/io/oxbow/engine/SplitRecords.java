@@ -19,12 +19,15 @@ public final class SplitRecords {
 
   /** Returns the key that follows the partition's visible records, and precedes its hidden rows. */
   public static RecordKey createHiddenStartKey(String partition) {
-    return RecordKey.of(partition, new byte[] {BODY_PREFIX});
+    return RecordKey.of(partition, new byte[] {IndexEntries.KEY_PREFIX});
   }
 
-  /** Returns whether {@code key} is that of a body or of a {@linkplain SessionMarks mark}. */
+  /**
+   * Returns whether {@code key} is that of a body, an index entry or a {@linkplain SessionMarks
+   * mark}.
+   */
   public static boolean isHiddenKey(RecordKey key) {
-    return isBodyKey(key) || SessionMarks.isMark(key);
+    return isBodyKey(key) || SessionMarks.isMark(key) || IndexEntries.isEntryKey(key);
   }
 
   public static boolean isBodyKey(RecordKey key) {

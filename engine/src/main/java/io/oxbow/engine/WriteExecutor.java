@@ -51,7 +51,7 @@ public final class WriteExecutor {
 
   /** Returns the cost of all executions so far. That of one is the same on every node. */
   public long getTotalCostSteps() {
-    return transaction.getFrame().getTotalCostSteps();
+    return transaction.getFrame().getTotalCostSteps() + rows.getTotalCostSteps();
   }
 
   /**

@@ -30,7 +30,9 @@ public final class WriteValidator {
   public static boolean needsCompilation(WriteRequest request) {
     String procedure = request.procedure();
     return request.program() == null
-        && (procedure == null || procedure.equals(BuiltInProcedure.REGISTER_PROCEDURE));
+        && (procedure == null
+            || procedure.equals(BuiltInProcedure.REGISTER_PROCEDURE)
+            || procedure.equals(IndexProcedures.REGISTER_INDEX));
   }
 
   /**
@@ -44,10 +46,15 @@ public final class WriteValidator {
     checkEncoding(request);
     try {
       return request.withProgram(
-          request.procedure() == null
-              ? ProcedureCompiler.compileInline(ValueNode.decode("", request.args()))
-              : ProcedureCompiler.compileDefinition(
-                  ValueNode.decode("args", request.args()).getField("definition")));
+          switch (request.procedure()) {
+            case null -> ProcedureCompiler.compileInline(ValueNode.decode("", request.args()));
+            case IndexProcedures.REGISTER_INDEX ->
+                ProcedureCompiler.compileIndex(
+                    ValueNode.decode("args", request.args()).getField("fields"));
+            default ->
+                ProcedureCompiler.compileDefinition(
+                    ValueNode.decode("args", request.args()).getField("definition"));
+          });
     } catch (InvalidFieldException e) {
       throw createRefusal(e);
     }

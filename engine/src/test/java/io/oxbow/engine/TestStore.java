@@ -3,6 +3,7 @@ package io.oxbow.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,7 +57,29 @@ final class TestStore {
   }
 
   Execution commit(Write write) {
-    Execution execution = executor.execute(catalog, write, this::readRecord);
+    return applyEffects(executor.execute(catalog, write, this::readRecord));
+  }
+
+  /** Runs the next step of building or dropping {@code index} in partition {@code a}. */
+  IndexStep runIndexStep(IndexRecord index, int maxKeyCount) {
+    boolean isDropping = index.state() == IndexRecord.State.DROPPING;
+    RecordKey prefix =
+        isDropping ? IndexEntries.createPrefix("a", index) : RecordKey.of("a", index.prefix());
+    byte[] cursor = IndexStep.readCursor(records::get, index);
+    List<RecordKey> keys =
+        records.keySet().stream()
+            .filter(
+                key ->
+                    key.startsWith(prefix) && Arrays.compareUnsigned(key.getEncoded(), cursor) > 0)
+            .limit(maxKeyCount)
+            .toList();
+    byte[] endCursor = keys.isEmpty() ? new byte[0] : keys.getLast().getEncoded();
+    IndexStep step = new IndexStep(index.id(), isDropping, cursor, keys, endCursor);
+    applyEffects(IndexStep.decode(new ByteReader(step.encode())).execute(catalog, records::get));
+    return step;
+  }
+
+  private Execution applyEffects(Execution execution) {
     catalog = catalog.withEffects(execution, ++csn);
     for (int index = 0; index < execution.getEffectCount(); index++) {
       byte[] value = execution.getEffectValue(index);

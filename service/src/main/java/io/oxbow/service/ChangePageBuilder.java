@@ -1,7 +1,6 @@
 package io.oxbow.service;
 
 import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionMarks;
 import io.oxbow.engine.SplitRecords;
 import io.oxbow.engine.value.RecordHead;
 import io.oxbow.replication.state.Effect;
@@ -46,7 +45,7 @@ public final class ChangePageBuilder {
       lastBodies.put(row.key(), row);
     } else if (SplitRecords.isHead(row.key(), row.value())) {
       headRecordBytes += getRecordBytes(row) - getRecordBytes(lastHeads.put(row.key(), row));
-    } else if (!SessionMarks.isMark(row.key())) {
+    } else if (!SplitRecords.isHiddenKey(row.key())) {
       headRecordBytes -= getRecordBytes(lastHeads.remove(row.key()));
       wholeChanges.add(row);
       wholeChangeBytes += row.getSizeBytes();

@@ -2,6 +2,8 @@ package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.IndexEntries;
+import io.oxbow.engine.IndexRecord;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SplitRecords;
@@ -62,8 +64,23 @@ public final class CommittedReads {
     return new RecordResult(row.key(), value, row.version(), row.tentative(), row.csn());
   }
 
+  /** Returns why {@code state} cannot answer {@code request}, or null. Call it before a scan. */
+  public static @Nullable Refusal checkScan(StateView state, ScanRequest request) {
+    try {
+      var _ = ScanPlan.create(state, request);
+      return null;
+    } catch (ScanPlan.RefusedScanException e) {
+      return e.refusal;
+    }
+  }
+
   public static RecordPage scanRecords(StateView state, ScanRequest request) {
-    return scanRecords(state, request, _ -> Collections.emptyIterator(), state::readValue);
+    return scanRecords(
+        state,
+        request,
+        _ -> Collections.emptyIterator(),
+        state::readValue,
+        key -> getRecord(state, key));
   }
 
   /**
@@ -71,25 +88,24 @@ public final class CommittedReads {
    *
    * @param openOverlay returns the overlay's values and deletions from a key on, in key order
    * @param rows reads single rows of {@code state} under the overlay
+   * @param wholeRecords reads the records that index entries refer to, under the overlay
    */
   public static RecordPage scanRecords(
       StateView state,
       ScanRequest request,
       Function<RecordKey, Iterator<Effect>> openOverlay,
-      RecordReader rows) {
-    RecordKey prefix = RecordKey.of(request.partition(), request.prefix());
-    KeyRange range =
-        KeyRange.ofPrefix(prefix).endAt(SplitRecords.createHiddenStartKey(request.partition()));
-    if (request.after() != null) {
-      range = range.startAfter(RecordKey.of(request.partition(), request.after()));
-    }
+      RecordReader rows,
+      Function<RecordKey, RecordResult> wholeRecords) {
+    ScanPlan plan = ScanPlan.create(state, request);
+    KeyRange range = plan.range();
+    IndexRecord index = plan.index();
     long csn = state.getPosition().getCsn();
     Iterator<Effect> overlay = openOverlay.apply(RecordKey.wrap(range.startKey()));
     List<RecordResult> records = new ArrayList<>();
     try (StateCursor cursor = state.openCursor(range, StateCursor.Direction.ASCENDING)) {
       Effect committed = cursor.readNext();
       Effect tentative = readOverlay(overlay, range);
-      RecordKey lastKey = prefix;
+      RecordKey lastKey = plan.prefix();
       long bytes = 0;
       int skippedCount = 0;
       while (committed != null || tentative != null) {
@@ -114,10 +130,13 @@ public final class CommittedReads {
                 ? ++skippedCount > MAX_SKIPPED_RECORDS
                 : records.size() >= request.limit() || bytes >= MAX_PAGE_BYTES;
         if (full) {
-          return new RecordPage(records, lastKey.getKey(), csn);
+          return new RecordPage(records, plan.formatCursor(lastKey), csn);
         }
         if (value != null) {
-          records.add(completeRecord(rows, next));
+          records.add(
+              index == null
+                  ? completeRecord(rows, next)
+                  : wholeRecords.apply(IndexEntries.getRecordKey(index, next.key())));
           bytes += getSizeBytes(records.getLast());
         }
         lastKey = next.key();

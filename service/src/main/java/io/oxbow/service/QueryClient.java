@@ -54,6 +54,7 @@ public final class QueryClient implements ReadService {
     QueryCodec.writeOptional(query, request.after(), ByteWriter::writeString);
     query.writeVarint(request.limit());
     QueryCodec.writeView(query, request.view());
+    QueryCodec.writeOptional(query, request.index(), ByteWriter::writeString);
     sendQuery(query, 0, QueryCodec::readPage, responder);
   }
 

@@ -64,7 +64,8 @@ public final class QueryServer {
                 input.readString(),
                 QueryCodec.readOptional(input, ByteReader::readString),
                 Math.clamp(input.readVarint(), 1, MAX_LIMIT),
-                QueryCodec.readView(input));
+                QueryCodec.readView(input),
+                QueryCodec.readOptional(input, ByteReader::readString));
         Responder<RecordPage> responder = createResponder(onReply, QueryCodec::writePage);
         if (checkReadRight(site, request.partition(), responder)) {
           service.scanRecords(context, request, responder);

@@ -17,6 +17,10 @@ public record Refusal(ErrorCode code, String message, @Nullable String field, lo
     this(code, message, null, 0);
   }
 
+  public static Refusal createIndexNotFound(String name) {
+    return new Refusal(ErrorCode.NOT_FOUND, "there is no index " + name, "index", 0);
+  }
+
   public static Refusal fromException(WriteRefusedException cause) {
     ErrorCode code =
         switch (cause.getKind()) {

@@ -231,6 +231,7 @@ public final class SimulationRun {
     participants.add(new WriteLogConsumer(run));
     participants.add(new PermissionChanges(run, administrator));
     participants.add(new LargeRecordEditor(run, administrator));
+    participants.add(new IndexAudit(run, administrator));
     return participants;
   }
 

@@ -36,6 +36,8 @@ class SimulationTest {
             "compacted_token_marks",
             "change_pages",
             "expired_change_cursors",
+            "index_lookups",
+            "tentative_index_lookups",
             "split_records",
             "split_record_scans",
             "split_record_change_pages",

@@ -69,6 +69,44 @@ class CommandLineTest {
   }
 
   @Test
+  void indexFollowsAMoveAtACutSite() {
+    String lookup = "lookup region-01 by_location %s --site site-001 --view %s --dir %s";
+    String write = "write --site site-001 --session indexed --dir %s ";
+    for (String id : List.of("I1", "I2")) {
+      runForJson(
+          write
+              + "create_pallet partition=region-01 location=bin-1 pallet_id="
+              + id
+              + " --wait 60s",
+          directory);
+    }
+    JsonNode index =
+        runForJson("index register by_location pallet/ value.location --dir %s", directory);
+    assertThat(index.path("state").asText()).isEqualTo("ready");
+    JsonNode firstPage = runForJson(lookup + " --limit 1", "[\"bin-1\"]", "latest", directory);
+    String nextPage = lookup + " --after " + firstPage.path("next").asText();
+    assertThat(firstPage.findValuesAsText("key")).containsExactly("pallet/I1");
+    assertThat(runForJson(nextPage, "[\"bin-1\"]", "latest", directory).findValuesAsText("key"))
+        .containsExactly("pallet/I2");
+    assertThat(runForError(nextPage, "[\"bin-2\"]", "latest", directory)).contains("after is not");
+    // The verdict of this write follows the index to the site.
+    runForJson(write + "noop --wait 60s", directory);
+
+    runForJson("fault cut site-001 --dir %s", directory);
+    runForJson(
+        write + "move_pallet partition=region-01 pallet_id=I1 from=bin-1 to=bin-2", directory);
+    assertThat(runForJson(lookup, "[\"bin-2\"]", "tentative", directory).findValuesAsText("key"))
+        .containsExactly("pallet/I1");
+    assertThat(runForJson(lookup, "[\"bin-2\"]", "committed", directory).path("records")).isEmpty();
+    runForJson("fault heal site-001 --dir %s", directory);
+
+    runForJson("index drop by_location --dir %s", directory);
+    assertThat(runForJson("index list --dir %s", directory).path("indexes")).isEmpty();
+    assertThat(runForError("lookup region-01 by_location --view latest --dir %s", directory))
+        .contains("there is no index by_location");
+  }
+
+  @Test
   void exceptionIsClearedOnlyAtItsOwnSite() {
     String claim = "write create_pallet partition=region-01 pallet_id=P2 location=yard --dir %s";
     String list = "exceptions list --site site-001 --dir %s";

@@ -33,7 +33,10 @@ public final class ScanCommand implements Runnable {
 
   @Override
   public void run() {
-    ScanReply page = connection.createClient().scanPage(partition, prefix, afterKey, limit, view);
+    printPage(output, connection.createClient().scanPage(partition, prefix, afterKey, limit, view));
+  }
+
+  static void printPage(Output output, ScanReply page) {
     if (output.isJson()) {
       output.printResult("", page);
       return;

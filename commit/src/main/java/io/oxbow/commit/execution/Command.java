@@ -31,7 +31,9 @@ public record Command(
     /** Keys of verdict runs, each with its empty stub, or with no bytes to delete it. */
     EXPIRY,
     /** A {@code RecoveryStep}, whose writes name their own replica sets. */
-    RECOVERY;
+    RECOVERY,
+    /** An {@link io.oxbow.engine.IndexStep}. */
+    INDEX;
 
     private static final List<Kind> BY_CODE = List.of(values());
   }

@@ -125,7 +125,8 @@ final class CommandLogger {
           case DecodedSection.Recovery recovery ->
               List.of(
                   recovery.writes().stream().map(DecodedSection.RecoveredWrite::pending).toList());
-          case DecodedSection.Expiry _, DecodedSection.Malformed _ -> List.of();
+          case DecodedSection.Expiry _, DecodedSection.Indexing _, DecodedSection.Malformed _ ->
+              List.of();
         };
     groups.forEach(CommandLogger::prefetchWrites);
     VerdictDeltas verdicts = new VerdictDeltas(fromCsn);

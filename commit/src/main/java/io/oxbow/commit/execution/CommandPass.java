@@ -10,6 +10,7 @@ import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.VersionVector;
@@ -109,6 +110,10 @@ final class CommandPass {
                 measureSection(recovery.source(), () -> runRecovery(recovery));
             case DecodedSection.Expiry expiry -> {
               runExpiry(expiry);
+              yield new SectionResult(Status.COMPLETED, 0);
+            }
+            case DecodedSection.Indexing indexing -> {
+              runIndexStep(indexing.step());
               yield new SectionResult(Status.COMPLETED, 0);
             }
             case DecodedSection.Malformed malformed -> {
@@ -387,6 +392,19 @@ final class CommandPass {
         sessions.expireMarks(replacement.key(), csn);
       }
     }
+  }
+
+  private void runIndexStep(IndexStep step) {
+    if (csn >= maxCsn) {
+      return;
+    }
+    csn++;
+    Execution execution = step.execute(catalog, key -> records.readNow(records.getSlot(key)));
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      records.write(
+          records.getSlot(execution.getEffectKey(index)), csn, execution.getEffectValue(index));
+    }
+    catalog = catalog.withEffects(execution, csn);
   }
 
   private void logMalformed(DecodedSection.Malformed malformed) {

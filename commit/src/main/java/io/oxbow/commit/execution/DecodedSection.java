@@ -2,6 +2,7 @@ package io.oxbow.commit.execution;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.VersionVector;
@@ -37,6 +38,8 @@ sealed interface DecodedSection {
   record StampedWrites(long originId, long timestamp, List<PendingWrite> writes) {}
 
   record Direct(Source source, List<PendingWrite> writes) implements DecodedSection {}
+
+  record Indexing(IndexStep step) implements DecodedSection {}
 
   record Expiry(List<Effect> replacements) implements DecodedSection {}
 
@@ -87,6 +90,7 @@ sealed interface DecodedSection {
         case UPLOAD -> decodeUpload(source, Block.parseFrom(section.payload()), prepare);
         case DIRECT -> new Direct(source, prepareWrites(decodeDirectWrites(input), prepare));
         case EXPIRY -> decodeExpiry(input);
+        case INDEX -> new Indexing(IndexStep.decode(input));
         case RECOVERY -> decodeRecovery(source, RecoveryStep.parseFrom(section.payload()), prepare);
       };
     } catch (InvalidProtocolBufferException | MalformedDataException e) {
@@ -105,7 +109,7 @@ sealed interface DecodedSection {
                 .<Write>mapMulti((entry, sink) -> entry.decodeWellFormedWrites().forEach(sink))
                 .toList();
         case DIRECT -> decodeDirectWrites(new ByteReader(section.payload()));
-        case EXPIRY -> List.of();
+        case EXPIRY, INDEX -> List.of();
         case RECOVERY ->
             RecoveryStep.parseFrom(section.payload()).getReplay().getWritesList().stream()
                 .map(report -> Write.wrap(report.getWrite().toByteArray()))

@@ -58,8 +58,12 @@ public final class CommitReads implements ReadService {
         request.view() == View.LATEST,
         0,
         responder,
-        (state, token, mayWait) ->
-            Answer.createResponse(CommittedReads.scanRecords(state, request), token));
+        (state, token, mayWait) -> {
+          Refusal refusal = CommittedReads.checkScan(state, request);
+          return refusal == null
+              ? Answer.createResponse(CommittedReads.scanRecords(state, request), token)
+              : Answer.createRefusal(refusal);
+        });
   }
 
   @Override

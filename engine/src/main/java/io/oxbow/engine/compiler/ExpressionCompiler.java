@@ -39,17 +39,21 @@ final class ExpressionCompiler {
 
   /** Compiles CEL text whose type must be {@code expected}, or only known at run time. */
   Object compileTyped(ValueNode source, Scope scope, CelKind expected) {
-    return checkType(source, compileText(source, scope, false), expected);
+    return checkType(source, compileText(source, scope, Inputs.ALL), expected);
   }
 
   Object compilePrecondition(ValueNode source, Scope scope) {
-    return checkType(source, compileText(source, scope, true), CelKind.BOOL);
+    return checkType(source, compileText(source, scope, Inputs.ARGUMENTS), CelKind.BOOL);
+  }
+
+  Object compileIndexField(ValueNode source, Scope scope) {
+    return compileText(source, scope, Inputs.RECORD).code();
   }
 
   /** Compiles a JSON value in which every string is CEL text and everything else is literal. */
   Compiled compileTemplate(ValueNode template, Scope scope) {
     if (template.value() instanceof String) {
-      return compileText(template, scope, false);
+      return compileText(template, scope, Inputs.ALL);
     }
     Object code;
     if (template.value() instanceof Map) {
@@ -80,14 +84,14 @@ final class ExpressionCompiler {
     while (placeholder.find()) {
       parts.add(createConstant(text.substring(literalStart, placeholder.start())));
       ValueNode source = message.withValue(placeholder.group(1));
-      parts.add(List.of("string", compileText(source, scope, false).code()));
+      parts.add(List.of("string", compileText(source, scope, Inputs.ALL).code()));
       literalStart = placeholder.end();
     }
     parts.add(createConstant(text.substring(literalStart)));
     return parts.size() == 1 ? parts.getFirst() : createOperation("+", parts);
   }
 
-  private Compiled compileText(ValueNode source, Scope scope, boolean isPrecondition) {
+  private Compiled compileText(ValueNode source, Scope scope, Inputs inputs) {
     if (++expressionCount > MAX_EXPRESSIONS) {
       throw source.createError("exceeds the limit of " + MAX_EXPRESSIONS + " expressions");
     }
@@ -96,7 +100,7 @@ final class ExpressionCompiler {
     }
     CelAbstractSyntaxTree tree = CelEnvironment.checkExpression(source, scope);
     Object code =
-        new ExpressionTranslator(source, isPrecondition, this::allocateSlot)
+        new ExpressionTranslator(source, inputs, this::allocateSlot)
             .translate(tree.getExpr(), scope);
     return new Compiled(code, tree.getResultType());
   }

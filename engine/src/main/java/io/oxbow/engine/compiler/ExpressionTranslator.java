@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
 /** Translates one checked CEL tree to the stored form, and refuses what is outside the subset. */
 final class ExpressionTranslator {
   private final ValueNode source;
-  private final boolean isPrecondition;
+  private final Inputs inputs;
   private final IntSupplier slotAllocator;
 
-  ExpressionTranslator(ValueNode source, boolean isPrecondition, IntSupplier slotAllocator) {
+  ExpressionTranslator(ValueNode source, Inputs inputs, IntSupplier slotAllocator) {
     this.source = source;
-    this.isPrecondition = isPrecondition;
+    this.inputs = inputs;
     this.slotAllocator = slotAllocator;
   }
 
@@ -81,9 +81,7 @@ final class ExpressionTranslator {
     List<Object> operands = translateAll(call.target().stream().toList(), scope);
     operands.addAll(translateAll(call.args(), scope));
     String name = call.function();
-    if (isPrecondition && List.of("read", "accept_time", "is_observed").contains(name)) {
-      throw source.createError("must depend only on the arguments, but calls " + name);
-    }
+    inputs.checkCall(source, name);
     return switch (name) {
       case "dyn" -> operands.getFirst();
       case "-_" -> List.of("-", createConstant(0), operands.getFirst());

@@ -79,6 +79,21 @@ public final class ProcedureCompiler {
     return new ProcedureCompiler(body).compileProgram();
   }
 
+  /**
+   * Compiles a program whose result lists the {@code fields} of its one argument, {@code value}.
+   */
+  public static byte[] compileIndex(ValueNode fields) {
+    ProcedureCompiler compiler =
+        new ProcedureCompiler(fields.withValue(Map.of("parameters", Map.of("value", "object"))));
+    List<Object> values =
+        fields.getElements().stream()
+            .map(field -> compiler.expressions.compileIndexField(field, compiler.parameterScope))
+            .toList();
+    Object result = ExpressionTranslator.createOperation("list", values);
+    return compiler.encodeProgram(
+        List.of(), List.of(List.of("set", compiler.outputSlot, result), List.of("applied")));
+  }
+
   private byte[] compileProgram() {
     List<?> preconditions =
         definition.getField("preconditions").getElements().stream()
@@ -97,6 +112,10 @@ public final class ProcedureCompiler {
       }
     }
     body.add(DEFAULT_REJECTION);
+    return encodeProgram(preconditions, body);
+  }
+
+  private byte[] encodeProgram(List<?> preconditions, List<?> body) {
     Map<String, Object> fields =
         new TreeMap<>(
             Map.of(

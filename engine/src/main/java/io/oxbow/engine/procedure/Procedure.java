@@ -138,6 +138,12 @@ public final class Procedure {
     }
   }
 
+  /** Resets {@code frame} and binds a stored record, or its head, to the first parameter. */
+  public void bindRecord(Frame frame, byte[] row) {
+    frame.reset(constants);
+    frame.setSlot(0, frame.appendRecord(row));
+  }
+
   /** Runs the body after {@link #bindArguments}. Only a malformed program ends in CONTINUE. */
   public Completion run(Frame frame) {
     return Statement.runBlock(body, frame);

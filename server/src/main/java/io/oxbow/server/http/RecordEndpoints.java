@@ -58,6 +58,23 @@ final class RecordEndpoints {
             after == null ? null : checkKeyLength(after, "after"),
             query.getLimit(),
             query.getView());
+    serveScan(exchange, request);
+  }
+
+  void lookUpRecords(Exchange exchange) {
+    QueryParameters query = exchange.getQuery();
+    serveScan(
+        exchange,
+        new ScanRequest(
+            checkPartition(exchange, exchange.getPathParameter(0)),
+            Objects.requireNonNullElse(query.getText("equals"), "[]"),
+            query.getText("after"),
+            query.getLimit(),
+            query.getView(),
+            checkKeyLength(exchange.getPathParameter(1), "name")));
+  }
+
+  private void serveScan(Exchange exchange, ScanRequest request) {
     exchange.<RecordPage>callService(
         responder -> service.scanRecords(exchange.getContext(), request, responder),
         page -> sendPage(exchange, page.records(), json -> writeRecordPage(json, page)));

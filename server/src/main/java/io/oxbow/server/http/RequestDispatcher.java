@@ -177,7 +177,9 @@ final class RequestDispatcher {
     }
     if (route == Route.LIST_CHANGES || route == Route.LIST_EXCEPTIONS) {
       exchange.getForkGuard().requireCursor(exchange.getQuery().getAfter());
-    } else if (route == Route.GET_RECORD || route == Route.SCAN_RECORDS) {
+    } else if (route == Route.GET_RECORD
+        || route == Route.SCAN_RECORDS
+        || route == Route.LOOK_UP_RECORDS) {
       exchange.getForkGuard().requireReadGuarantees(ForkGuard.Requirement.BEFORE_AND_AFTER_SERVING);
     }
     switch (route) {
@@ -189,6 +191,7 @@ final class RequestDispatcher {
       case LIST_VERDICTS -> sessions.listVerdicts(exchange);
       case GET_RECORD -> records.getRecord(exchange);
       case SCAN_RECORDS -> records.scanRecords(exchange);
+      case LOOK_UP_RECORDS -> records.lookUpRecords(exchange);
       case LIST_CHANGES -> records.listChanges(exchange);
       case READ_LOG -> writeLog.readLog(exchange);
       case READ_HISTORY -> writeLog.readHistory(exchange);
@@ -233,6 +236,7 @@ final class RequestDispatcher {
   /** A request that waits reserves nothing meanwhile. Its page is charged when it is sent. */
   private static boolean isPageRequest(Exchange exchange, Route route) {
     return route == Route.SCAN_RECORDS
+        || route == Route.LOOK_UP_RECORDS
         || route == Route.LIST_DEVICES
         || route == Route.LIST_EXCEPTIONS
         || (route == Route.LIST_CHANGES && exchange.getQuery().getWaitMillis() == 0);

@@ -12,6 +12,8 @@ enum Route {
   SUBMIT_BATCH("POST", "/v1/writes/batch", Role.SCANNER, "wait_ms"),
   GET_RECORD("GET", "/v1/records/{partition}/{key}", Role.READER, "view"),
   SCAN_RECORDS("GET", "/v1/records/{partition}", Role.READER, "prefix", "after", "limit", "view"),
+  LOOK_UP_RECORDS(
+      "GET", "/v1/indexes/{partition}/{name}", Role.READER, "equals", "after", "limit", "view"),
   GET_WRITE("GET", "/v1/writes/{session}/{sequence}", Role.READER, "wait_ms"),
   GET_SESSION("GET", "/v1/sessions/{session}", Role.READER),
   LIST_VERDICTS("GET", "/v1/sessions/{session}/verdicts", Role.READER, "after", "limit", "wait_ms"),

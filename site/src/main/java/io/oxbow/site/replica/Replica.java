@@ -1,5 +1,6 @@
 package io.oxbow.site.replica;
 
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
@@ -124,6 +125,12 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return prefix;
   }
 
+  /** Returns the catalog that new writes run with, which is that of a running rebase. */
+  Catalog getTargetCatalog() {
+    FrameApplier.Batch batch = pass == null ? null : pass.batch();
+    return (batch == null ? prefix : batch.prefix()).getCatalog();
+  }
+
   public Session getSession(SessionKey key) {
     return sessions.getSession(key);
   }
@@ -180,9 +187,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       }
       cursor = cursor.advance(entry.originId(), entry.timestamp());
     }
-    FrameApplier.Batch batch = pass == null ? null : pass.batch();
-    boolean isChangingCatalog =
-        batch != null && !batch.prefix().getCatalog().equals(prefix.getCatalog());
+    boolean isChangingCatalog = !getTargetCatalog().equals(prefix.getCatalog());
     return new ViewInputs(
         prefix.getState(),
         prefix,
@@ -396,6 +401,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
               batch == null ? List.of() : batch.changes(),
               // Another lineage may hold other partitions, which decides what is deferred.
               /* isFullReplay= */ !isSameLineage(prefix.getPosition(), target.getPosition())
+                  // No read set shows that a write depends on the indexes that it maintains.
+                  || !prefix.getCatalog().hasSameIndexes(target.getCatalog())
                   || insertsAwaitingWrite,
               committed,
               removals,

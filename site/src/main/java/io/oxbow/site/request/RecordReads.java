@@ -40,6 +40,7 @@ public final class RecordReads {
         key.getPartition(),
         key,
         view,
+        () -> null,
         () -> readRecord(key, view),
         () -> support.commitGroup().getRecord(context, key, view, responder),
         responder);
@@ -52,13 +53,15 @@ public final class RecordReads {
         request.partition(),
         /* key= */ null,
         request.view(),
+        () -> checkScan(request),
         () ->
             request.view() == View.TENTATIVE
                 ? CommittedReads.scanRecords(
                     published.getPrefix().getState(),
                     request,
                     this::openOverlay,
-                    this::readTentativeRow)
+                    this::readTentativeRow,
+                    key -> readRecord(key, View.TENTATIVE))
                 : CommittedReads.scanRecords(published.getPrefix().getState(), request),
         () -> support.commitGroup().scanRecords(context, request, responder),
         responder);
@@ -67,7 +70,7 @@ public final class RecordReads {
   public void resolveToken(RequestContext context, Responder<Long> responder) {
     new GuardedRead<>(
             context, /* key= */ null, /* tentative= */ false, responder, () -> published.getCsn())
-        .start(() -> true, () -> {});
+        .start(() -> true, () -> null, () -> {});
   }
 
   /** {@code key} is null unless the read is of one record. */
@@ -76,6 +79,7 @@ public final class RecordReads {
       String partition,
       @Nullable RecordKey key,
       View view,
+      Supplier<@Nullable Refusal> checkLocally,
       Supplier<T> readLocally,
       Runnable readRemotely,
       Responder<T> responder) {
@@ -86,8 +90,15 @@ public final class RecordReads {
       readRemotely.run();
     } else {
       new GuardedRead<>(context, key, view == View.TENTATIVE, responder, readLocally)
-          .start(() -> published.getPrefix().holdsPartition(partition), readRemotely);
+          .start(() -> published.getPrefix().holdsPartition(partition), checkLocally, readRemotely);
     }
+  }
+
+  private @Nullable Refusal checkScan(ScanRequest request) {
+    String index = request.index();
+    return index != null && published.isDroppingIndex(index)
+        ? Refusal.createIndexNotFound(index)
+        : CommittedReads.checkScan(published.getPrefix().getState(), request);
   }
 
   private RecordResult readRecord(RecordKey key, View view) {
@@ -167,7 +178,7 @@ public final class RecordReads {
     }
 
     /** {@code isHeld} is checked again, because a snapshot may drop the partition meanwhile. */
-    void start(BooleanSupplier isHeld, Runnable readRemotely) {
+    void start(BooleanSupplier isHeld, Supplier<@Nullable Refusal> check, Runnable readRemotely) {
       long waitMillis = support.settings().siteSessionWaitMillis();
       boolean connected = support.queries().isAvailable();
       support
@@ -177,7 +188,7 @@ public final class RecordReads {
               () -> {
                 answered = support.guarantees().isCovered(token, tentative);
                 if (answered && isHeld.getAsBoolean()) {
-                  readAndRespond();
+                  readAndRespond(check.get());
                 } else if (answered) {
                   readRemotely.run();
                 }
@@ -193,7 +204,11 @@ public final class RecordReads {
       }
     }
 
-    private void readAndRespond() {
+    private void readAndRespond(@Nullable Refusal refusal) {
+      if (refusal != null) {
+        responder.refuse(refusal);
+        return;
+      }
       long coveredNanos = support.tracer().getNowNanos();
       T result = read.get();
       long executedNanos = support.tracer().getNowNanos();

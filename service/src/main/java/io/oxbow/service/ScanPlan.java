@@ -1,0 +1,105 @@
+package io.oxbow.service;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.IndexEntries;
+import io.oxbow.engine.IndexRecord;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.value.InvalidFieldException;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a {@link ScanRequest} covers in one state: records, or the entries of an index.
+ *
+ * @param prefix starts every such row's key
+ * @param range the part of those rows that follows the request's {@code after}
+ * @param index null if the rows are the records themselves
+ */
+record ScanPlan(RecordKey prefix, KeyRange range, @Nullable IndexRecord index) {
+  /** Ends the planning of a request that the state cannot answer. */
+  static final class RefusedScanException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    final transient Refusal refusal;
+
+    RefusedScanException(ErrorCode code, String field, String message) {
+      this(new Refusal(code, message, field, 0));
+    }
+
+    RefusedScanException(Refusal refusal) {
+      super(refusal.message(), null, false, false);
+      this.refusal = refusal;
+    }
+  }
+
+  /** Plans {@code request}, or throws {@link RefusedScanException}. */
+  static ScanPlan create(StateView state, ScanRequest request) {
+    String partition = request.partition();
+    String after = request.after();
+    if (request.index() == null) {
+      RecordKey prefix = RecordKey.of(partition, request.prefix());
+      KeyRange range =
+          KeyRange.ofPrefix(prefix).endAt(SplitRecords.createHiddenStartKey(partition));
+      return new ScanPlan(
+          prefix, after == null ? range : range.startAfter(RecordKey.of(partition, after)), null);
+    }
+    IndexRecord index = readReadyIndex(state, request.index());
+    RecordKey prefix = createEntryPrefix(request, index);
+    KeyRange range = KeyRange.ofPrefix(prefix);
+    return new ScanPlan(
+        prefix, after == null ? range : range.startAfter(parseCursor(prefix, after)), index);
+  }
+
+  /** Returns the {@code after} that continues behind the row with {@code key}. */
+  String formatCursor(RecordKey key) {
+    return index == null
+        ? key.getKey()
+        : Base64.getUrlEncoder().withoutPadding().encodeToString(key.getKeyBytes());
+  }
+
+  private static IndexRecord readReadyIndex(StateView state, String name) {
+    Effect record = state.get(IndexRecord.createKey(name));
+    IndexRecord index =
+        record == null ? null : IndexRecord.decode(record.getLiveValue(), record.version());
+    if (index == null || index.state() == IndexRecord.State.DROPPING) {
+      throw new RefusedScanException(Refusal.createIndexNotFound(name));
+    }
+    if (index.state() == IndexRecord.State.BUILDING) {
+      throw new RefusedScanException(
+          ErrorCode.NOT_READY, "index", "index " + name + " is still being built");
+    }
+    return index;
+  }
+
+  private static RecordKey createEntryPrefix(ScanRequest request, IndexRecord index) {
+    try {
+      return IndexEntries.createPrefix(
+          request.partition(), index, Values.fromJson(request.prefix()));
+    } catch (MalformedDataException e) {
+      throw new RefusedScanException(ErrorCode.INVALID, "equals", "equals is not valid JSON");
+    } catch (InvalidFieldException e) {
+      throw new RefusedScanException(
+          ErrorCode.INVALID, "equals", String.valueOf(e.withParent("equals").getMessage()));
+    }
+  }
+
+  private static RecordKey parseCursor(RecordKey prefix, String after) {
+    RecordKey key;
+    try {
+      key = RecordKey.of(prefix.getPartition(), Base64.getUrlDecoder().decode(after));
+    } catch (IllegalArgumentException e) {
+      key = null;
+    }
+    if (key == null || !key.startsWith(prefix)) {
+      throw new RefusedScanException(
+          ErrorCode.INVALID, "after", "after is not the next of a page of this index and equals");
+    }
+    return key;
+  }
+}

@@ -26,9 +26,6 @@ final class PeerSender {
   /** Bounds the frames that wait in a peer's memory for its disk, during a long catch-up. */
   private static final long MAX_UNSYNCED_FRAME_BYTES = 32 << 20;
 
-  /** Up to this many bytes of frames may reach a peer from two nodes at once. */
-  private static final long MIN_CATCH_UP_BYTES = 1 << 20;
-
   private final MessageLink link;
   private final PeerState peer;
   private final Replica replica;
@@ -43,14 +40,6 @@ final class PeerSender {
 
   /** Whether a window stopped the last sending, which then continues as soon as it can. */
   private boolean windowFull;
-
-  /** The ticks for which the peer's CSN has not moved, and that CSN. */
-  private int stalledTickCount;
-
-  private long peerCsnAtTick;
-
-  /** Whether this node, although it has no feed, sends the frames of a peer that is far behind. */
-  private boolean servesCatchUp;
 
   private long tickCount;
   private VersionVector vectorAtTick = VersionVector.EMPTY;
@@ -80,8 +69,6 @@ final class PeerSender {
 
   void handleTick() {
     snapshotOffered = false;
-    stalledTickCount = peer.getPosition().getCsn() == peerCsnAtTick ? stalledTickCount + 1 : 0;
-    peerCsnAtTick = peer.getPosition().getCsn();
     // A peer reports at least once a tick, so what is two ticks old has had time to be reported.
     if (++tickCount % 2 == 0) {
       overdueVector = vectorAtTick;
@@ -128,12 +115,6 @@ final class PeerSender {
     sentCsn = Math.max(sentCsn, other.getCsn());
     if (sentCsn < commitLog.getStartCsn()) {
       offerSnapshot();
-      return;
-    }
-    // The node with the feed serves a long catch-up, and this one only if that makes no progress.
-    boolean isFarBehind = commitLog.countBytesAfter(other.getCsn()) > MIN_CATCH_UP_BYTES;
-    servesCatchUp = isFarBehind && (servesCatchUp || stalledTickCount >= 2);
-    if (isFarBehind && !hasFeed && !servesCatchUp) {
       return;
     }
     long targetCsn = hasFeed && !peer.hasUplink() ? own.getCsn() : overdueCsn;

@@ -93,7 +93,8 @@ With 1% of those records changed, the link needs 0.12 s and the scan 0.88-1.17 s
 0.5 µs for each stored record, so the 1.3 target holds only when roughly a tenth of a partition has
 changed. An index by version would remove the scan, but doubles the rows that the commit group writes,
 and storage CPU is its limit. It was not built. Tombstones do have an index, because otherwise the
-routine sweep would scan the whole store; one row holds 8 KiB of keys.
+routine sweep would scan the whole store; one row holds 8 KiB of keys. The scan was later
+replaced by [retained changes](catching-up.md).
 
 ## Evidence
 

@@ -36,6 +36,8 @@ public final class JvmOptions {
           "-XX:MinHeapFreeRatio=30",
           "-XX:MaxHeapFreeRatio=50",
           "-XX:-ShrinkHeapInSteps",
+          // Costs 4 MB, for 3% less CPU time and a 10% lower p99 (journal/site-pacing.md).
+          "-XX:+UseTransparentHugePages",
           "-XX:CICompilerCount=2",
           // Smaller compilations take a third of the compiler's time, and run as fast.
           "-XX:FreqInlineSize=60",

@@ -288,7 +288,10 @@ final class ScriptedSite {
     public void onMessage(MessageLink link, Envelope message) {
       if (message.hasSnapshotRequired()) {
         snapshotTarget = message.getSnapshotRequired().getTarget();
-      } else if (!message.hasSiteRetired() && !message.hasHistoryUnauthorized()) {
+      } else if (message.hasHistoryUnauthorized()) {
+        // Like a site node, it asks again on a new link.
+        link.close();
+      } else if (!message.hasSiteRetired()) {
         applyFrame(message.getFrame());
         link.send(Envelope.newBuilder().setFeedAck(FeedAck.newBuilder().setCsn(position.getCsn())));
       }

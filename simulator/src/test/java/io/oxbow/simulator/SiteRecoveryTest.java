@@ -310,6 +310,26 @@ final class SiteRecoveryTest {
     assertThat(getStatus()).containsEntry("reported_copies", 0L);
   }
 
+  @Test
+  void nodeThatHasReportedFollowsItsPeerWhileTheSiteIsCut() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
+    fleet.cutSite(RestoreRunbook.THIRD_SITE);
+    PendingRestore restore = runbook.restoreGroup();
+    fleet.commitWrite("hq-1", createRecovery(restore, 600));
+    fleet.waitUntil(() -> getStatus().get("reported_node_count").equals(6));
+    fleet.simulation.runFor(1000);
+    fleet.killNodes(List.of(NODE_B, NODE_C));
+    fleet.commitWrite("hq-1", createRecovery(restore, 0));
+    fleet.waitUntil(() -> fleet.getStatus(NODE_A).csn() > 1L << 45);
+    fleet.cutSite(SITE);
+
+    fleet.startNodes(List.of(NODE_B, NODE_C));
+
+    assertThat(fleet.getStatus(NODE_B).csn()).isGreaterThan(1L << 45);
+    assertThat(fleet.readStock(NODE_C, View.COMMITTED)).isEqualTo(110);
+  }
+
   /** Commits a receipt of 10, whose verdict a one-way cut keeps from the site. */
   private void commitWithoutVerdictAtSite() {
     fleet.submitWrite(NODE_A, createReceipt("a", 1, 10), 0);

@@ -129,7 +129,8 @@ final class RecoveryCoordinator {
         continue;
       }
       if (Objects.equals(reportedCsnsByNode.get(nodeName), link.getOfferedCsn())) {
-        if (restore.authorized() && !unreplayedNodes.contains(nodeName)) {
+        // No node is offered the history before the first round has been replayed.
+        if (!restore.authorized() || !unreplayedNodes.contains(nodeName)) {
           link.release(restore);
         }
       } else if (reportingCount < MAX_CONCURRENT_REPORTS

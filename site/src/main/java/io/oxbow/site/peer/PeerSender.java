@@ -1,5 +1,6 @@
 package io.oxbow.site.peer;
 
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.MessageLink;
@@ -7,6 +8,7 @@ import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Frame;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.RecoveryMessage;
 import io.oxbow.replication.wire.SnapshotRequired;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
@@ -136,10 +138,24 @@ final class PeerSender {
   private void offerSnapshot() {
     if (!snapshotOffered) {
       snapshotOffered = true;
+      releaseUnrecoveredHistory();
       link.send(
           Envelope.newBuilder()
               .setSnapshotRequired(
                   SnapshotRequired.newBuilder().setTarget(replica.getCommitLog().getPosition())));
+    }
+  }
+
+  /** A history without a recovery needs no report, so the peer need not reach the leader. */
+  private void releaseUnrecoveredHistory() {
+    RestoreRecord restore = replica.getPrefix().getCatalog().getRestores().findLatest();
+    if (restore != null
+        && restore.authorized()
+        && !restore.isRecovered()
+        && HistoryRule.isLaterGeneration(replica.getPrefix().getPosition(), peer.getPosition())) {
+      link.send(
+          Envelope.newBuilder()
+              .setRecovery(RecoveryMessage.newBuilder().setReleasedHistoryId(restore.historyId())));
     }
   }
 

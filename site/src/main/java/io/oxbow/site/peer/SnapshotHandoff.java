@@ -23,6 +23,7 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.HistoryRelease;
 import io.oxbow.site.log.RetainedWrites;
 import io.oxbow.site.replica.ChangeList;
 import io.oxbow.site.replica.CommittedPrefix;
@@ -118,7 +119,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
       Listener listener) {
     this.disk = disk;
     this.storage = storage;
-    historyRule = new HistoryRule(settings.getFollowedHistoryId(), 0, 0);
+    historyRule = new HistoryRule(settings.getFollowedHistoryId(), HistoryRelease.read(disk));
     this.store = storage.getStore();
     this.commitLog = parts.commitLog();
     this.applier = parts.applier();
@@ -200,7 +201,12 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   /** Lets this node follow {@code historyId} for as long as it stays at {@code csn}. */
   public void releaseHistory(long historyId, long csn) {
-    historyRule = new HistoryRule(settings.getFollowedHistoryId(), historyId, csn);
+    HistoryRelease release = new HistoryRelease(historyId, csn);
+    if (release.equals(historyRule.release())) {
+      return;
+    }
+    release.write(disk);
+    historyRule = new HistoryRule(settings.getFollowedHistoryId(), release);
     // A peer repeats its offer, but a member makes one for each subscription.
     List.copyOf(refusalsByLink.keySet()).stream()
         .filter(link -> link.getPeerSite().equals(Catalog.HEADQUARTERS))
@@ -239,6 +245,8 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
             "the restored history %016x awaits the end of `oxbow admin recover`, or `oxbow admin authorize-history`"
                 .formatted(historyId));
       }
+      case RECOVERY ->
+          releaseHistory(message.getRecovery().getReleasedHistoryId(), commitLog.getCsn());
       case SNAPSHOT_CHUNK -> handleChunk(link, message.getSnapshotChunk());
       case SNAPSHOT_REQUEST -> handleRequest(link, message.getSnapshotRequest());
       default -> throw new MalformedDataException("unexpected " + message.getBodyCase());

@@ -2,17 +2,17 @@ package io.oxbow.site.replica;
 
 import io.oxbow.engine.Histories;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.site.log.HistoryRelease;
 
 /**
  * Decides whether a site node may replace its committed state by another history's. A restored
- * history needs the leader's release, whichever node offers it: the node's state has the verdicts
- * that a recovery needs.
+ * history needs a release, whichever node offers it: the node's state has the verdicts that a
+ * recovery needs.
  *
  * @param followedHistoryId the value of {@code site.follow_history_id}; 0 for none
- * @param releasedHistoryId the history of the last release; 0 for none
- * @param releasedCsn the node's CSN for which that release holds
+ * @param release the last one
  */
-public record HistoryRule(long followedHistoryId, long releasedHistoryId, long releasedCsn) {
+public record HistoryRule(long followedHistoryId, HistoryRelease release) {
   /** Returns whether {@code later} is a restore of a higher generation than {@code earlier}. */
   public static boolean isLaterGeneration(Position later, Position earlier) {
     return Histories.haveCommonAncestor(later.getHistoryId(), earlier.getHistoryId())
@@ -27,7 +27,7 @@ public record HistoryRule(long followedHistoryId, long releasedHistoryId, long r
   }
 
   public boolean isReleased(Position own, long historyId) {
-    return historyId == releasedHistoryId && own.getCsn() == releasedCsn;
+    return historyId == release.historyId() && own.getCsn() == release.csn();
   }
 
   public boolean mayFollow(Position own, Position offered) {

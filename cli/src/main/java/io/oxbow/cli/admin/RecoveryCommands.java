@@ -90,11 +90,12 @@ final class RecoveryCommands {
   }
 
   private static String describeProgress(JsonNode status) {
-    return "%d site nodes have reported, %d have not%s; %d writes recovered"
+    return "%d site nodes have reported, %d have not%s; %d copies received, %d writes recovered"
         .formatted(
             status.path("reported_node_count").asLong(),
             status.path("missing_nodes").size(),
             formatNames(status.path("missing_nodes")),
+            status.path("reported_copies").asLong(),
             status.path("recovered_writes").asLong());
   }
 

@@ -34,6 +34,9 @@ public final class BlockPreparer {
   /** Beyond this many unapplied blocks, only a link that has none gets a block prepared. */
   private static final int MAX_UNAPPLIED_BLOCK_COUNT = 48;
 
+  /** Every member stores the hints of all five, which are smaller than their blocks' changes. */
+  private static final int MEMBERS_PER_HINT_STORE = 5;
+
   /** Bounds the speculated records that are kept for later blocks. */
   private static final long MAX_RETAINED_BYTES = 64 << 20;
 
@@ -60,6 +63,10 @@ public final class BlockPreparer {
   private final Executor workers;
   private final int minBlockBytes;
   private final int maxRunningCount;
+
+  /** Beyond these retained bytes, only a link with no unapplied block gets one prepared. A full store evicts the hints that are needed next. */
+  private final long maxLookaheadBytes;
+
   private final Metrics.Counter preparedBlocks;
   private final Set<UploadStream> streams = new LinkedHashSet<>();
 
@@ -83,6 +90,7 @@ public final class BlockPreparer {
     maxRunningCount = settings.workerThreadCount();
     workers = environment.createBackgroundPool("commit-prepare", Math.ceilDiv(maxRunningCount, 2));
     minBlockBytes = settings.preparedBlockBytes();
+    maxLookaheadBytes = Math.min(MAX_RETAINED_BYTES, settings.getHintStoreBytes() / MEMBERS_PER_HINT_STORE);
     Metrics metrics = environment.getMetrics();
     preparedBlocks =
         metrics.getCounter(
@@ -214,8 +222,7 @@ public final class BlockPreparer {
   private void startPreparations() {
     while (runningCount < maxRunningCount && !startable.isEmpty()) {
       UploadStream stream = Collections.min(startable, BY_LOOKAHEAD);
-      int maxLookahead =
-          unappliedCount < MAX_UNAPPLIED_BLOCK_COUNT ? WorkingSet.MAX_PREDECESSOR_COUNT : 0;
+      int maxLookahead = unappliedCount < MAX_UNAPPLIED_BLOCK_COUNT && retainedBytes < maxLookaheadBytes ? WorkingSet.MAX_PREDECESSOR_COUNT : 0;
       if (stream.unapplied.size() > maxLookahead) {
         return;
       }

@@ -71,6 +71,27 @@ final class BlockPreparerTest {
   }
 
   @Test
+  void aSmallHintStoreShortensTheLookahead() {
+    TestMember diskMember =
+        new TestMember(new SimulatedDisk(2), TestBlocks.CATALOG, Runnable::run, Runnable::run);
+    PipelineSettings settings = TestMember.createSettings();
+    UploadStream limited =
+        new BlockPreparer(
+                simulation.addNode("hq-2", "hq").start(),
+                settings,
+                diskMember.createProducer(hints::add))
+            .openStream("a");
+    TestBlocks blocks = new TestBlocks("a");
+    range(0, MAX_LOOKAHEAD)
+        .forEach(seed -> addBlock(limited, blocks.buildReceipts(new Random(seed).ints(1_000)).payload()));
+    simulation.runFor(1_000);
+
+    assertThat(hints).hasSizeBetween(1, MAX_LOOKAHEAD - 1);
+    assertThat(5L * hints.stream().mapToLong(Hint::getSerializedSize).sum())
+        .isLessThan(settings.getHintStoreBytes());
+  }
+
+  @Test
   void aClosedLinkReleasesNothing() {
     addBlock(stream, createLargePayload());
     addBlock(stream, new byte[10]);

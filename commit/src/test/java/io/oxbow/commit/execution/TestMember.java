@@ -134,7 +134,7 @@ final class TestMember implements Metrics, AutoCloseable {
     }
   }
 
-  private static PipelineSettings createSettings() {
+  static PipelineSettings createSettings() {
     try {
       RecordComponent[] components = PipelineSettings.class.getRecordComponents();
       Object[] values = new Object[components.length];

@@ -52,13 +52,22 @@ The four commits were not measured one by one. Between two runs of one build the
 | Also 5,000 live blocks a second in place of 10,000; 4 workers, target of 30 ms | A | 368,000 | 237 | 9.3 | |
 | Also a young generation of at least a quarter of the heap; defaults | B | 411,000 | 234 | 8.2 | 120 |
 | The same, with the profiler on | A | 286,000 | 188 | 10.9 | |
+| Also a write's prediction read once; 4 workers | A | 331,000 | 327 | 10.0 | |
+| Also 8 collector threads, and promotion after one pause | A | 329,000 | 330 | 9.9 | 131 |
 
-CPU time is over backlog and live writes together. A run's p99 is mostly its first second, in which the driver makes 360 TLS handshakes on the loops that also time the live writes.
+CPU time is over backlog and live writes together. A short run's p99 is mostly its first second, which has 360 TLS handshakes and the compilation of the backlog's code.
 
 - **Generations never filled.** The limit on one partition's bytes, which bounds a frame, also counted the session records, which no frame carries. They ended a generation every second or two.
 - **Compaction was never deferred in effect.** Level 0 reached its 512 MiB long before its 72 files.
 - **G1 shrank the young generation to meet its pause goal**, and paused for 15 ms every 0.4 s. With the larger one it pauses for 25 ms every 1.3 s.
-- **The number of workers hardly matters**, although a guess was that fewer would keep the evaluator in the processors' caches.
+  The last row's two options, which were not separated, took the fastest member's pauses from 25 ms to 11, and the slowest one's from 38 to 22.
+- **The number of workers hardly matters**, although a guess was that fewer would keep the evaluator in the processors' caches. With 3 or 4 the p99 was higher, so the default is 8 again.
+
+The full storms of [performance.md](../docs/performance.md#the-commit-group-alone) ran c8a2352 on rig B, as did the comparison with PostgreSQL on a machine of its own and the leader's kills on A.
+The dead member ran on A with 4 workers, and the 20 ms on B with 16b6e7d.
+
+On one machine the members' total counts. There `bench commit --workload reservations` fell from 382,000 a second with release 0.1.0 (one run, with its own driver and freight pack) to 175,000-192,000.
+The comparison on `moves` did not fit that machine's disk of 24 GB; PostgreSQL alone did 258,000 a second.
 
 ## Roofline
 

@@ -64,7 +64,10 @@ public final class BlockPreparer {
   private final int minBlockBytes;
   private final int maxRunningCount;
 
-  /** Beyond these retained bytes, only a link with no unapplied block gets one prepared. A full store evicts the hints that are needed next. */
+  /**
+   * Beyond these retained bytes, only a link with no unapplied block gets one prepared. A full
+   * store evicts the hints that are needed next.
+   */
   private final long maxLookaheadBytes;
 
   private final Metrics.Counter preparedBlocks;
@@ -90,7 +93,8 @@ public final class BlockPreparer {
     maxRunningCount = settings.workerThreadCount();
     workers = environment.createBackgroundPool("commit-prepare", Math.ceilDiv(maxRunningCount, 2));
     minBlockBytes = settings.preparedBlockBytes();
-    maxLookaheadBytes = Math.min(MAX_RETAINED_BYTES, settings.getHintStoreBytes() / MEMBERS_PER_HINT_STORE);
+    maxLookaheadBytes =
+        Math.min(MAX_RETAINED_BYTES, settings.getHintStoreBytes() / MEMBERS_PER_HINT_STORE);
     Metrics metrics = environment.getMetrics();
     preparedBlocks =
         metrics.getCounter(
@@ -222,7 +226,10 @@ public final class BlockPreparer {
   private void startPreparations() {
     while (runningCount < maxRunningCount && !startable.isEmpty()) {
       UploadStream stream = Collections.min(startable, BY_LOOKAHEAD);
-      int maxLookahead = unappliedCount < MAX_UNAPPLIED_BLOCK_COUNT && retainedBytes < maxLookaheadBytes ? WorkingSet.MAX_PREDECESSOR_COUNT : 0;
+      int maxLookahead =
+          unappliedCount < MAX_UNAPPLIED_BLOCK_COUNT && retainedBytes < maxLookaheadBytes
+              ? WorkingSet.MAX_PREDECESSOR_COUNT
+              : 0;
       if (stream.unapplied.size() > maxLookahead) {
         return;
       }

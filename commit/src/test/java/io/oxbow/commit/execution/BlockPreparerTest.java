@@ -83,7 +83,9 @@ final class BlockPreparerTest {
             .openStream("a");
     TestBlocks blocks = new TestBlocks("a");
     range(0, MAX_LOOKAHEAD)
-        .forEach(seed -> addBlock(limited, blocks.buildReceipts(new Random(seed).ints(1_000)).payload()));
+        .forEach(
+            seed ->
+                addBlock(limited, blocks.buildReceipts(new Random(seed).ints(1_000)).payload()));
     simulation.runFor(1_000);
 
     assertThat(hints).hasSizeBetween(1, MAX_LOOKAHEAD - 1);

@@ -58,7 +58,23 @@ against 29.9 CPU-seconds at the site, and it was not kept. The 12.2 s is the onl
 
 ## One site with 7 GB
 
-Not yet measured.
+5,800,000 pallets and 580,000 SKUs, or 6.5 GB in each site node's store and 7.8 GB as JSON, by `bench load`, `uplinks` and `collect` with TLS. Each node had a virtual machine of its own, about 2 ms from the others. The members had 2 cores.
+The site's machines had 3 cores and 12 GB for the 22 minutes of loading. Then each node was pinned to one core, and a tmpfs file took all but 3.8 GB of the memory. The proxy and the network tunnel ran on the other cores. Each figure is of one run.
+
+| At `bebb2c9` | Measured |
+| --- | --- |
+| Acknowledgement p50 and p99, while cut with 400,000 writes | 9.0 and 17.5 ms; 63 ms in the worst of 11 windows |
+| Tentative read p50 and p99, likewise | 4.9 and 12.5 ms |
+| Heal of 414,698 writes at 20 Mbit/s | **16.0 s**, with 45 bytes a write up and 59 down |
+| Acknowledgement and read p99 over the heal and the minute after it | **106 and 71 ms** |
+| Read from disk by a site node, in the 32 s around the heal | 26 to 182 MB |
+| Resident memory with the tail; peak | 336 to 358 MB; **406 MB** |
+| Checked | 6,810,588 writes and all eight replicas, without a violation |
+
+The fleet was then upgraded in place to `44f8bc1` plus the deferred compaction above, with three of its members left and no client load. A wiped site node was ready 122 s after it could reach its peers. It used 110 CPU-seconds and 284 MB, and wrote 11.4 GB.
+
+While the site was cut, headquarters created 200,000 SKUs, and the members truncated their logs past the site's position. It returned by one snapshot in **52 s**, with every SKU right. The target for the 0.9 MB that were sent is 2.5 s.
+The sender scanned 1.04 GB. Its retained changes held 3.6 GB, mostly of the initial load, because the log's retention had been cut from 2 GB to 1 MB at the upgrade. So that scan seems to cost what the retained changes hold, not what the site missed. It was not examined further.
 
 ## Tests
 

@@ -89,3 +89,20 @@ Compaction could not keep up with that rate: its debt reached 13 GB after 6,000,
 - One write from headquarters, or a restart of the member, turns it off for the blocks already built.
 
 A store's record could carry a message authentication code from the commit group, which removes the trust for the first read of a key, at 8 bytes more. That was not built.
+
+## Five members with hints
+
+The member that prepares a block now reads its keys, and its hint carries the values. Single runs on rig B of [prepared-blocks.md](prepared-blocks.md), with `pipeline.cache_bytes` and `pipeline.store_memory_bytes` of 128 MiB,
+while each member dropped its page cache every 0.5 s:
+
+```
+oxbow bench commit --topology ... --workload cold --sites 40 --keys 15000000 --sku-bytes 128 --writes 3000000 --outage 45s
+```
+
+| Version | Verdicts/s | Hints used | Store reads a second at each member |
+| --- | --- | --- | --- |
+| Each member prepares up to 48 blocks ahead; stopped after a minute, unchecked | 28,000 | 4% | 38,000 |
+| It also stops at a fifth of the hint store's size | 101,000 | All | 15,000-20,000 |
+
+The hint store is a sixteenth of the cache, and evicts its oldest hint, which is the one that is needed next. So a lookahead a little beyond its size lost nearly all hints, and all five members read every key.
+Only a small cache shows that. The rate is a quarter of five disks' 400,000 reads a second. The members were 11 to 40% idle, their read threads took 115 µs a read, and level 0 had grown to 110 files.

@@ -33,6 +33,11 @@ export interface PalletRequest {
   alternatives?: string[];
 }
 
+export interface ShipmentRequest {
+  pallet_id: string;
+  shipment_id: string;
+}
+
 /** At headquarters, `for_site` gives a new holding to that site. */
 export interface ForSite {
   for_site?: string;
@@ -51,6 +56,7 @@ export interface Pallet {
   holding_id?: number;
   holder_site?: string;
   holder_principal?: string;
+  provisional_receipt?: { shipment_id: string; transit_partition: string };
 }
 
 /** The value of `dock/{dock}/{YYYY-MM-DD}`. */
@@ -110,6 +116,21 @@ export class Freight {
     to_partition?: string;
   }) {
     return this.#createCall<{ location: string }>("move_pallet", args);
+  }
+
+  /** Both sites must be able to write `transit_partition`, which lists the unmatched shipment. */
+  shipPallet(args: ShipmentRequest & { to_partition: string; transit_partition: string }) {
+    return this.#createCall<GrantedPallet>("ship_pallet", args);
+  }
+
+  /** The pallet cannot be claimed until its shipment has committed. */
+  receivePallet(args: ShipmentRequest & { location: string; transit_partition: string }) {
+    return this.#createCall<GrantedPallet>("receive_pallet", args);
+  }
+
+  /** Needs a supervisor, and this instance's partition to be the shipment's transit partition. */
+  redirectShipment(args: ShipmentRequest & { to_partition: string }) {
+    return this.#createCall<GrantedPallet>("redirect_shipment", args);
   }
 
   claimPallet(args: PalletRequest & ForSite) {

@@ -77,8 +77,9 @@ final class GoodsCheck {
       return;
     }
     usedPartitions.add(partition.toString());
-    usedPartitions.add(
-        Objects.requireNonNullElse(arguments.get("to_partition"), partition).toString());
+    for (String name : List.of("to_partition", "transit_partition")) {
+      usedPartitions.add(Objects.requireNonNullElse(arguments.get(name), partition).toString());
+    }
     Map<String, Object> granted = verdict.detail();
     switch (write.operation().procedure()) {
       case "receive_stock" ->
@@ -92,7 +93,7 @@ final class GoodsCheck {
                   new WriteId(write.session(), write.sequence()),
                   String.valueOf(arguments.get("sku"))));
       case "release_stock", "pick_stock" -> consumeReservation(write, verdict);
-      case "create_pallet", "receive_pallet" -> {
+      case "create_pallet", "create_detailed_pallet" -> {
         if (createdPallets.add(partition + "/" + arguments.get("pallet_id"))) {
           addGoods("pallet/" + arguments.get("pallet_id"), 1);
         }

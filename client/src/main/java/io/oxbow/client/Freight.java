@@ -81,6 +81,31 @@ public final class Freight {
     return movePallet(palletId, from, to).withArgument("holder", holder);
   }
 
+  /**
+   * Sends a free pallet to {@code toPartition}. Both sites must be able to write {@code
+   * transitPartition}, which lists the shipment until its receipt has committed.
+   */
+  public ProcedureCall shipPallet(
+      String palletId, String shipmentId, String toPartition, String transitPartition) {
+    return createHandoverCall("ship_pallet", palletId, shipmentId)
+        .withArgument("to_partition", toPartition)
+        .withArgument("transit_partition", transitPartition);
+  }
+
+  /** Receives a pallet, which cannot be claimed until its shipment has committed. */
+  public ProcedureCall receivePallet(
+      String palletId, String shipmentId, String location, String transitPartition) {
+    return createHandoverCall("receive_pallet", palletId, shipmentId)
+        .withArgument("location", location)
+        .withArgument("transit_partition", transitPartition);
+  }
+
+  /** Needs a supervisor, and this instance's partition to be the shipment's transit partition. */
+  public ProcedureCall redirectShipment(String palletId, String shipmentId, String toPartition) {
+    return createHandoverCall("redirect_shipment", palletId, shipmentId)
+        .withArgument("to_partition", toPartition);
+  }
+
   /** Falls back to the first free pallet of {@code alternatives}. */
   public ProcedureCall claimPallet(String palletId, String holder, String... alternatives) {
     return createPalletCall("claim_pallet", palletId, holder, List.of(alternatives));
@@ -108,6 +133,10 @@ public final class Freight {
   /** Lists the partition's docks, after which other names are refused. For supervisors. */
   public ProcedureCall setDocks(List<String> docks) {
     return createCall("set_docks", Map.of("docks", docks));
+  }
+
+  private ProcedureCall createHandoverCall(String procedure, String palletId, String shipmentId) {
+    return createCall(procedure, Map.of("pallet_id", palletId, "shipment_id", shipmentId));
   }
 
   private ProcedureCall createPalletCall(

@@ -151,7 +151,7 @@ final class WriteContext implements WriteAccess {
 
   @Override
   public boolean hasPartition(String name) {
-    return hasPartition(catalog, getWrite(), name);
+    return isValidation ? catalog.hasPartition(name) : hasPartition(catalog, getWrite(), name);
   }
 
   /**

@@ -54,6 +54,9 @@ public final class FreightPack {
           "claim_pallet",
           "book_dock",
           "count_stock",
+          "redirect_shipment",
+          "ship_pallet",
+          "receive_pallet",
           "set_docks");
 
   private static final Caller ADMIN =

@@ -150,6 +150,49 @@ final class ContendedWorkload {
     };
   }
 
+  /**
+   * Returns a step in the handover of one of two pallets at {@code partition}, which is among
+   * {@code sitePartitions}. Shipment ids name their destination, so receipts match in either order.
+   */
+  Operation drawHandoverOperation(String partition, List<String> sitePartitions) {
+    String transit = SimulatedCluster.SHARED_PARTITION;
+    String pallet = "h-" + sitePartitions.get(random.nextInt(2));
+    String destination = sitePartitions.get(random.nextInt(sitePartitions.size()));
+    Operation operation =
+        switch (random.nextInt(8)) {
+          case 0, 1, 2 ->
+              create(
+                  "ship_pallet",
+                  partition,
+                  "shipment_id",
+                  drawName(destination, 2),
+                  "to_partition",
+                  destination,
+                  "transit_partition",
+                  transit);
+          case 3, 4, 5 ->
+              create(
+                  "receive_pallet",
+                  partition,
+                  "shipment_id",
+                  drawName(partition, 2),
+                  "location",
+                  "bay-0",
+                  "transit_partition",
+                  transit);
+          default ->
+              pallet.equals("h-" + partition) && random.nextBoolean()
+                  ? create("create_pallet", partition, "location", "bay-0")
+                  : create(
+                      random.nextBoolean() ? "claim_pallet" : "release_pallet",
+                      partition,
+                      "holder",
+                      "holder-0");
+        };
+    operation.arguments().put("pallet_id", pallet);
+    return operation;
+  }
+
   private Map<String, Object> drawSlot() {
     Instant start = FIRST_SLOT.plusSeconds(1800L * random.nextInt(6));
     Instant end = start.plusSeconds(1800 * drawQuantity(3));

@@ -263,6 +263,11 @@ final class SimulatedScanner implements SessionObserver {
 
   /** Shared records never refer to a site's own partition, which other sites may not touch. */
   private Operation drawSharedOperation() {
+    if (random.nextInt(5) == 0) {
+      return workload.drawHandoverOperation(
+          getOwnPartition(),
+          SimulatedCluster.SITES.stream().map(run.cluster()::getReplicaSet).toList());
+    }
     String partition = drawPartition();
     String other = drawPartition();
     return workload.drawSharedOperation(

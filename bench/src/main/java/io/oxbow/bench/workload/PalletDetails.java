@@ -12,16 +12,16 @@ import java.util.stream.IntStream;
 
 /**
  * The fields that make a warehouse pallet large. They are a function of its id, so workloads,
- * histories and models omit them: the sender adds them to {@code receive_pallet}, and a reader
- * compares every byte and then replaces them with the model's marker. Thread-safe.
+ * histories and models omit them: the sender adds them to {@code create_detailed_pallet}, and a
+ * reader compares every byte and then replaces them with the model's marker. Thread-safe.
  */
 public final class PalletDetails {
-  public static final String PROCEDURE = "receive_pallet";
+  public static final String PROCEDURE = "create_detailed_pallet";
 
   /** {@code create_pallet} with further fields, as a company would define it beside the pack. */
   private static final String DEFINITION =
       """
-      {"name": "receive_pallet",
+      {"name": "create_detailed_pallet",
        "description": "Creates a free pallet that also has the fields of details.",
        "parameters": {"partition": "partition", "pallet_id": "name", "location": "name",
                       "details": {"type": "object", "optional": true}},

@@ -7,14 +7,21 @@ import java.util.Objects;
 
 /**
  * Counts the goods in a partition's records: available and reserved units under {@code stock/SKU},
- * and pallets under {@code pallet/ID}.
+ * and the titles of pallets, in transit too, under {@code pallet/ID}.
  */
 public final class GoodsCounter {
   private final Map<String, Long> counts = new HashMap<>();
 
   public void addRecord(String key, Map<String, Object> value) {
     if (key.startsWith("pallet/")) {
-      counts.put(key, 1L);
+      counts.merge(key, value.containsKey("provisional_receipt") ? 0L : 1L, Long::sum);
+    } else if (key.startsWith("title/")) {
+      counts.merge(key.split("/", 3)[2], 1L, Long::sum);
+    } else if (key.startsWith("handover/")) {
+      for (Object shipment : (List<?>) Objects.requireNonNull(value.get("shipments"))) {
+        long titleCount = ((Map<?, ?>) shipment).get("pallet") == null ? 0 : 1;
+        counts.merge(key.replaceFirst("handover", "pallet"), titleCount, Long::sum);
+      }
     } else if (key.startsWith("stock/")) {
       addUnits(key, value, "available");
     } else if (key.startsWith("reservation/")) {

@@ -52,6 +52,16 @@ record Fields(Map<?, ?> map) {
     return map.get(name) instanceof List<?> list ? list : List.of();
   }
 
+  Fields getObject(String name) {
+    return new Fields(getRequired(name, Map.class));
+  }
+
+  Map<String, Object> copyMap() {
+    Map<String, Object> copy = new HashMap<>();
+    map.forEach((name, value) -> copy.put((String) name, value));
+    return copy;
+  }
+
   List<Fields> getObjects(String name) {
     return getList(name).stream().map(element -> new Fields((Map<?, ?>) element)).toList();
   }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs valid calls of the freight procedures, one at a time, as docs/freight.md specifies them. */
 public final class FreightModel {
   /**
-   * Stands for the further fields of a pallet from the benchmarks' {@code receive_pallet}, which a
-   * client has compared.
+   * Stands for the further fields of a pallet from the benchmarks' {@code create_detailed_pallet},
+   * which a client has compared.
    */
   public static final String DETAILS_MARKER = "has_intact_details";
 
@@ -18,13 +18,15 @@ public final class FreightModel {
   private final HolderModel holders;
   private final StockModel stock;
   private final PalletModel pallets;
+  private final HandoverModel handovers;
   private final DockModel docks;
 
   public FreightModel(ModelState state) {
     this.state = state;
     this.holders = new HolderModel(state);
     this.stock = new StockModel(state, holders);
-    this.pallets = new PalletModel(state, holders);
+    this.handovers = new HandoverModel(state);
+    this.pallets = new PalletModel(state, holders, handovers);
     this.docks = new DockModel(state, holders);
   }
 
@@ -74,10 +76,14 @@ public final class FreightModel {
       case "count_stock" -> stock.countStock(arguments);
       case "transfer_stock" -> stock.transferStock(arguments);
       case "create_pallet" -> pallets.createPallet(arguments, Map.of());
-      case "receive_pallet" -> pallets.createPallet(arguments, Map.of(DETAILS_MARKER, true));
+      case "create_detailed_pallet" ->
+          pallets.createPallet(arguments, Map.of(DETAILS_MARKER, true));
       case "move_pallet" -> pallets.movePallet(arguments);
       case "claim_pallet" -> pallets.claimPallet(arguments);
       case "release_pallet" -> pallets.releasePallet(arguments);
+      case "ship_pallet" -> pallets.shipPallet(arguments);
+      case "receive_pallet" -> handovers.receivePallet(arguments);
+      case "redirect_shipment" -> handovers.redirectShipment(arguments);
       case "set_docks" -> docks.setDocks(arguments);
       case "book_dock" -> docks.bookDock(arguments);
       case "cancel_booking" -> docks.cancelBooking(arguments);

@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 /** The pallet procedures. */
 final class PalletModel {
   static final String PALLET_PREFIX = "pallet/";
-  private static final String MARKER_PREFIX = "moved_pallet/";
+  static final String MARKER_PREFIX = "moved_pallet/";
 
   private final ModelState state;
   private final HolderModel holders;
+  private final HandoverModel handovers;
 
-  PalletModel(ModelState state, HolderModel holders) {
+  PalletModel(ModelState state, HolderModel holders, HandoverModel handovers) {
+    this.handovers = handovers;
     this.state = state;
     this.holders = holders;
   }
@@ -56,6 +58,12 @@ final class PalletModel {
       if (findPallet(targetPartition, key) != null) {
         return createRejection("already_exists", targetPartition, key);
       }
+      Fields titled = handovers.findTitledPallet(partition, key, pallet);
+      if (titled == null) {
+        return HandoverModel.rejectProvisional(partition, key, pallet);
+      }
+      handovers.deleteTitle(partition, key, pallet);
+      pallet = titled;
       state.putValue(partition, key, null);
       state.setHolderSite(targetPartition, key, state.getHolderSite(partition, key));
       state.setHolderSite(partition, key, null);
@@ -79,11 +87,13 @@ final class PalletModel {
     for (Object palletId : candidates) {
       String key = PALLET_PREFIX + palletId;
       Fields pallet = findPallet(partition, key);
-      if (pallet != null && pallet.findText("holder") == null) {
+      Fields titled = pallet == null ? null : handovers.findTitledPallet(partition, key, pallet);
+      if (pallet != null && titled != null && pallet.findText("holder") == null) {
+        handovers.deleteTitle(partition, key, pallet);
         putPallet(
             partition,
             key,
-            pallet,
+            titled,
             pallet.getText("location"),
             arguments.getText("holder"),
             candidates);
@@ -91,7 +101,20 @@ final class PalletModel {
         return createGrant(candidates, palletId);
       }
     }
-    return rejectUnavailable(partition, PALLET_PREFIX + candidates.getFirst());
+    String key = PALLET_PREFIX + candidates.getFirst();
+    Fields pallet = findPallet(partition, key);
+    return pallet != null && pallet.findText("holder") == null
+        ? HandoverModel.rejectProvisional(partition, key, pallet)
+        : rejectUnavailable(partition, key);
+  }
+
+  ModelResult shipPallet(Fields arguments) {
+    String partition = arguments.getText("partition");
+    String key = PALLET_PREFIX + arguments.getText("pallet_id");
+    Fields pallet = findPallet(partition, key);
+    return pallet != null && pallet.findText("holder") == null
+        ? handovers.shipPallet(arguments, pallet)
+        : rejectUnavailable(partition, key);
   }
 
   ModelResult releasePallet(Fields arguments) {
@@ -207,6 +230,7 @@ final class PalletModel {
     if (previous.map().containsKey(FreightModel.DETAILS_MARKER)) {
       value.put(FreightModel.DETAILS_MARKER, true);
     }
+    HandoverModel.copyReceipt(previous, value);
     if (candidates.size() > 1) {
       value.put("claim_candidates", candidates);
     }

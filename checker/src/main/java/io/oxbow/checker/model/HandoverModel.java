@@ -1,0 +1,251 @@
+package io.oxbow.checker.model;
+
+import static io.oxbow.checker.model.Fields.createMap;
+import static io.oxbow.checker.model.Fields.createRejection;
+import static io.oxbow.checker.model.PalletModel.MARKER_PREFIX;
+import static io.oxbow.checker.model.PalletModel.PALLET_PREFIX;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Shipments, receipts and the titles of provisional pallets. */
+final class HandoverModel {
+  private static final String RECEIPT_FIELD = "provisional_receipt";
+  private static final int MAX_UNMATCHED_COUNT = 16;
+
+  private final ModelState state;
+
+  HandoverModel(ModelState state) {
+    this.state = state;
+  }
+
+  /** Ships a pallet that exists and is free. */
+  ModelResult shipPallet(Fields arguments, Fields pallet) {
+    String partition = arguments.getText("partition");
+    String palletId = arguments.getText("pallet_id");
+    String key = PALLET_PREFIX + palletId;
+    Handover handover = new Handover(arguments.getText("transit_partition"), palletId);
+    Fields receipt = findReceipt(pallet);
+    Fields titled = findTitledPallet(partition, key, pallet);
+    if (titled == null && !handover.holdsReceipt(receipt)) {
+      return rejectProvisional(partition, key, pallet);
+    }
+    if (handover.findShipment(arguments.getText("shipment_id")) != null) {
+      return handover.reject("already_exists");
+    }
+    Map<String, Object> shipment = createEntry(arguments);
+    shipment.put("to_partition", arguments.getText("to_partition"));
+    shipment.put(
+        "parent_id",
+        titled == null ? Objects.requireNonNull(receipt).getText("shipment_id") : null);
+    shipment.put("pallet", titled == null ? null : titled.map());
+    handover.shipments.add(shipment);
+    ModelResult rejection = handover.settle();
+    if (rejection != null) {
+      return rejection;
+    }
+    if (titled != null) {
+      deleteTitle(partition, key, pallet);
+    }
+    handover.store();
+    state.putValue(partition, key, null);
+    state.putValue(
+        partition,
+        MARKER_PREFIX + palletId,
+        Map.of("to_partition", arguments.getText("to_partition")));
+    return ModelResult.createApplied(Map.of("pallet_id", palletId));
+  }
+
+  ModelResult receivePallet(Fields arguments) {
+    String partition = arguments.getText("partition");
+    String palletId = arguments.getText("pallet_id");
+    String shipmentId = arguments.getText("shipment_id");
+    String key = PALLET_PREFIX + palletId;
+    Handover handover = new Handover(arguments.getText("transit_partition"), palletId);
+    Map<String, Object> previous = state.getValue(partition, key);
+    boolean hasTitle = false;
+    if (previous != null) {
+      Fields receipt = findReceipt(new Fields(previous));
+      hasTitle = findTitledPallet(partition, key, new Fields(previous)) != null;
+      if (receipt == null
+          || !handover.holdsReceipt(receipt)
+          || (hasTitle && !receipt.getText("shipment_id").equals(shipmentId))) {
+        return createRejection("already_exists", partition, key);
+      }
+      handover.receipts.remove(createEntry(partition, receipt.getText("shipment_id")));
+    }
+    if (handover.receipts.contains(createEntry(arguments))) {
+      return handover.reject("already_received");
+    }
+    if (!hasTitle) {
+      handover.receipts.add(createEntry(arguments));
+      ModelResult rejection = handover.settle();
+      if (rejection != null) {
+        return rejection;
+      }
+      handover.store();
+    }
+    Fields pallet =
+        new Fields(
+            createMap(
+                "location",
+                arguments.getText("location"),
+                "holder",
+                null,
+                RECEIPT_FIELD,
+                Map.of("shipment_id", shipmentId, "transit_partition", handover.partition)));
+    Fields titled = findTitledPallet(partition, key, pallet);
+    if (titled != null) {
+      deleteTitle(partition, key, pallet);
+    }
+    state.putValue(partition, key, (titled == null ? pallet : titled).copyMap());
+    state.putValue(partition, MARKER_PREFIX + palletId, null);
+    return ModelResult.createApplied(Map.of("pallet_id", palletId));
+  }
+
+  ModelResult redirectShipment(Fields arguments) {
+    Handover handover =
+        new Handover(arguments.getText("partition"), arguments.getText("pallet_id"));
+    Map<String, Object> shipment = handover.findShipment(arguments.getText("shipment_id"));
+    if (shipment == null) {
+      return handover.reject("unknown_shipment");
+    }
+    shipment.put("to_partition", arguments.getText("to_partition"));
+    ModelResult rejection = handover.settle();
+    if (rejection != null) {
+      return rejection;
+    }
+    handover.store();
+    return ModelResult.createApplied(Map.of("pallet_id", handover.palletId));
+  }
+
+  /** Returns {@code pallet} as it is once confirmed, or null if it has no title. */
+  @Nullable Fields findTitledPallet(String partition, String key, Fields pallet) {
+    Fields receipt = findReceipt(pallet);
+    if (receipt == null) {
+      return pallet;
+    }
+    Map<String, Object> title =
+        state.getValue(receipt.getText("transit_partition"), getTitleKey(partition, key));
+    if (title == null) {
+      return null;
+    }
+    Map<String, Object> confirmed = new Fields(title).getObject("pallet").copyMap();
+    confirmed.put("location", pallet.getText("location"));
+    return new Fields(confirmed);
+  }
+
+  /** Deletes the title record of {@code pallet}, if that is provisional. */
+  void deleteTitle(String partition, String key, Fields pallet) {
+    Fields receipt = findReceipt(pallet);
+    if (receipt != null) {
+      state.putValue(receipt.getText("transit_partition"), getTitleKey(partition, key), null);
+    }
+  }
+
+  static ModelResult rejectProvisional(String partition, String key, Fields pallet) {
+    String shipmentId = pallet.getObject(RECEIPT_FIELD).getText("shipment_id");
+    return createRejection("pallet_provisional", partition, key, "shipment_id", shipmentId);
+  }
+
+  static void copyReceipt(Fields pallet, Map<String, Object> value) {
+    value.compute(RECEIPT_FIELD, (_, _) -> pallet.map().get(RECEIPT_FIELD));
+  }
+
+  private static @Nullable Fields findReceipt(Fields pallet) {
+    return pallet.map().containsKey(RECEIPT_FIELD) ? pallet.getObject(RECEIPT_FIELD) : null;
+  }
+
+  private static String getTitleKey(String partition, String key) {
+    return "title/" + partition + "/" + key;
+  }
+
+  private static Map<String, Object> createEntry(Fields arguments) {
+    return createEntry(arguments.getText("partition"), arguments.getText("shipment_id"));
+  }
+
+  private static Map<String, Object> createEntry(String partition, String shipmentId) {
+    return createMap("partition", partition, "shipment_id", shipmentId);
+  }
+
+  /** A mutable copy of one pallet's unmatched shipments and receipts. */
+  private final class Handover {
+    final String partition;
+    final String palletId;
+    final List<Map<String, Object>> shipments = new ArrayList<>();
+    final List<Map<String, Object>> receipts = new ArrayList<>();
+    private final Map<String, Map<String, Object>> newTitles = new HashMap<>();
+
+    Handover(String partition, String palletId) {
+      this.partition = partition;
+      this.palletId = palletId;
+      Map<String, Object> value = state.getValue(partition, getKey());
+      Fields stored = new Fields(value == null ? Map.of() : value);
+      stored.getObjects("shipments").forEach(each -> shipments.add(each.copyMap()));
+      stored.getObjects("receipts").forEach(each -> receipts.add(each.copyMap()));
+    }
+
+    boolean holdsReceipt(@Nullable Fields receipt) {
+      return receipt != null && receipt.getText("transit_partition").equals(partition);
+    }
+
+    @Nullable Map<String, Object> findShipment(String shipmentId) {
+      return shipments.stream()
+          .filter(each -> shipmentId.equals(each.get("shipment_id")))
+          .findFirst()
+          .orElse(null);
+    }
+
+    /** Passes the titles on, and returns the rejection if too much remains unmatched. */
+    @Nullable ModelResult settle() {
+      for (Map<String, Object> each : shipments) {
+        Fields shipment = new Fields(each);
+        Map<String, Object> receipt =
+            createEntry(shipment.getText("to_partition"), shipment.getText("shipment_id"));
+        if (each.get("pallet") != null && receipts.remove(receipt)) {
+          shipments.remove(each);
+          passTitle(shipment);
+          return settle();
+        }
+      }
+      return Math.max(shipments.size(), receipts.size()) > MAX_UNMATCHED_COUNT
+          ? reject("handover_full")
+          : null;
+    }
+
+    void store() {
+      state.putValue(
+          partition,
+          getKey(),
+          shipments.isEmpty() && receipts.isEmpty()
+              ? null
+              : Map.of("shipments", shipments, "receipts", receipts));
+      newTitles.forEach((key, title) -> state.putValue(partition, key, title));
+    }
+
+    ModelResult reject(String code) {
+      return createRejection(code, partition, getKey());
+    }
+
+    private void passTitle(Fields shipment) {
+      String destination = shipment.getText("to_partition");
+      Map<?, ?> pallet = shipment.getObject("pallet").map();
+      for (Map<String, Object> onward : shipments) {
+        if (destination.equals(onward.get("partition"))
+            && shipment.getText("shipment_id").equals(onward.get("parent_id"))) {
+          onward.putAll(createMap("parent_id", null, "pallet", pallet));
+          return;
+        }
+      }
+      newTitles.put(getTitleKey(destination, PALLET_PREFIX + palletId), Map.of("pallet", pallet));
+    }
+
+    private String getKey() {
+      return "handover/" + palletId;
+    }
+  }
+}

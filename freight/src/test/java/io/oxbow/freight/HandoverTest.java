@@ -1,0 +1,182 @@
+package io.oxbow.freight;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oxbow.engine.PartitionSet;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.WriteRefusedException;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Sites a, b and c can each write only their own partition and the transit partition. */
+class HandoverTest {
+  private static final List<String> SITES = List.of("a", "b", "c");
+
+  private final FreightStore store =
+      new FreightStore(
+          FreightPack.createCatalog(SITES.stream().map(HandoverTest::createSite).toList()),
+          new TreeMap<>(),
+          "hq",
+          Role.SUPERVISOR);
+
+  @BeforeEach
+  void createPallet() {
+    store.putRecord("a", "pallet/P", "{'location':'dock','holder':null,'carrier':'DHL'}");
+  }
+
+  @Test
+  void receiptAfterItsShipmentConfirmsThePallet() throws Exception {
+    assertThat(shipPallet("a", "s1", "b")).isEqualTo("APPLIED");
+    assertThat(listKeys("transit")).containsExactly("handover/P");
+    assertThat(receivePallet("b", "s1")).isEqualTo("APPLIED");
+    store.assertRecord("b", "pallet/P", "{'location':'bay','holder':null,'carrier':'DHL'}");
+    assertThat(listKeys("transit")).isEmpty();
+    assertThat(listKeys("a")).containsExactly("moved_pallet/P");
+    assertThat(receivePallet("b", "s1")).isEqualTo("already_exists");
+  }
+
+  @Test
+  void receiptBeforeItsShipmentCanBeMovedButNotClaimed() throws Exception {
+    assertThat(receivePallet("b", "s1")).isEqualTo("APPLIED");
+    assertThat(claimPallet("b")).isEqualTo("pallet_provisional");
+    String move = "'from':'bay','to':'rack'";
+    assertThat(callProcedure("b", "move_pallet", move + ",'to_partition':'transit'"))
+        .isEqualTo("pallet_provisional");
+    assertThat(callProcedure("b", "move_pallet", move)).isEqualTo("APPLIED");
+    assertThat(shipPallet("a", "s1", "b")).isEqualTo("APPLIED");
+    assertThat(claimPallet("b")).isEqualTo("APPLIED");
+    assertThat(store.getRecord("b", "pallet/P"))
+        .containsEntry("location", "rack")
+        .containsEntry("carrier", "DHL")
+        .doesNotContainKey("provisional_receipt");
+    assertThat(listKeys("transit")).isEmpty();
+  }
+
+  @Test
+  void onwardShipmentOfAProvisionalPalletGivesNoSecondHolder() throws Exception {
+    assertThat(claimPallet("a")).isEqualTo("APPLIED");
+    assertThat(shipPallet("a", "s1", "b")).isEqualTo("pallet_held");
+    assertThat(receivePallet("b", "s1")).isEqualTo("APPLIED");
+    assertThat(shipPallet("b", "s2", "c")).isEqualTo("APPLIED");
+    assertThat(receivePallet("b", "s1")).isEqualTo("already_received");
+    assertThat(receivePallet("c", "s2")).isEqualTo("APPLIED");
+    assertThat(claimPallet("c")).isEqualTo("pallet_provisional");
+  }
+
+  @Test
+  void titleReachesTheLastDeliveryInEveryCommitOrder() throws Exception {
+    // The route is a, b, c, a, b. Each character commits the next write of that site.
+    int[][] stepsBySite = {{0, 5, 6}, {1, 2, 7}, {3, 4}};
+    int orderCount = 0;
+    for (String order : listOrders("", 3, 3, 2).toList()) {
+      store.records.clear();
+      createPallet();
+      int[] writeCounts = new int[SITES.size()];
+      for (int index = 0; index < order.length(); index++) {
+        int site = order.charAt(index) - 'a';
+        int step = stepsBySite[site][writeCounts[site]++];
+        String shipment = "s" + step / 2;
+        String verdict =
+            step % 2 == 0
+                ? shipPallet(SITES.get(site), shipment, SITES.get((site + 1) % 3))
+                : receivePallet(SITES.get(site), shipment);
+        assertThat(verdict).as("%s, step %d", order, step).isEqualTo("APPLIED");
+      }
+      assertThat(List.of(claimPallet("a"), claimPallet("b"), claimPallet("c")))
+          .as(order)
+          .containsExactly("unknown_pallet", "APPLIED", "unknown_pallet");
+      assertThat(listKeys("transit")).as(order).isEmpty();
+      orderCount++;
+    }
+    assertThat(orderCount).isEqualTo(560);
+  }
+
+  @Test
+  void receiptAtAnotherSiteNeedsARedirection() throws Exception {
+    shipPallet("a", "s1", "b");
+    receivePallet("c", "mistyped");
+    receivePallet("c", "s1");
+    assertThat(claimPallet("c")).isEqualTo("pallet_provisional");
+    String redirection =
+        "'partition':'transit','pallet_id':'P','shipment_id':'s1','to_partition':'c'";
+    store.assertApplied("redirect_shipment", redirection);
+    store.assertVerdict("redirect_shipment", redirection, "unknown_shipment");
+    receivePallet("b", "s1");
+    assertThat(claimPallet("b")).isEqualTo("pallet_provisional");
+    assertThat(receivePallet("c", "s1")).isEqualTo("APPLIED");
+    store.assertRecord("c", "pallet/P", "{'location':'bay','holder':null,'carrier':'DHL'}");
+  }
+
+  @Test
+  void unknownDestinationIsRefused() {
+    assertThatThrownBy(() -> shipPallet("a", "s1", "d"))
+        .isInstanceOf(WriteRefusedException.class)
+        .hasMessageContaining("to_partition");
+  }
+
+  @Test
+  void unmatchedShipmentsAreBounded() throws Exception {
+    for (int index = 0; index < 16; index++) {
+      assertThat(receivePallet("b", "in" + index)).isEqualTo("APPLIED");
+      assertThat(shipPallet("b", "out" + index, "c")).isEqualTo("APPLIED");
+    }
+    assertThat(receivePallet("b", "last")).isEqualTo("handover_full");
+  }
+
+  private static SiteRecord createSite(String name) {
+    PartitionSet partitions = new PartitionSet(List.of(name, "transit"));
+    return new SiteRecord(name, name, partitions, partitions, 0);
+  }
+
+  private static Stream<String> listOrders(String prefix, int countA, int countB, int countC) {
+    if (countA < 0 || countB < 0 || countC < 0) {
+      return Stream.empty();
+    }
+    return countA + countB + countC == 0
+        ? Stream.of(prefix)
+        : Stream.of(
+                listOrders(prefix + "a", countA - 1, countB, countC),
+                listOrders(prefix + "b", countA, countB - 1, countC),
+                listOrders(prefix + "c", countA, countB, countC - 1))
+            .flatMap(orders -> orders);
+  }
+
+  private List<String> listKeys(String partition) {
+    return store.records.keySet().stream()
+        .filter(key -> key.getPartition().equals(partition))
+        .map(RecordKey::getKey)
+        .toList();
+  }
+
+  private String shipPallet(String site, String shipment, String destination) throws Exception {
+    return callProcedure(
+        site,
+        "ship_pallet",
+        "'transit_partition':'transit','shipment_id':'%s','to_partition':'%s'"
+            .formatted(shipment, destination));
+  }
+
+  private String receivePallet(String site, String shipment) throws Exception {
+    return callProcedure(
+        site,
+        "receive_pallet",
+        "'transit_partition':'transit','location':'bay','shipment_id':'" + shipment + "'");
+  }
+
+  private String claimPallet(String site) throws Exception {
+    return callProcedure(site, "claim_pallet", "'holder':'x'");
+  }
+
+  private String callProcedure(String site, String procedure, String fields) throws Exception {
+    return FreightStore.formatVerdict(
+        store
+            .connectCaller(site, Role.SCANNER)
+            .execute(procedure, "'partition':'" + site + "','pallet_id':'P'," + fields));
+  }
+}

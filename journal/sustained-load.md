@@ -74,3 +74,52 @@ A commit node's store no longer delays writes. Admission holds backlog from 144 
 ## The benchmark at this size
 
 The check took 3.5 µs a write on one thread, 20 minutes for run A. Each site's own partition is now checked in parallel, and committed blocks are freed. Preparing 490,000,000 writes takes ten minutes and a heap of 26 GB.
+
+## Thirty minutes with repeated storms
+
+The same six machines, but on contended hosts: the driver lost 41% of its time to steal when it was sampled, so the times are not comparable with other runs. The build is `7e44e06`, with a cache of 3 GiB,
+`log.retention_bytes` 1 GiB and `write_log.retention_bytes` 5 GB.
+
+```
+oxbow bench commit --workload standard --sites 120 --writes 288000000 --storms 6 --outage 150s --live-sites 180 --live-rate 222 --topology ...
+```
+
+It was stopped after 32 minutes of live load and three storms, so **its answers were not checked**. A temporary patch made the key filter answer "may be present" for every key during the second storm and the live load before it.
+
+| Storm | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Key filter | Effective | Saturated | Effective |
+| Heal time, s | 229 | 312 | 337 |
+| Most compaction debt of each member, GB | 1.1-1.5 | 1.9-2.3 | 3.7-4.4 |
+| Most files in level 0 of each member | 140-171 | 127-182 | 216-219 |
+| Most debt in the live load that followed, GB | 0.7-0.9 | 1.5-1.8 | 1.3-3.5, falling |
+
+**Debt did not level off.** It is repaid between storms, but its peak grew with the store, which ended at 6 GB of tables. In the third storm every member reached the write stop at 216 files, and three logged it.
+
+## The key filter, saturated
+
+Under the live load alone, store reads rose from 0.11 a write to 0.33, and the fetch threads from nothing to 0.6-0.8 cores on each member. In the storm they took 0.9-1.5 cores. The effect on the heal time is lost in that of compaction.
+The data was in the page cache; at 2 TB those reads would reach the disk.
+
+That cost is tolerable, but reading the code showed that a large store would pay it needlessly. Bodies took a place in the filter, although they are read only through their heads. The estimate that decides whether to load the filter counted bodies and verdict
+runs, and nearly every live write leaves a run. And the load read every body. Now it reads heads only, seeks past the runs, and the estimate leaves both out. A filter of 1 GiB then serves 1,500,000,000 records. That size was not run.
+A chain of growing filters was not built, because a member's memory would then depend on its data.
+
+## Why level 0 reaches the write stop
+
+The warehouse workload showed it under the live load alone, with 160 MiB of cache and 96 MiB for the store. Generations were small and frequent, and each made five files: two parts of heads and bodies, and the header.
+Three of four running members spent up to 20 s of each minute at the write stop.
+
+The samples show compactions of level 0 running back to back, 27 s each, while no file of the last level changed for five minutes. Each locks the whole base level, so that level's own compaction can only start in between, and it loses
+on score. The base level had grown to 2 GB against a target of 512 MB, which made the next compaction longer still. Both scores grow with that size, so level 0 always wins once
+
+    new files a second > compaction's bytes a second x the trigger of 24 files / (the base level's target + level 0's bytes)
+
+which is about 2.7 files a second at 75 MB/s. The run made 4 to 5. This is inferred from file times and sizes; RocksDB's own log was not at a level to confirm it.
+
+| Change | Result |
+| --- | --- |
+| One part for a generation below 64 MiB, so three files | Alone, on one member of the running group: still 2-4 s a minute at the stop, with 5 GB of debt that it had inherited |
+| Also a base level no larger than the store's memory | A new run with 192 MiB of cache: in eleven minutes three members never reached the stop, though two came near it, and the fourth spent 139 s there. Before, three of four spent 149 s there in five minutes. These are single runs with different data, so no gain is proven |
+
+The second change leaves stores with 512 MiB or more as they were, so **a storm at the default sizes can still reach the stop**. The next thing to try is to compact the base level first whenever it exceeds its target.

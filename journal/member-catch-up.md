@@ -1,0 +1,59 @@
+# Bringing a member back
+
+## Problem
+
+The Raft log lasts about four minutes at peak. A member that was down for longer copied the whole store, which takes hours at 2 TB. The copy started over after a cut of 18 s or a restart of either end, and needed room for two stores.
+
+## Where the changes come from
+
+| Option | Why, or why not |
+| --- | --- |
+| A longer Raft log | The member would execute every command, with a cold read for most keys, while new ones arrive as fast |
+| Scan the sender's store for newer versions | Reads the whole store |
+| The compacted changes that are kept for lagging sites | Fewer bytes to send. But a member needs every partition, so all four survivors would compact the whole load a second time during each outage. The write log cannot be compacted anyway |
+| **Hard links to segments of the retained log and the write log** | The sender reads only what it sends, and the transfer, its verification and its resumption are those of a full checkpoint |
+
+Only the last was built. The retained log lacked two things. Without `_sessions`, a member would run a retried write a second time. And each generation now records its Raft index.
+
+## Installing
+
+The first design was a redo log behind a marker in the store, as for a site's snapshot, with merged runs ingested directly. It would have emptied the member's retained log, because merging drops the bodies that older heads in that log refer to.
+
+Instead each generation goes through the cache and the flusher, like a command whose effects are known. Since it ends at a Raft index, every intermediate state is a committed prefix, and needs no marker. The key filter, backpressure and both logs come with the flusher.
+The price is that verdict runs are stored whole, not as references to the write log, and that compaction has as much to do as on the other members.
+
+A store rolls back at a crash, so the request names the durable CSN and not the applied one. If the store is lost between download and installation, the installation ends early and the member asks again.
+
+## Resuming
+
+Comparing files by hash would survive a change of sender, but reads both stores again after each interruption, and compaction replaces files meanwhile. So the sender keeps its checkpoint across restarts, and the receiver saves a position in it.
+A resumed checkpoint may be older than the Raft log by then. That no longer matters, because an incremental one can follow it.
+
+The receiver waits for a silent sender as long as a new download would take to get as far, plus 30 s. That is at most twice the cost of the best choice in hindsight.
+
+Under the warehouse load, a copy of 8.35 GB was interrupted by a kill of the receiver, a pause of 18 s and a kill of the sender. Shortly after the third, 2.97 GB had been sent for 2.78 GB received, so the whole copy would have sent **1.02 times** its size.
+It was not run to its end. It ran at only about 48 MB/s on those busy machines; the cause was not found. `RebuildTest` finishes a copy through four interruptions.
+
+## Ten minutes down
+
+Five members and the driver, each on a virtual machine of 6 cores. One member is killed, and restarted 600 s later.
+
+```
+oxbow bench commit --workload warehouse --records 12000 --sites 1 --writes 1000 --outage 900s --live-sites 180 --live-rate 222 --topology ...
+```
+
+The first attempt ended in a full copy, and all four members refused the incremental one. The write log had been limited to 3 GB for the small disks, and this workload adds 6 MB/s to it, three times as much as to the retained log. So it held eight minutes.
+**The write log's retention, not the retained log's, bounds an absence**: its default of 64 GiB lasts about three hours at that rate. Serving the changes without it was rejected, because the member's audit log would silently lack those writes.
+
+The second had a write log of 5.5 GB, 288 MiB of caches, and 2.6 GB of tables at the kill, which had grown to 4.4 GB at the return.
+
+| Step | Result |
+| --- | --- |
+| Kind | Incremental, from the first member asked |
+| Download | 5.3 GB in 178 s, of which the write log is about three quarters. The sender's socket always had unsent data, so the tunnelled network was the limit |
+| Installation, first 35 s | About 200,000 CSNs a second, five times the live rate |
+| Installation, next 55 s | About 60,000 a second, because it waited for compaction at 160 files in level 0 |
+| When the load ended, 270 s after the restart | At CSN 13,600,000 of 38,100,000, from 3,000,000 |
+
+**So catching up under the load was not shown.** The installation is bound by the [compaction of level 0](sustained-load.md#why-level-0-reaches-the-write-stop), which also stalls the running members with caches this small.
+The wrong guess was that going through the flusher costs nothing: with a small cache it makes hundreds of small table files. Merging the whole range into a few sorted runs before ingestion is the next design to try. So is fetching the write log after the member is ready.

@@ -3,18 +3,28 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
+import io.oxbow.replication.Entry;
+import io.oxbow.replication.state.Effect;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The execution of one command. A worker constructs it, which decodes the command, loads its hints,
+ * The execution of one command. A worker constructs it, which decodes the command and its hints,
  * and calls {@link #speculate}; the executor loop then calls {@link #commit} in log order.
  */
 final class CommandJob {
   /** A key may depend on an earlier read, so each batch of reads can uncover another. */
   private static final int MAX_SPECULATIVE_PASSES = 4;
+
+  /** After this many final passes, a command is executed without its hints. */
+  private static final int MAX_HINTED_PASSES = 8;
 
   /** For sizing only. */
   private static final int COMPRESSED_BYTES_PER_WRITE = 24;
@@ -30,9 +40,10 @@ final class CommandJob {
   private final List<DecodedSection> sections = new ArrayList<>();
   private final List<PendingWrite> allWrites = new ArrayList<>();
   private final CommandSessions sessions;
-  private final List<HintAudit> audits = new ArrayList<>(0);
+  private final List<HintedBlock> hintedBlocks = new ArrayList<>(0);
   private int speculativePassCount;
   private int speculativeExecutionCount;
+  private int restartCount;
 
   CommandJob(
       CommitState state,
@@ -40,6 +51,17 @@ final class CommandJob {
       List<Predecessor> predecessors,
       MemoryBudget budget,
       WriteExecutor executor) {
+    this(state, command, predecessors, budget, executor, Map.of());
+  }
+
+  /** {@code hints} are by the index of their section. */
+  CommandJob(
+      CommitState state,
+      Command command,
+      List<Predecessor> predecessors,
+      MemoryBudget budget,
+      WriteExecutor executor,
+      Map<Integer, LoadedHint> hints) {
     this.state = state;
     this.timeMillis = command.timeMillis();
     this.formatVersion = command.formatVersion();
@@ -49,7 +71,12 @@ final class CommandJob {
     runner = new WriteRunner(records, executor, expectedWrites);
     sessions = new CommandSessions(state, records);
     for (Command.Section section : command.sections()) {
-      sections.add(DecodedSection.decode(section, this::prepareWrite));
+      LoadedHint hint = hints.get(sections.size());
+      sections.add(
+          DecodedSection.decode(
+              section,
+              this::prepareWrite,
+              entries -> hint == null ? null : openHint(hint, entries)));
     }
     sessions.loadCachedRecords();
   }
@@ -57,6 +84,7 @@ final class CommandJob {
   /** Runs the command against a recent state. {@code onSpeculated} may run on another thread. */
   void speculate(StoreFetcher fetcher, Runnable onSpeculated) {
     AppliedState applied = state.getApplied();
+    hintedBlocks.forEach(block -> block.startPass(/* isFinal= */ false));
     new CommandPass(
             records,
             runner,
@@ -91,13 +119,11 @@ final class CommandJob {
   List<PendingWrite> listWrites(int sectionIndex) {
     List<PendingWrite> writes = new ArrayList<>();
     if (sections.get(sectionIndex) instanceof DecodedSection.Upload upload) {
-      upload.entries().forEach(entry -> writes.addAll(entry.writes()));
+      upload
+          .entries()
+          .forEach(entry -> entry.writes().forEach(write -> writes.add(write.toPending())));
     }
     return writes;
-  }
-
-  void addAudit(HintAudit audit) {
-    audits.add(audit);
   }
 
   /** Runs the final pass after the applied state, and adds its changes to {@code generation}. */
@@ -107,22 +133,20 @@ final class CommandJob {
 
   /** Like {@link #commit}, but leaves out what would get a CSN above {@code maxCsn}. */
   CommandOutcome commitThrough(long maxCsn, Generation generation, ExecutionMetrics metrics) {
-    AppliedState applied = state.getApplied();
     records.endSpeculation();
     runner.prefetchExecutions(allWrites);
-    VerdictWriter verdicts = new VerdictWriter(state, records, timeMillis, formatVersion);
-    CommandPass pass =
-        new CommandPass(
-            records,
-            runner,
-            new StepBudget(/* isEnforced= */ formatVersion > 1),
-            sessions,
-            verdicts,
-            applied.catalog(),
-            applied.csn());
-    pass.limitCsn(maxCsn);
-    pass.run(sections);
-    audits.forEach(audit -> audit.checkCommittedValues(records));
+    CommandPass pass = runFinalPasses(maxCsn);
+    metrics.installedWrites().add(countInstalledWrites());
+    Optional<HintAudit> audit =
+        hintedBlocks.stream().map(block -> block.audit).filter(Objects::nonNull).findFirst();
+    if (audit.isPresent()) {
+      Map<RecordKey, Effect> hintedEffects = records.copyEffects();
+      hintedBlocks.forEach(HintedBlock::disable);
+      resetFinalPass();
+      pass = runFinalPasses(maxCsn);
+      audit.get().checkEffects(hintedEffects, records.copyEffects());
+    }
+    metrics.restartedPasses().add(restartCount);
     records.install(generation);
     metrics.hintedReads().add(records.getHintedReadCount());
 
@@ -130,6 +154,65 @@ final class CommandJob {
     metrics.serialExecutions().add(runner.getExecutionCount() - speculativeExecutionCount);
 
     return pass.createOutcome();
+  }
+
+  /** Repeats the final pass until it has relied on no part of a hint that proved wrong. */
+  private CommandPass runFinalPasses(long maxCsn) {
+    AppliedState applied = state.getApplied();
+    while (true) {
+      CommandPass pass =
+          new CommandPass(
+              records,
+              runner,
+              new StepBudget(/* isEnforced= */ formatVersion > 1),
+              sessions,
+              new VerdictWriter(state, records, timeMillis, formatVersion),
+              applied.catalog(),
+              applied.csn());
+      pass.limitCsn(maxCsn);
+      hintedBlocks.forEach(block -> block.startPass(/* isFinal= */ true));
+      boolean isBudgetUncertain;
+      try {
+        pass.run(sections);
+        // Hints only bound their charges, and every member must stop at the same write.
+        isBudgetUncertain = records.getBudget().isExhausted() && countInstalledWrites() > 0;
+        if (!isBudgetUncertain) {
+          return pass;
+        }
+      } catch (PassRestart _) {
+        isBudgetUncertain = false;
+      }
+      if (++restartCount >= MAX_HINTED_PASSES || isBudgetUncertain) {
+        hintedBlocks.forEach(HintedBlock::disable);
+      }
+      resetFinalPass();
+    }
+  }
+
+  private void resetFinalPass() {
+    sessions.resetFinalPass();
+    records.getBudget().endSpeculation();
+    allWrites.forEach(pending -> pending.verdict = null);
+    hintedBlocks.forEach(block -> block.writes.forEach(HintedWrite::clearVerdicts));
+  }
+
+  private int countInstalledWrites() {
+    int count = 0;
+    for (HintedBlock block : hintedBlocks) {
+      count += block.getInstalledWriteCount();
+    }
+    return count;
+  }
+
+  /** A hint counts only the well-formed writes, so it does not fit a block with others. */
+  private @Nullable HintDecoder openHint(LoadedHint hint, List<Entry> entries) {
+    if (entries.isEmpty()
+        || hint.input().readVarint() != entries.stream().mapToLong(Entry::writeCount).sum()) {
+      return null;
+    }
+    HintDecoder decoder = new HintDecoder(hint, entries.getFirst().buffer(), records, sessions);
+    hintedBlocks.add(decoder.getBlock());
+    return decoder;
   }
 
   private PendingWrite prepareWrite(Write write) {

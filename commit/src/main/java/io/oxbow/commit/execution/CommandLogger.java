@@ -1,6 +1,5 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.log.BatchWriter;
 import io.oxbow.commit.log.LoggedSection;
 import io.oxbow.commit.log.RunReference;
@@ -117,10 +116,12 @@ final class CommandLogger {
 
   private static VerdictDeltas encodeVerdicts(
       BatchWriter writer, long fromCsn, DecodedSection section) {
-    List<List<PendingWrite>> groups =
+    List<List<? extends CommandWrite>> groups =
         switch (section) {
           case DecodedSection.Upload upload ->
-              upload.entries().stream().map(DecodedSection.StampedWrites::writes).toList();
+              upload.entries().stream()
+                  .<List<? extends CommandWrite>>map(DecodedSection.StampedWrites::writes)
+                  .toList();
           case DecodedSection.Direct direct -> List.of(direct.writes());
           case DecodedSection.Recovery recovery ->
               List.of(
@@ -128,19 +129,20 @@ final class CommandLogger {
           case DecodedSection.Expiry _, DecodedSection.Indexing _, DecodedSection.Malformed _ ->
               List.of();
         };
-    groups.forEach(CommandLogger::prefetchWrites);
     VerdictDeltas verdicts = new VerdictDeltas(fromCsn);
     int writeIndex = 0;
-    for (List<PendingWrite> writes : groups) {
-      for (PendingWrite pending : writes) {
-        Verdict verdict = pending.verdict;
+    for (List<? extends CommandWrite> writes : groups) {
+      for (CommandWrite element : writes) {
+        CommandWrite write =
+            element instanceof HintedWrite hinted ? hinted.getDecidedForm() : element;
+        Verdict verdict = write.verdict;
         if (verdict != null) {
-          if (pending.isPredictedSuccess(verdict.outcome(), verdict.detail())) {
+          if (isPredictedSuccess(write, verdict)) {
             verdicts.addPredictedVerdict(writeIndex, verdict);
           } else {
-            verdicts.addVerdict(writeIndex, pending.write, verdict);
+            verdicts.addVerdict(writeIndex, write.getWrite(), verdict);
           }
-          indexChanges(writer, verdict, pending.execution);
+          indexChanges(writer, write, verdict);
         }
         writeIndex++;
       }
@@ -148,33 +150,31 @@ final class CommandLogger {
     return verdicts;
   }
 
-  /** Other processors made these objects. Each loop follows one more reference of every write. */
-  private static void prefetchWrites(List<PendingWrite> writes) {
-    long sum = 0;
-    for (PendingWrite pending : writes) {
-      sum += pending.verdict == null ? 0 : pending.verdict.csn();
-      sum += pending.execution == null ? 0 : pending.execution.getEffectCount();
-    }
-    for (PendingWrite pending : writes) {
-
-      Execution execution = pending.execution;
-      for (int index = 0; execution != null && index < execution.getEffectCount(); index++) {
-        sum += Prefetching.loadBytes(execution.getEffectKey(index).getEncoded());
-      }
-    }
-    Prefetching.keepLoads(sum);
+  private static boolean isPredictedSuccess(CommandWrite write, Verdict verdict) {
+    return switch (write) {
+      case HintedWrite hinted -> hinted.shape.hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS);
+      case PendingWrite pending -> pending.isPredictedSuccess(verdict.outcome(), verdict.detail());
+    };
   }
 
   /** A write that a dependency rejected may still hold the execution of a speculative pass. */
-  private static void indexChanges(
-      BatchWriter writer, Verdict verdict, @Nullable Execution execution) {
-    if (execution == null || verdict.outcome() == Outcome.CONFLICT) {
+  private static void indexChanges(BatchWriter writer, CommandWrite write, Verdict verdict) {
+    if (verdict.outcome() == Outcome.CONFLICT) {
       return;
     }
-    for (int index = 0; index < execution.getEffectCount(); index++) {
+    if (write instanceof HintedWrite hinted) {
+      for (int index = hinted.firstEffectIndex; index < hinted.endEffectIndex; index++) {
+        if (!hinted.block.getEffectKey(index).isInternal()) {
+          writer.addChange(hinted.block.getEffectKeyHash(index), verdict.csn());
+        }
+      }
+      return;
+    }
+    Execution execution = write.toPending().execution;
+    for (int index = 0; execution != null && index < execution.getEffectCount(); index++) {
       RecordKey key = execution.getEffectKey(index);
       if (!key.isInternal()) {
-        writer.addChange(key, verdict.csn());
+        writer.addChange(key.computeStableHash(), verdict.csn());
       }
     }
   }

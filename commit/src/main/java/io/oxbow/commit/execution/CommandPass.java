@@ -55,6 +55,10 @@ final class CommandPass {
   private final List<DirectResult> directResults = new ArrayList<>();
   private List<DecodedSection> decodedSections = List.of();
   private List<VerdictWriter.DerivableRun> derivableRuns = List.of();
+
+  /** The hint of the block that is running, if it has one. */
+  private @Nullable HintedBlock hint;
+
   private Catalog catalog;
   private long csn;
   private long maxCsn = Long.MAX_VALUE;
@@ -153,6 +157,11 @@ final class CommandPass {
         return Status.INTERRUPTED;
       }
     }
+    hint = upload.hint();
+    if (hint != null) {
+      hint.startBlock();
+    }
+    boolean hasCoveredEntry = false;
     Map<Long, Long> committed = new LinkedHashMap<>();
     long startCsn = csn;
     Status status = Status.COMPLETED;
@@ -160,6 +169,7 @@ final class CommandPass {
       long timestamp =
           committed.computeIfAbsent(entry.originId(), origin -> readTimestamp(source, origin));
       if (entry.timestamp() <= timestamp) {
+        hasCoveredEntry = true;
         continue;
       }
       SiteRecord foreignSite = findForeignSite(source, entry);
@@ -179,6 +189,10 @@ final class CommandPass {
       }
       committed.put(entry.originId(), entry.timestamp());
     }
+    if (hint != null) {
+      hint.finishBlock(/* isComplete= */ status == Status.COMPLETED && !hasCoveredEntry);
+      hint = null;
+    }
     if (csn > startCsn) {
       committed.forEach((originId, timestamp) -> writeTimestamp(source, originId, timestamp));
     }
@@ -191,7 +205,11 @@ final class CommandPass {
     if (entry.writes().isEmpty() || catalog.getTopologyRevision() == 0) {
       return null;
     }
-    PendingWrite first = entry.writes().getFirst();
+    if (entry.writes().getFirst() instanceof HintedWrite hinted
+        && catalog.equals(hinted.block.catalog)) {
+      return null;
+    }
+    PendingWrite first = entry.writes().getFirst().toPending();
     SiteRecord site =
         catalog.equals(first.siteCatalog) ? null : catalog.getAcceptingSite(first.write);
     if (site != null && !site.replicaSet().equals(source.replicaSet())) {
@@ -209,14 +227,49 @@ final class CommandPass {
     if (entry.writes().isEmpty()) {
       csn++;
     }
-    for (PendingWrite pending : entry.writes()) {
+    for (CommandWrite write : entry.writes()) {
       if (csn >= maxCsn
           || records.getBudget().isExhausted()
           || steps.isExhausted(source.replicaSet())) {
         return false;
       }
-      runStampedWrite(source, pending);
+      if (!(write instanceof HintedWrite hinted && tryInstallWrite(source, hinted))) {
+        runStampedWrite(source, write.toPending());
+      }
     }
+    return true;
+  }
+
+  /** Gives the write the next CSN and its hinted verdict, or returns false if it must run. */
+  private boolean tryInstallWrite(Source source, HintedWrite write) {
+    HintedBlock block = write.block;
+    if (!block.isInstallable(write)) {
+      return false;
+    }
+    if (!catalog.equals(block.catalog)) {
+      block.discardAllComponents();
+      return false;
+    }
+    SessionRecord record = sessions.getRecord(write.session);
+    if (verdicts != null
+        && (write.sequence <= record.getHighWaterMark()
+            || sessions.checkOwnDependencies(write) != null)) {
+      block.discardComponent(write.component);
+      return false;
+    }
+    verdictCount++;
+    block.recordInstallation(write, ++csn);
+    if (!record.isDecided(write.sequence)) {
+      sessions.recordOutcome(write, write.shape.outcome(), csn);
+    }
+    if (verdicts == null) {
+      write.session.expectedVerdictBytes += Verdict.estimateBytes(write.detail);
+      return true;
+    }
+    if (write.shape.hasFlag(HintFormat.WRITE_NEEDS_MARKS)) {
+      sessions.markPartitions(write, source.replicaSet());
+    }
+    verdicts.addHintedVerdict(source, write, record, csn);
     return true;
   }
 
@@ -344,6 +397,9 @@ final class CommandPass {
     boolean mispredicted;
     if (execution == null) {
       execution = runner.run(pending, catalog, source.replicaSet(), csn);
+      if (hint != null) {
+        runner.reportAccesses(pending, execution, hint);
+      }
       steps.chargeWrite(source.replicaSet(), pending.excessSteps);
       mispredicted = pending.mispredicted;
       if (!execution.equals(pending.ordinaryExecution)) {
@@ -376,7 +432,8 @@ final class CommandPass {
         sessions.markPartitions(pending.session, execution, catalog, source.replicaSet());
     Catalog previousCatalog = catalog;
     catalog = catalog.withEffects(execution, csn);
-    if (!isMarked && catalog.equals(previousCatalog)) {
+    pending.changesCatalog = !catalog.equals(previousCatalog);
+    if (!isMarked && !pending.changesCatalog) {
       pending.ordinaryExecution = execution;
     }
   }

@@ -79,18 +79,25 @@ final class CommandSessions {
 
   /** Returns the write's rejection if a write that it requires is not known to have committed. */
   @Nullable Execution checkDependencies(PendingWrite pending) {
-    SessionRecord record = getRecord(pending.session);
-
-    for (long required : pending.requires) {
-      Execution rejection = checkDependency(record, null, required);
-      if (rejection != null) {
-        return rejection;
-      }
+    Execution ownRejection = checkOwnDependencies(pending);
+    if (ownRejection != null) {
+      return ownRejection;
     }
     for (int index = 0; index < pending.requiredIds.size(); index++) {
       WriteId id = pending.requiredIds.get(index);
       Execution rejection =
           checkDependency(getRecord(getNamedSession(pending, id)), id.session(), id.sequence());
+      if (rejection != null) {
+        return rejection;
+      }
+    }
+    return null;
+  }
+
+  /** Like {@link #checkDependencies}, for the required writes of the same session. */
+  @Nullable Execution checkOwnDependencies(CommandWrite write) {
+    for (long required : write.requires) {
+      Execution rejection = checkDependency(getRecord(write.session), null, required);
       if (rejection != null) {
         return rejection;
       }
@@ -106,12 +113,24 @@ final class CommandSessions {
         session.lastCsn = csn;
       }
     }
-    getRecord(pending.session)
-        .recordVerdict(
-            pending.sequence,
-            pending.acknowledgedSequence,
-            execution.getOutcome() == Outcome.CONFLICT);
-    pending.session.lastCsn = csn;
+    recordOutcome(pending, execution.getOutcome(), csn);
+  }
+
+  void recordOutcome(CommandWrite write, Outcome outcome, long csn) {
+    getRecord(write.session)
+        .recordVerdict(write.sequence, write.acknowledgedSequence, outcome == Outcome.CONFLICT);
+    write.session.lastCsn = csn;
+  }
+
+  /** Like the other {@link #markPartitions}, for the effects of a hinted write. */
+  void markPartitions(HintedWrite write, String replicaSet) {
+    SessionMarks marks = state.getSessionMarks(write.block.catalog);
+    for (int index = write.firstEffectIndex; index < write.endEffectIndex; index++) {
+      RecordKey key = write.block.getEffectKey(index);
+      if (marks.needsMark(key, replicaSet)) {
+        write.session.addChangedPartition(key);
+      }
+    }
   }
 
   /**
@@ -155,6 +174,15 @@ final class CommandSessions {
       session.changedPartitionKeys.clear();
     }
     readSessions.clear();
+  }
+
+  /** Forgets what a final pass has done, whether or not it finished. */
+  void resetFinalPass() {
+    finishPass(/* isFinal= */ false);
+    for (SessionProgress session : sessions.values()) {
+      session.runs.clear();
+      session.storedRun = null;
+    }
   }
 
   private void writeSession(SessionProgress session, SessionRecord record) {

@@ -31,11 +31,12 @@ import org.jspecify.annotations.Nullable;
 sealed interface DecodedSection {
 
   /** A block whose entries build on {@code base}. */
-  record Upload(Source source, VersionVector base, List<StampedWrites> entries)
+  record Upload(
+      Source source, VersionVector base, List<StampedWrites> entries, @Nullable HintedBlock hint)
       implements DecodedSection {}
 
   /** The well-formed writes of an entry. */
-  record StampedWrites(long originId, long timestamp, List<PendingWrite> writes) {}
+  record StampedWrites(long originId, long timestamp, List<? extends CommandWrite> writes) {}
 
   record Direct(Source source, List<PendingWrite> writes) implements DecodedSection {}
 
@@ -80,14 +81,18 @@ sealed interface DecodedSection {
   /** Who submitted a section. */
   record Source(String replicaSet, SetRecords setRecords, long submitterId) {}
 
-  static DecodedSection decode(Command.Section section, Function<Write, PendingWrite> prepare) {
+  /** {@code openHint} returns the decoder of a block's hint, or null if the block has none. */
+  static DecodedSection decode(
+      Command.Section section,
+      Function<Write, PendingWrite> prepare,
+      Function<List<Entry>, @Nullable HintDecoder> openHint) {
     Source source =
         new Source(
             section.replicaSet(), new SetRecords(section.replicaSet()), section.submitterId());
     try {
       ByteReader input = new ByteReader(section.payload());
       return switch (section.kind()) {
-        case UPLOAD -> decodeUpload(source, Block.parseFrom(section.payload()), prepare);
+        case UPLOAD -> decodeUpload(source, Block.parseFrom(section.payload()), prepare, openHint);
         case DIRECT -> new Direct(source, prepareWrites(decodeDirectWrites(input), prepare));
         case EXPIRY -> decodeExpiry(input);
         case INDEX -> new Indexing(IndexStep.decode(input));
@@ -122,13 +127,24 @@ sealed interface DecodedSection {
   }
 
   private static Upload decodeUpload(
-      Source source, Block block, Function<Write, PendingWrite> prepare) {
-    List<StampedWrites> entries = new ArrayList<>();
-    for (Entry entry : Blocks.decodeEntries(block)) {
-      List<PendingWrite> writes = prepareWrites(entry.decodeWellFormedWrites(), prepare);
-      entries.add(new StampedWrites(entry.originId(), entry.timestamp(), writes));
+      Source source,
+      Block block,
+      Function<Write, PendingWrite> prepare,
+      Function<List<Entry>, @Nullable HintDecoder> openHint) {
+    VersionVector base = Vectors.fromWire(block.getBase());
+    List<Entry> encodedEntries = Blocks.decodeEntries(block);
+    HintDecoder hint = openHint.apply(encodedEntries);
+    List<StampedWrites> entries = new ArrayList<>(encodedEntries.size());
+    for (Entry entry : encodedEntries) {
+      entries.add(
+          hint != null
+              ? hint.readEntry(entry, prepare)
+              : new StampedWrites(
+                  entry.originId(),
+                  entry.timestamp(),
+                  prepareWrites(entry.decodeWellFormedWrites(), prepare)));
     }
-    return new Upload(source, Vectors.fromWire(block.getBase()), entries);
+    return new Upload(source, base, entries, hint == null ? null : hint.getBlock());
   }
 
   private static Recovery decodeRecovery(

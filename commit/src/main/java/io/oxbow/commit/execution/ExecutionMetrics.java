@@ -11,6 +11,8 @@ record ExecutionMetrics(
     Counter serialExecutions,
     Counter storeReads,
     Counter hintedReads,
+    Counter installedWrites,
+    Counter restartedPasses,
     Counter skippedBlocks,
     Counter interruptedSections,
     Counter stalls) {
@@ -22,8 +24,9 @@ record ExecutionMetrics(
         metrics.getCounter("commit_executions", "Runs of a write, speculative ones included"),
         metrics.getCounter("commit_serial_executions", "Runs of a write on the executor loop"),
         metrics.getCounter("commit_store_reads", "Reads that missed the write-back cache"),
-        metrics.getCounter(
-            "commit_hinted_reads", "Records taken from a hint in place of the store"),
+        metrics.getCounter("commit_hinted_reads", "Reads of the store that hints have saved"),
+        metrics.getCounter("commit_installed_writes", "Writes whose results came from a hint"),
+        metrics.getCounter("commit_restarted_passes", "Final passes that had trusted a wrong hint"),
         metrics.getCounter("commit_skipped_blocks", "Blocks that were out of order or malformed"),
         metrics.getCounter(
             "commit_interrupted_sections", "Blocks and batches that a budget interrupted"),

@@ -1,132 +1,136 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ExceptionCause;
-import io.oxbow.engine.Execution;
+import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
+import io.oxbow.replication.Entry;
 import io.oxbow.runtime.ByteReader;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a block's writes the executions of its hint, as if this member had speculated them. It
- * validates nothing: {@link WriteRunner} compares their reads in every pass. It runs on the thread
- * that owns the command.
+ * Joins a hint in the {@link HintFormat} with its block's entries. It validates nothing; {@link
+ * HintedBlock} does, in every pass. It runs on the thread that owns the command.
  */
 final class HintDecoder {
+  private static final long[] NO_REQUIRES = {};
+
   private final ByteReader input;
-  private final long baseCsn;
-  private final WorkingSet records;
-  private final WriteRunner runner;
-  private final @Nullable HintAudit audit;
+  private final SessionProgress[] sessions;
+  private final long[] lastSequences;
+  private final HintedWrite.Shape[] shapes;
+  private final int[] effectKeyIndexes;
+  private final HintedBlock block;
+  private int effectCount;
 
-  /** Each key's slot and its last value in the hint, by the key's index. */
-  private final Slot[] slots;
-
-  private final byte[] @Nullable [] lastValues;
-  private int usedKeyCount;
-
-  /** Reads the keys from {@code input}, a {@link HintFormat} body after its assumptions. */
-  HintDecoder(
-      ByteReader input,
-      long baseCsn,
-      WorkingSet records,
-      WriteRunner runner,
-      @Nullable HintAudit audit) {
-    this.input = input;
-    this.baseCsn = baseCsn;
-    this.records = records;
-    this.runner = runner;
-    this.audit = audit;
-    slots = new Slot[input.readLength()];
-    for (int index = 0; index < slots.length; index++) {
-      slots[index] = records.getSlot(RecordKey.wrap(input.readBytes()));
+  /** Reads all of {@code hint} but its writes. The block's entries are in {@code payload}. */
+  HintDecoder(LoadedHint hint, byte[] payload, WorkingSet records, CommandSessions allSessions) {
+    input = hint.input();
+    long maxChargeBytes = input.readVarint();
+    int componentCount = (int) input.readVarint();
+    effectKeyIndexes = new int[(int) input.readVarint()];
+    sessions = new SessionProgress[input.readLength()];
+    lastSequences = new long[sessions.length];
+    for (int index = 0; index < sessions.length; index++) {
+      sessions[index] = allSessions.getSession(SessionKey.wrap(input.readBytes()));
     }
-    lastValues = new byte[slots.length][];
-    records.loadCachedBases(slots);
-  }
-
-  void readExecutions(List<PendingWrite> writes, Catalog catalog) {
-    for (PendingWrite pending : writes) {
-      int outcomeCode = input.readByte();
-      if (outcomeCode != HintFormat.NO_EXECUTION) {
-        readExecution(pending, catalog, outcomeCode);
-      }
+    shapes = new HintedWrite.Shape[input.readLength()];
+    for (int index = 0; index < shapes.length; index++) {
+      shapes[index] = readShape();
     }
-  }
-
-  private void readExecution(PendingWrite pending, Catalog catalog, int outcomeCode) {
-    long excessSteps = input.readVarint();
-    runner.startExecution(pending);
-    int readCount = input.readLength();
-    for (int index = 0; index < readCount; index++) {
-      readAccess();
-    }
-    RecordKey[] keys = new RecordKey[input.readLength()];
-    byte[][] values = new byte[keys.length][];
+    HintedBlock.Key[] keys = new HintedBlock.Key[input.readLength()];
     for (int index = 0; index < keys.length; index++) {
-      int readIndex = (int) input.readVarint();
-      Slot slot =
-          readIndex < readCount
-              ? runner.getAccessedSlot(pending.accessIndex + readIndex)
-              : readSlot();
-      keys[index] = slot.key;
-      values[index] = readValue(null);
-      lastValues[slot.hintIndex] = values[index];
-      runner.recordAccess(slot, values[index]);
+      keys[index] = readKey(records);
     }
-    Outcome outcome = Outcome.fromCode(outcomeCode & ~HintFormat.AS_PREDICTED);
-    byte[] detail =
-        (outcomeCode & HintFormat.AS_PREDICTED) != 0 ? pending.predictedResult : readValue(null);
-    Execution execution = new Execution(outcome, detail, keys, values);
-    for (int count = input.readLength(); count > 0; count--) {
-      String replicaSet = input.readByte() == 0 ? null : input.readString();
-      execution = execution.withCause(new ExceptionCause(replicaSet, input.readBytes()));
-    }
-    runner.finishExecution(pending, catalog, execution, excessSteps);
-    if (audit != null) {
-      audit.checkExecution(runner, pending, catalog, execution);
-    }
+    block =
+        new HintedBlock(
+            hint, records, payload, maxChargeBytes, componentCount, keys, effectKeyIndexes);
   }
 
-  private void readAccess() {
-    Slot slot = readSlot();
-    int kind = input.readByte();
-    if (kind != HintFormat.REPEATED) {
-      lastValues[slot.hintIndex] = readValue(slot.baseValue);
-    }
-    byte[] value = lastValues[slot.hintIndex];
-    if (kind == HintFormat.COMMITTED) {
-      long version = input.readVarint();
-      if (audit == null) {
-        records.offerBase(slot, value, version, baseCsn);
+  HintedBlock getBlock() {
+    return block;
+  }
+
+  /** Reads the writes of the next entry. {@code prepare} takes those that the hint leaves out. */
+  StampedWrites readEntry(Entry entry, Function<Write, PendingWrite> prepare) {
+    ByteReader bytes = new ByteReader(entry.buffer(), entry.offset(), entry.length());
+    List<CommandWrite> writes = new ArrayList<>(entry.writeCount());
+    for (int index = 0; index < entry.writeCount(); index++) {
+      int component = (int) input.readVarint() - 1;
+      if (component < 0) {
+        int length = bytes.readLength();
+        writes.add(prepare.apply(Write.wrap(entry.buffer(), bytes.skip(length), length)));
       } else {
-        audit.addCommittedValue(slot, value);
+        HintedWrite write = readWrite(component);
+        write.locateBytes(bytes);
+        block.writes.add(write);
+        writes.add(write);
       }
     }
-    runner.recordAccess(slot, value);
+    return new StampedWrites(entry.originId(), entry.timestamp(), writes);
   }
 
-  private Slot readSlot() {
-    int code = (int) input.readVarint();
-    int index = code == 0 ? usedKeyCount++ : code - 1;
-    slots[index].hintIndex = index;
-    return slots[index];
-  }
-
-  /** Returns {@code candidate} itself if it is equal, so that later comparisons read no bytes. */
-  private byte @Nullable [] readValue(byte @Nullable [] candidate) {
-    int length = (int) input.readVarint() - 1;
-    if (length < 0) {
-      return null;
+  private HintedWrite.Shape readShape() {
+    Outcome outcome = Outcome.fromCode(input.readByte());
+    int flags = input.readByte();
+    int partitionCount = (int) input.readVarint() - 1;
+    List<String> partitions = new ArrayList<>();
+    while (partitions.size() < partitionCount) {
+      partitions.add(input.readString());
     }
-    int start = input.skip(length);
-    byte[] body = input.getBuffer();
-    return candidate != null
-            && Arrays.equals(body, start, start + length, candidate, 0, candidate.length)
-        ? candidate
-        : Arrays.copyOfRange(body, start, start + length);
+    return new HintedWrite.Shape(
+        outcome, flags, partitionCount < 0 ? null : List.copyOf(partitions));
+  }
+
+  private HintedBlock.Key readKey(WorkingSet records) {
+    Slot slot = records.getSlot(RecordKey.wrap(input.readBytes()));
+    int component = (int) input.readVarint();
+    int flags = input.readByte();
+    boolean isSpeculated = (flags & HintFormat.KEY_IS_SPECULATED) != 0;
+    long baseVersion = isSpeculated ? 0 : input.readVarint();
+    byte[] baseValue = isSpeculated ? readValue() : null;
+    int lastWriterIndex = (int) input.readVarint() - 1;
+    byte[] lastValue = lastWriterIndex < 0 ? null : readValue();
+    return new HintedBlock.Key(
+        slot, component, flags, baseVersion, baseValue, lastWriterIndex, lastValue);
+  }
+
+  private HintedWrite readWrite(int component) {
+    int sessionIndex = (int) input.readVarint();
+    long sequence = lastSequences[sessionIndex] + input.readSignedVarint();
+    lastSequences[sessionIndex] = sequence;
+    long acknowledgedSequence = input.readVarint();
+    long contentHash = input.readLong();
+    int requiredCount = input.readLength();
+    long[] requires = requiredCount == 0 ? NO_REQUIRES : new long[requiredCount];
+    for (int index = 0; index < requiredCount; index++) {
+      requires[index] = sequence - input.readSignedVarint();
+    }
+    HintedWrite write =
+        new HintedWrite(
+            block,
+            component,
+            sessions[sessionIndex],
+            sequence,
+            acknowledgedSequence,
+            contentHash,
+            requires,
+            shapes[(int) input.readVarint()],
+            readValue());
+    write.firstEffectIndex = effectCount;
+    for (int count = input.readLength(); count > 0; count--) {
+      effectKeyIndexes[effectCount++] = (int) input.readVarint();
+    }
+    write.endEffectIndex = effectCount;
+    return write;
+  }
+
+  private byte @Nullable [] readValue() {
+    int length = (int) input.readVarint() - 1;
+    return length < 0 ? null : input.readRaw(length);
   }
 }

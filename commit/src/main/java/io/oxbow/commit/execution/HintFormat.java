@@ -15,33 +15,37 @@ import org.jspecify.annotations.Nullable;
  * What {@link HintEncoder} and {@link HintDecoder} share. A hint's body is:
  *
  * <pre>
- * body      = version assumptions keyCount key* write*
- * write     = NO_EXECUTION | outcome excessSteps readCount read* effectCount effect* detail causes
- * read      = keyIndex (REPEATED | SPECULATED value | COMMITTED value version)
- * effect    = (readIndex | readCount keyIndex) value
- * keyIndex  = 0 for the next unused key, otherwise its index + 1
- * value     = 0 if absent, otherwise its length + 1 and its bytes
+ * body    = version assumptions writeCount maxCharge componentCount effectCount
+ *           sessionCount session* shapeCount shape* keyCount key* write*
+ * shape   = outcome flags partitions
+ * key     = bytes component flags (baseVersion | baseValue) (0 | lastWriter+1 value)
+ * write   = 0 | component+1 session sequence acknowledged contentHash requires shape detail
+ *           effectCount keyIndex*
+ * value   = 0 if absent, otherwise its length + 1 and its bytes
  * </pre>
  *
- * Each execution lists the values that it read, so it is true whatever became of earlier writes.
+ * A write of 0 is left to each member. {@link HintedBlock} explains the components.
  */
 final class HintFormat {
   static final int VERSION = 1;
 
-  /** In place of an outcome's code, for a write that the preparer did not execute. */
-  static final int NO_EXECUTION = 0xff;
+  /** The key's first access is a read. Its base version is 0 if it had no value. */
+  static final int KEY_IS_READ = 1;
 
-  /** Added to an outcome's code if the detail, which is then omitted, is the predicted result. */
-  static final int AS_PREDICTED = 0x10;
+  /** That read returned a value which the preparer only expected the key to have. */
+  static final int KEY_IS_SPECULATED = 2;
 
-  /** The read returned the key's previous value in the hint. */
-  static final int REPEATED = 0;
+  /** Other replica sets hold the key's partition too. */
+  static final int KEY_IS_SHARED = 4;
 
-  /** The read returned a value that the preparer only expected the key to have. */
-  static final int SPECULATED = 1;
+  /** The verdict repeats the write's prediction byte for byte. */
+  static final int WRITE_IS_PREDICTED_SUCCESS = 1;
 
-  /** The read returned the key's committed value. Its version is 0 if the block replaces it. */
-  static final int COMMITTED = 2;
+  /** The write is an exception for its supervisor. */
+  static final int WRITE_IS_MISPREDICTED = 2;
+
+  /** The write changes a shared partition. */
+  static final int WRITE_NEEDS_MARKS = 4;
 
   /** Bounds a message. A block with a larger hint is left to each member. */
   static final int MAX_BODY_BYTES = 8 << 20;

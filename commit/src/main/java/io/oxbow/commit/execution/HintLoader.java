@@ -9,13 +9,19 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.runtime.Metrics.Counter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives an ordered command the hints of its blocks that have arrived and whose assumptions hold. It
  * never waits: a hint is sent before its block is proposed. Any worker may use it.
  */
 final class HintLoader {
+  /** {@code blockDigests} are those of all large blocks, with a hint or without. */
+  record CommandHints(List<ByteString> blockDigests, Map<Integer, LoadedHint> hintsBySection) {}
+
   private final CommitState state;
   private final HintStore store;
   private final int minBlockBytes;
@@ -38,35 +44,31 @@ final class HintLoader {
         metrics.getCounter("commit_audited_hints", "Hints that this member executed again");
   }
 
-  /**
-   * Loads hints into {@code job}, the log's entry {@code index}. Returns its large blocks' digests.
-   */
-  List<ByteString> loadHints(CommandJob job, Command command, long index) {
-    List<ByteString> digests = new ArrayList<>(0);
+  /** Returns the hints of the log's entry {@code index}, and charges {@code budget} for them. */
+  CommandHints loadHints(Command command, long index, MemoryBudget budget) {
+    CommandHints hints = new CommandHints(new ArrayList<>(0), new HashMap<>());
     for (int sectionIndex = 0; sectionIndex < command.sections().size(); sectionIndex++) {
       Command.Section section = command.sections().get(sectionIndex);
       if (section.kind() != Command.Kind.UPLOAD || section.payload().length < minBlockBytes) {
         continue;
       }
-      digests.add(HintFormat.computeDigest(section));
-      HeldHint held = store.takeHint(digests.getLast());
-      if (held == null) {
-        missingHints.increment();
-      } else if (loadHint(held, job, job.listWrites(sectionIndex), section.replicaSet(), index)) {
-        usedHints.increment();
+      hints.blockDigests().add(HintFormat.computeDigest(section));
+      HeldHint held = store.takeHint(hints.blockDigests().getLast());
+      LoadedHint hint = held == null ? null : loadHint(held, index, budget);
+      if (hint == null) {
+        (held == null ? missingHints : invalidHints).increment();
       } else {
-        invalidHints.increment();
+        usedHints.increment();
+        hints.hintsBySection().put(sectionIndex, hint);
       }
     }
-    return digests;
+    return hints;
   }
 
-  private boolean loadHint(
-      HeldHint held, CommandJob job, List<PendingWrite> writes, String replicaSet, long index) {
-    WorkingSet records = job.getRecords();
-    byte[] body = HintFormat.decompressBody(held.hint(), records.getBudget().getRemainingBytes());
+  private @Nullable LoadedHint loadHint(HeldHint held, long index, MemoryBudget budget) {
+    byte[] body = HintFormat.decompressBody(held.hint(), budget.getRemainingBytes());
     if (body == null) {
-      return false;
+      return null;
     }
     ByteReader input = new ByteReader(body);
     input.expectVersion(HintFormat.VERSION, "hint");
@@ -74,16 +76,13 @@ final class HintLoader {
     AppliedState applied = state.getApplied();
     if (!assumptions.precedesEntry(index)
         || !assumptions.hasCatalogOf(state.getFirstCatalogIndex(applied), applied.index())) {
-      return false;
+      return null;
     }
-    HintAudit audit = null;
+    budget.chargeAccess(body);
     if (held.isAudited()) {
-      audit = new HintAudit(held.preparerName(), replicaSet, assumptions.baseCsn());
-      job.addAudit(audit);
       auditedHints.increment();
     }
-    new HintDecoder(input, assumptions.baseCsn(), records, job.getRunner(), audit)
-        .readExecutions(writes, applied.catalog());
-    return true;
+    HintAudit audit = held.isAudited() ? new HintAudit(held.preparerName()) : null;
+    return new LoadedHint(input, assumptions.baseCsn(), applied.catalog(), audit);
   }
 }

@@ -3,6 +3,7 @@ package io.oxbow.commit.execution;
 import com.google.protobuf.ByteString;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.SessionMarks;
 import io.oxbow.engine.WriteExecutor;
 import io.oxbow.replication.wire.Hint;
 import io.oxbow.runtime.ByteWriter;
@@ -55,7 +56,7 @@ final class HintProducer {
         () -> {
           idleExecutors.push(executor);
           ByteString digest = HintFormat.computeDigest(block);
-          ByteWriter body = encodeHint(job, baseCsn);
+          ByteWriter body = encodeHint(job, baseCsn, block.replicaSet());
           if (body.getLength() <= HintFormat.MAX_BODY_BYTES) {
             publishHint.accept(HintFormat.compressBody(digest, body));
           }
@@ -66,9 +67,15 @@ final class HintProducer {
         });
   }
 
-  private ByteWriter encodeHint(CommandJob job, long baseCsn) {
+  private ByteWriter encodeHint(CommandJob job, long baseCsn, String replicaSet) {
     AppliedState applied = state.getApplied();
-    HintEncoder encoder = new HintEncoder(job.getRunner(), job.listWrites(0), applied.catalog());
+    SessionMarks marks = state.getSessionMarks(applied.catalog());
+    HintEncoder encoder =
+        new HintEncoder(
+            job.getRunner(),
+            job.listWrites(0),
+            applied.catalog(),
+            key -> marks.needsMark(key, replicaSet));
     // The cache shows a command's changes before its state is published.
     long lastReadIndex =
         applied.index() + (encoder.getMaxCommittedVersion() > applied.csn() ? 1 : 0);

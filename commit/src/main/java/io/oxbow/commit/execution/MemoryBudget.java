@@ -35,6 +35,14 @@ final class MemoryBudget {
   }
 
   void chargeAccess(byte @Nullable [] value) {
-    remainingBytes -= ACCESS_OVERHEAD_BYTES + (value == null ? 0 : value.length);
+    chargeBytes(getAccessBytes(value));
+  }
+
+  void chargeBytes(long bytes) {
+    remainingBytes -= bytes;
+  }
+
+  static int getAccessBytes(byte @Nullable [] value) {
+    return ACCESS_OVERHEAD_BYTES + (value == null ? 0 : value.length);
   }
 }

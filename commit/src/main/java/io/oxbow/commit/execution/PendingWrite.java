@@ -6,20 +6,14 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
-import io.oxbow.replication.Verdict;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A write of a command, with its latest execution, which {@link WriteRunner} may reuse. */
-final class PendingWrite {
+final class PendingWrite extends CommandWrite {
   final Write write;
-  final SessionProgress session;
-  final long sequence;
-  final long acknowledgedSequence;
-  final long contentHash;
   final int formatVersion;
-  final long[] requires;
   final List<WriteId> requiredIds;
   final @Nullable WriteLink link;
 
@@ -57,21 +51,35 @@ final class PendingWrite {
   /** Whether a site reported the write after a restore. */
   boolean isRecovered;
 
-  /** Set if the final pass executed the write. */
-  @Nullable Verdict verdict;
+  /** The last pass that ran the write, as opposed to skipping it or rejecting it by a rule. */
+  int runPass;
+
+  /** Whether {@code execution} changed the catalog. */
+  boolean changesCatalog;
 
   PendingWrite(Write write, SessionProgress session) {
+    super(
+        session,
+        write.getSequence(),
+        write.getAcknowledgedSequence(),
+        write.getContentHash(),
+        write.getRequires());
     this.write = write;
-    this.session = session;
-    this.sequence = write.getSequence();
-    this.acknowledgedSequence = write.getAcknowledgedSequence();
-    this.contentHash = write.getContentHash();
     this.formatVersion = write.getFormatVersion();
-    this.requires = write.getRequires();
     this.requiredIds = write.getRequiredIds();
     this.link = write.getLink();
     this.predictedResult = write.getPredictedResult();
     this.predictedOutcome = write.getPredictedOutcome();
+  }
+
+  @Override
+  Write getWrite() {
+    return write;
+  }
+
+  @Override
+  PendingWrite toPending() {
+    return this;
   }
 
   /** Returns whether the write was predicted to succeed with this outcome and result. */

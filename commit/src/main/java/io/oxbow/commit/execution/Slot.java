@@ -14,9 +14,7 @@ final class Slot {
     /** The speculation of an earlier command, which may turn out otherwise. */
     PREDECESSOR,
     CACHE,
-    STORE,
-    /** It missed the cache, and a hint had the value that the store holds. */
-    HINT
+    STORE
   }
 
   static final int NOT_IN_HINT = -1;
@@ -25,11 +23,14 @@ final class Slot {
   Source source = Source.UNREAD;
   byte @Nullable [] baseValue;
 
-  /** 0 if the store has no record, or a hint omitted the version. */
+  /** 0 if the store has no record. */
   long baseVersion;
 
   /** The cache entry that {@code baseValue} was copied from. */
   long baseAddress;
+
+  /** Whether the final pass has found that the cache lacks the key. */
+  boolean isUncached;
 
   /** Whether the command has added the key to the key filter. */
   boolean addedToFilter;
@@ -48,7 +49,7 @@ final class Slot {
 
   byte @Nullable [] speculatedValue;
 
-  /** The key's index in the hint that is being encoded or decoded. */
+  /** The key's index in the hint that was last encoded or validated. */
   int hintIndex = NOT_IN_HINT;
 
   Slot(RecordKey key) {

@@ -193,7 +193,6 @@ final class SpeculationQueue {
   private void prepareEarliestCommand() {
     QueuedCommand queued = awaitingWorker.remove();
     CommandJob job = decodeCommand(queued);
-    queued.blockDigests = hints.loadHints(job, queued.command, queued.index);
     job.speculate(fetcher, () -> loop.execute(() -> finishPreparation(queued, job)));
   }
 
@@ -201,12 +200,15 @@ final class SpeculationQueue {
     long memoryBytes = queued.command.memoryBytes();
     MemoryBudget budget =
         new MemoryBudget(memoryBytes, memoryBytes * queued.weight / WEIGHT_PER_MEMORY_BUDGET);
+    HintLoader.CommandHints loaded = hints.loadHints(queued.command, queued.index, budget);
+    queued.blockDigests = loaded.blockDigests();
     return new CommandJob(
         state,
         queued.command,
         queued.predecessorRecords,
         budget,
-        Objects.requireNonNull(queued.executor));
+        Objects.requireNonNull(queued.executor),
+        loaded.hintsBySection());
   }
 
   private void finishPreparation(QueuedCommand queued, CommandJob job) {

@@ -75,12 +75,33 @@ final class VerdictWriter {
   Verdict addVerdict(
       Source source, PendingWrite pending, SessionRecord record, Execution execution, long csn) {
     Verdict verdict = createVerdict(pending, execution, csn);
-    OpenRun run = extendRun(source, pending, false, csn);
-    run.builder.addVerdict(verdict);
-    run.isExplicit |= pending.isRecovered;
-    record.addReplicaSet(source.replicaSet());
-    pending.verdict = verdict;
+    appendVerdict(source, pending, record, verdict).isExplicit |= pending.isRecovered;
     return verdict;
+  }
+
+  /** Records the verdict that a hint names. */
+  void addHintedVerdict(Source source, HintedWrite write, SessionRecord record, long csn) {
+    HintedWrite.Shape shape = write.shape;
+    Verdict verdict =
+        new Verdict(
+            write.sequence,
+            csn,
+            shape.outcome(),
+            write.detail,
+            write.contentHash,
+            commandVersion > 1 ? shape.partitions() : null);
+    var _ = appendVerdict(source, write, record, verdict);
+    addExceptions(
+        source, write, verdict, shape.hasFlag(HintFormat.WRITE_IS_MISPREDICTED), List.of());
+  }
+
+  private OpenRun appendVerdict(
+      Source source, CommandWrite write, SessionRecord record, Verdict verdict) {
+    OpenRun run = extendRun(source, write, false, verdict.csn());
+    run.builder.addVerdict(verdict);
+    record.addReplicaSet(source.replicaSet());
+    write.verdict = verdict;
+    return run;
   }
 
   /**
@@ -88,7 +109,7 @@ final class VerdictWriter {
    */
   void addExceptions(
       Source source,
-      PendingWrite pending,
+      CommandWrite pending,
       Verdict verdict,
       boolean isMispredicted,
       List<ExceptionCause> causes) {
@@ -109,7 +130,9 @@ final class VerdictWriter {
     reasonsByKey.forEach(
         (key, reasons) ->
             writeRecord(
-                key, verdict.csn(), new ExceptionRecord(pending.write, verdict, reasons).encode()));
+                key,
+                verdict.csn(),
+                new ExceptionRecord(pending.getWrite(), verdict, reasons).encode()));
   }
 
   /**
@@ -207,7 +230,7 @@ final class VerdictWriter {
         commandVersion > 1 ? partitions : null);
   }
 
-  private OpenRun extendRun(Source source, PendingWrite pending, boolean expired, long csn) {
+  private OpenRun extendRun(Source source, CommandWrite pending, boolean expired, long csn) {
     List<OpenRun> sessionRuns = pending.session.runs;
     OpenRun run = sessionRuns.isEmpty() ? null : sessionRuns.getLast();
     if (run == null

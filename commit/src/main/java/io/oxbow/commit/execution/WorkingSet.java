@@ -11,8 +11,10 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -198,18 +200,46 @@ final class WorkingSet implements Predecessor {
     }
   }
 
+  /** Returns whether every key that has changed after {@code csn} is in the cache. */
+  boolean isCacheCompleteAfter(long csn) {
+    return cache.holdsAllChangesAfter(csn);
+  }
+
   /**
-   * Takes a value that was committed at {@code csn} or later as the base of a key that {@link
-   * #loadCachedBases} did not find. If the cache still holds every change after {@code csn}, the
-   * key has had none, so the store would return the same.
+   * Returns whether a key still has the {@code version}, or 0 for no value, that another member
+   * found committed at {@code csn} or later. A key that a complete cache lacks has not changed, so
+   * it needs no read of the store.
    */
-  void offerBase(Slot slot, byte @Nullable [] value, long version, long csn) {
-    if (slot.source == Source.UNREAD && cache.holdsAllChangesAfter(csn)) {
-      slot.source = Source.HINT;
-      slot.baseValue = value;
-      slot.baseVersion = version;
-      hintedReadCount += value == null ? 0 : 1;
+  boolean hasVersion(Slot slot, long version, long csn) {
+    if (slot.writtenPass == pass) {
+      return version == 0 && slot.writtenValue == null;
     }
+    if (slot.source == Source.UNREAD && !loadCachedBase(slot)) {
+      if (isCacheCompleteAfter(csn)) {
+        hintedReadCount += speculating || slot.isUncached || version == 0 ? 0 : 1;
+        slot.isUncached = !speculating;
+        return true;
+      }
+      loadBase(slot, /* mayAssumeAbsent= */ false);
+    }
+    return slot.baseValue == null
+        ? version == 0
+        : slot.hasLocalBase() && slot.baseVersion == version;
+  }
+
+  int getPass() {
+    return pass;
+  }
+
+  /** Returns what the latest pass has written. */
+  Map<RecordKey, Effect> copyEffects() {
+    Map<RecordKey, Effect> effects = new HashMap<>();
+    for (Slot slot : slots) {
+      if (slot.writtenPass == pass) {
+        effects.put(slot.key, new Effect(slot.key, slot.writtenVersion, slot.writtenValue));
+      }
+    }
+    return effects;
   }
 
   /**
@@ -217,7 +247,8 @@ final class WorkingSet implements Predecessor {
    * csn} or before.
    */
   boolean isUnchangedSince(Slot slot, long csn) {
-    return slot.hasLocalBase()
+    return slot.writtenPass != pass
+        && slot.hasLocalBase()
         && (slot.baseVersion == 0 ? cache.holdsAllChangesAfter(csn) : slot.baseVersion <= csn);
   }
 
@@ -316,7 +347,7 @@ final class WorkingSet implements Predecessor {
     cache.prefetchPuts(finalPassHashes);
     long agingAddress = cache.getAgingAddress();
     for (Slot slot : slots) {
-      boolean mayBeCached = slot.source != Source.STORE && slot.source != Source.HINT;
+      boolean mayBeCached = slot.source != Source.STORE && !slot.isUncached;
       if (slot.writtenPass == pass) {
         addToFilter(slot);
         long address = cache.put(slot.key, slot.writtenVersion, slot.writtenValue, mayBeCached);

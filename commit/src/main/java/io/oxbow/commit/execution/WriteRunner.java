@@ -61,10 +61,6 @@ final class WriteRunner implements RecordReader {
     return executionCount;
   }
 
-  long getTotalCostSteps() {
-    return executor.getTotalCostSteps();
-  }
-
   Slot getAccessedSlot(int accessIndex) {
     return accessedSlots[accessIndex];
   }
@@ -95,6 +91,7 @@ final class WriteRunner implements RecordReader {
     if (execution == null || !catalog.equals(pending.catalog) || hasChangedRead(pending)) {
       execution = execute(pending, catalog, replicaSet);
     }
+    pending.runPass = records.getPass();
     int effectIndex = pending.accessIndex + pending.readCount;
     for (int index = pending.accessIndex; index < effectIndex; index++) {
       records.chargeRead(accessedSlots[index], accessedValues[index]);
@@ -105,6 +102,31 @@ final class WriteRunner implements RecordReader {
     }
     records.getBudget().chargeAccess(execution.getDetail());
     return execution;
+  }
+
+  /** Returns the write's execution, if the latest pass applied it. */
+  @Nullable Execution findCurrentExecution(PendingWrite pending) {
+    return pending.runPass == records.getPass() ? pending.execution : null;
+  }
+
+  /** Returns the most that {@link #run} charges for an execution, whatever ran before it. */
+  long getMaxChargeBytes(PendingWrite pending, Execution execution) {
+    long bytes = MemoryBudget.getAccessBytes(execution.getDetail());
+    int endIndex = pending.accessIndex + pending.readCount + execution.getEffectCount();
+    for (int index = pending.accessIndex; index < endIndex; index++) {
+      bytes +=
+          MemoryBudget.getAccessBytes(accessedSlots[index].key.getEncoded())
+              + MemoryBudget.getAccessBytes(accessedValues[index]);
+    }
+    return bytes;
+  }
+
+  /** Tells {@code hint} of each key that an execution has read or written. */
+  void reportAccesses(PendingWrite pending, Execution execution, HintedBlock hint) {
+    int endIndex = pending.accessIndex + pending.readCount + execution.getEffectCount();
+    for (int index = pending.accessIndex; index < endIndex; index++) {
+      hint.recordAccess(accessedSlots[index]);
+    }
   }
 
   @Override
@@ -126,9 +148,9 @@ final class WriteRunner implements RecordReader {
 
   private Execution execute(PendingWrite pending, Catalog catalog, String replicaSet) {
     executionCount++;
-    startExecution(pending);
-    long startSteps = getTotalCostSteps();
-    Execution execution = evaluateWrite(pending.write, catalog, replicaSet, this);
+    pending.accessIndex = accessCount;
+    long startSteps = executor.getTotalCostSteps();
+    Execution execution = evaluateWrite(pending.write, catalog, replicaSet);
     for (int index = 0; index < execution.getEffectCount(); index++) {
       recordAccess(records.getSlot(execution.getEffectKey(index)), execution.getEffectValue(index));
     }
@@ -136,29 +158,21 @@ final class WriteRunner implements RecordReader {
         pending,
         catalog,
         execution,
-        StepBudget.computeExcessSteps(pending.write, getTotalCostSteps() - startSteps));
+        StepBudget.computeExcessSteps(pending.write, executor.getTotalCostSteps() - startSteps));
     return execution;
   }
 
-  /** Runs {@code write} on {@code reader}, and records nothing itself. */
-  Execution evaluateWrite(Write write, Catalog catalog, String replicaSet, RecordReader reader) {
+  private Execution evaluateWrite(Write write, Catalog catalog, String replicaSet) {
     return isAcceptedBy(catalog, write, replicaSet)
-        ? executor.execute(catalog, write, reader)
+        ? executor.execute(catalog, write, this)
         : Execution.createConflict(
             Execution.FORBIDDEN,
             "site " + write.getSite() + " is not in replica set " + replicaSet,
             Map.of("site", write.getSite()));
   }
 
-  /** Starts to record an execution: its reads and then its effects follow as accesses. */
-  void startExecution(PendingWrite pending) {
-    pending.accessIndex = accessCount;
-  }
-
-  /**
-   * Makes the recorded execution, which may stem from a hint, the latest one of {@code pending}.
-   */
-  void finishExecution(
+  /** Makes the recorded execution the latest one of {@code pending}. */
+  private void finishExecution(
       PendingWrite pending, Catalog catalog, Execution execution, long excessSteps) {
     Write write = pending.write;
     pending.readCount = accessCount - pending.accessIndex - execution.getEffectCount();
@@ -208,7 +222,7 @@ final class WriteRunner implements RecordReader {
         : replicaSet.equals(Catalog.HEADQUARTERS) && write.getSite().equals(replicaSet);
   }
 
-  void recordAccess(Slot slot, byte @Nullable [] value) {
+  private void recordAccess(Slot slot, byte @Nullable [] value) {
     if (accessCount == accessedSlots.length) {
       accessedSlots = Arrays.copyOf(accessedSlots, 2 * accessCount);
       accessedValues = Arrays.copyOf(accessedValues, 2 * accessCount);

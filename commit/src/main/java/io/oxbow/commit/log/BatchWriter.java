@@ -1,6 +1,5 @@
 package io.oxbow.commit.log;
 
-import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Invariants;
 import java.util.HashMap;
@@ -56,10 +55,11 @@ public final class BatchWriter {
   }
 
   /**
-   * Records that the write at {@code csn}, which is not below earlier ones, changed {@code key}.
+   * Records that the write at {@code csn}, which is not below earlier ones, changed the key with
+   * this {@code RecordKey.computeStableHash}.
    */
-  public void addChange(RecordKey key, long csn) {
-    postings.add(Postings.hashKey(key), csn);
+  public void addChange(long stableKeyHash, long csn) {
+    postings.add(Postings.shortenHash(stableKeyHash), csn);
   }
 
   /** Adds the changes that {@link HistoryIndex#exportPostings} returned for the next CSNs. */

@@ -28,7 +28,11 @@ final class Postings {
   }
 
   static long hashKey(RecordKey key) {
-    return key.computeStableHash() >>> (Long.SIZE - HASH_BITS);
+    return shortenHash(key.computeStableHash());
+  }
+
+  static long shortenHash(long stableHash) {
+    return stableHash >>> (Long.SIZE - HASH_BITS);
   }
 
   int size() {

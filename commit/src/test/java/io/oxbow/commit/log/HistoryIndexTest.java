@@ -75,7 +75,7 @@ final class HistoryIndexTest {
     for (int index = 0; index < changeCount; index++) {
       RecordKey key = RecordKey.of("p", "k" + random.nextInt(50));
       csn += 1 + random.nextInt(2) * random.nextInt(300);
-      writer.addChange(key, csn);
+      writer.addChange(key.computeStableHash(), csn);
       expectedCsnsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(csn);
     }
     writer.addSection(

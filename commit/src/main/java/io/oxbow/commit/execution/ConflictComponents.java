@@ -1,0 +1,133 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups a speculated block's writes into the connected components of "access the same key", and
+ * finds each key's net change. A component is left out of the hint unless its writes ran one after
+ * another on consistent values, and need nothing but their effects and verdicts.
+ */
+final class ConflictComponents {
+  static final int NONE = -1;
+
+  /** One key's first and last values in the block. */
+  static final class KeyHistory {
+    final Slot slot;
+    final int firstWriteIndex;
+
+    /** Whether the first access read the key, which then had {@code firstValue}. */
+    final boolean isRead;
+
+    final byte @Nullable [] firstValue;
+    byte @Nullable [] lastValue;
+    int lastWriterIndex = NONE;
+
+    private KeyHistory(Slot slot, int writeIndex, boolean isRead, byte @Nullable [] value) {
+      this.slot = slot;
+      this.firstWriteIndex = writeIndex;
+      this.isRead = isRead;
+      this.firstValue = value;
+      this.lastValue = value;
+    }
+  }
+
+  /** Each slot's {@code hintIndex} is its index here. */
+  final List<KeyHistory> keys;
+
+  /** A union-find forest over the writes' indexes. A root is its component's first write. */
+  private final int[] parents;
+
+  private final boolean[] isExcluded;
+  private final int[] components;
+  private int componentCount;
+
+  ConflictComponents(WriteRunner runner, List<PendingWrite> writes, Catalog catalog) {
+    keys = new ArrayList<>(2 * writes.size());
+    parents = new int[writes.size()];
+    isExcluded = new boolean[writes.size()];
+    for (int index = 0; index < parents.length; index++) {
+      parents[index] = index;
+      PendingWrite pending = writes.get(index);
+      Execution execution = runner.findCurrentExecution(pending);
+      isExcluded[index] = execution == null || !isSelfContained(pending, execution, catalog);
+      if (execution != null) {
+        addAccesses(runner, pending, execution, index);
+      }
+    }
+    components = new int[parents.length];
+    for (int index = 0; index < parents.length; index++) {
+      int root = findRoot(index);
+      components[index] =
+          isExcluded[root] ? NONE : root == index ? componentCount++ : components[root];
+    }
+  }
+
+  int getComponentCount() {
+    return componentCount;
+  }
+
+  /** Returns the component of a write, or {@link #NONE} if every member must execute it. */
+  int getComponent(int writeIndex) {
+    return components[writeIndex];
+  }
+
+  private static boolean isSelfContained(
+      PendingWrite pending, Execution execution, Catalog catalog) {
+    return catalog.equals(pending.catalog)
+        && pending.formatVersion > 1
+        && (pending.link == null || pending.link.skipped().isEmpty())
+        && pending.requiredIds.isEmpty()
+        && pending.excessSteps == 0
+        && execution.getOutcome() != Outcome.DEFERRED
+        && execution.getCauses().isEmpty()
+        && !pending.changesCatalog;
+  }
+
+  private void addAccesses(
+      WriteRunner runner, PendingWrite pending, Execution execution, int writeIndex) {
+    int effectIndex = pending.accessIndex + pending.readCount;
+    int endIndex = effectIndex + execution.getEffectCount();
+    for (int index = pending.accessIndex; index < endIndex; index++) {
+      Slot slot = runner.getAccessedSlot(index);
+      byte[] value = runner.getAccessedValue(index);
+      boolean isRead = index < effectIndex;
+      if (slot.hintIndex == Slot.NOT_IN_HINT) {
+        slot.hintIndex = keys.size();
+        keys.add(new KeyHistory(slot, writeIndex, isRead, value));
+      }
+      KeyHistory key = keys.get(slot.hintIndex);
+      int root = joinComponents(key.firstWriteIndex, writeIndex);
+      if (isRead) {
+        // The pass may have assumed a key absent, or a rule of the order may have written it.
+        isExcluded[root] |= !Arrays.equals(value, key.lastValue);
+      } else {
+        key.lastValue = value;
+        key.lastWriterIndex = writeIndex;
+      }
+    }
+  }
+
+  private int joinComponents(int leftIndex, int rightIndex) {
+    int leftRoot = findRoot(leftIndex);
+    int rightRoot = findRoot(rightIndex);
+    int root = Math.min(leftRoot, rightRoot);
+    parents[Math.max(leftRoot, rightRoot)] = root;
+    isExcluded[root] = isExcluded[leftRoot] || isExcluded[rightRoot];
+    return root;
+  }
+
+  private int findRoot(int writeIndex) {
+    int index = writeIndex;
+    while (parents[index] != index) {
+      parents[index] = parents[parents[index]];
+      index = parents[index];
+    }
+    return index;
+  }
+}

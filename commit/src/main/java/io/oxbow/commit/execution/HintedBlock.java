@@ -1,0 +1,196 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A block's hint, and the validator of it. Writes that share a key form a <em>component</em>. A
+ * component whose keys have the expected values before the block is <em>installed</em>: its writes
+ * get their hinted verdicts in order, and its net effects are written when the block ends. Any
+ * other component is <em>discarded</em>, and its writes are executed in their positions.
+ *
+ * <p>That equals serial execution as long as no executed write touches a key of an installed
+ * component. One that does discards the component, and restarts the pass if the component has
+ * begun. It has the owner of its command.
+ */
+final class HintedBlock {
+  /**
+   * One key that the hinted writes access.
+   *
+   * @param flags those of {@link HintFormat}
+   * @param lastWriterIndex in {@link #writes}, or -1 if the key is only read
+   */
+  record Key(
+      Slot slot,
+      int component,
+      int flags,
+      long baseVersion,
+      byte @Nullable [] baseValue,
+      int lastWriterIndex,
+      byte @Nullable [] lastValue) {
+    boolean hasFlag(int flag) {
+      return (flags & flag) != 0;
+    }
+  }
+
+  final Catalog catalog;
+  final byte[] payload;
+  final List<HintedWrite> writes = new ArrayList<>();
+  final @Nullable HintAudit audit;
+
+  private final WorkingSet records;
+  private final long baseCsn;
+  private final long maxChargeBytes;
+  private final Key[] keys;
+  private final int[] effectKeyIndexes;
+
+  /** For the history index. They are computed while the keys are in the processor's cache. */
+  private final long[] keyHashes;
+
+  private final boolean[] isDiscarded;
+  private final boolean[] hasBegun;
+  private boolean isFinalPass;
+  private int installedWriteCount;
+
+  HintedBlock(
+      LoadedHint hint,
+      WorkingSet records,
+      byte[] payload,
+      long maxChargeBytes,
+      int componentCount,
+      Key[] keys,
+      int[] effectKeyIndexes) {
+    this.catalog = hint.catalog();
+    this.baseCsn = hint.baseCsn();
+    this.audit = hint.audit();
+    this.records = records;
+    this.payload = payload;
+    this.maxChargeBytes = maxChargeBytes;
+    this.keys = keys;
+    this.effectKeyIndexes = effectKeyIndexes;
+    keyHashes = new long[keys.length];
+    Arrays.setAll(keyHashes, index -> keys[index].slot.key.computeStableHash());
+    isDiscarded = new boolean[componentCount];
+    hasBegun = new boolean[componentCount];
+  }
+
+  RecordKey getEffectKey(int effectIndex) {
+    return keys[effectKeyIndexes[effectIndex]].slot.key;
+  }
+
+  long getEffectKeyHash(int effectIndex) {
+    return keyHashes[effectKeyIndexes[effectIndex]];
+  }
+
+  /** Returns how many writes the latest pass has installed. */
+  int getInstalledWriteCount() {
+    return installedWriteCount;
+  }
+
+  /** Forgets the previous pass, which may not have reached this block. */
+  void startPass(boolean isFinal) {
+    isFinalPass = isFinal;
+    installedWriteCount = 0;
+    Arrays.fill(hasBegun, false);
+  }
+
+  /**
+   * Discards the components whose keys have changed. Speculation checks only the keys that other
+   * replica sets write too, so that workers execute most of what the hint cannot supply.
+   */
+  void startBlock() {
+    boolean isCacheComplete = records.isCacheCompleteAfter(baseCsn);
+    for (int index = 0; index < keys.length; index++) {
+      Key key = keys[index];
+      key.slot.hintIndex = index;
+      if (isDiscarded[key.component] || !key.hasFlag(HintFormat.KEY_IS_READ)) {
+        continue;
+      }
+      if (!isFinalPass && !isCacheComplete) {
+        // Only the store can tell, and the executor loop must not wait for it.
+        var _ = records.read(key.slot);
+      } else if ((isFinalPass || key.hasFlag(HintFormat.KEY_IS_SHARED)) && !hasExpectedBase(key)) {
+        isDiscarded[key.component] = true;
+      }
+    }
+  }
+
+  /** An audit executes every write in speculation, so that its second final pass need not. */
+  boolean isInstallable(HintedWrite write) {
+    return !isDiscarded[write.component] && (isFinalPass || audit == null);
+  }
+
+  void recordInstallation(HintedWrite write, long csn) {
+    hasBegun[write.component] = true;
+    installedWriteCount++;
+    write.csn = csn;
+  }
+
+  /** Takes note that an executed write of this block has read or written {@code slot}. */
+  void recordAccess(Slot slot) {
+    int index = slot.hintIndex;
+    if (isFinalPass && index >= 0 && index < keys.length && keys[index].slot.equals(slot)) {
+      discardComponent(keys[index].component);
+    }
+  }
+
+  /** Throws {@link PassRestart} if the final pass has installed a write of {@code component}. */
+  void discardComponent(int component) {
+    isDiscarded[component] = true;
+    if (isFinalPass && hasBegun[component]) {
+      throw new PassRestart();
+    }
+  }
+
+  /** Throws {@link PassRestart} if the final pass has installed any write. */
+  void discardAllComponents() {
+    Arrays.fill(isDiscarded, true);
+    if (isFinalPass && installedWriteCount > 0) {
+      throw new PassRestart();
+    }
+  }
+
+  /** Leaves all writes to the next pass to execute. */
+  void disable() {
+    installedWriteCount = 0;
+    discardAllComponents();
+  }
+
+  /**
+   * Writes the net effects of the installed components, and charges at least what their execution
+   * would have.
+   *
+   * @param isComplete whether every write of the block has had its turn
+   */
+  void finishBlock(boolean isComplete) {
+    if (installedWriteCount == 0) {
+      return;
+    }
+    if (isFinalPass) {
+      if (!isComplete) {
+        discardAllComponents();
+      }
+      records.getBudget().chargeBytes(maxChargeBytes);
+    }
+    for (Key key : keys) {
+      if (key.lastWriterIndex >= 0 && !isDiscarded[key.component]) {
+        records.write(key.slot, writes.get(key.lastWriterIndex).csn, key.lastValue);
+      }
+    }
+  }
+
+  private boolean hasExpectedBase(Key key) {
+    if (key.hasFlag(HintFormat.KEY_IS_SPECULATED)) {
+      return Arrays.equals(records.read(key.slot), key.baseValue);
+    }
+    boolean isExpected = records.hasVersion(key.slot, key.baseVersion, baseCsn);
+    if (!isExpected && isFinalPass && audit != null) {
+      audit.checkChangedKey(records, key.slot, baseCsn);
+    }
+    return isExpected;
+  }
+}

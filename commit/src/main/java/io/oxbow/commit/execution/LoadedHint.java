@@ -1,0 +1,13 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.runtime.ByteReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A hint whose {@link HintAssumptions} hold.
+ *
+ * @param input its body, after the assumptions
+ * @param catalog the one that its writes were executed with
+ */
+record LoadedHint(ByteReader input, long baseCsn, Catalog catalog, @Nullable HintAudit audit) {}

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Each member holds the link of one site with a backlog. */
@@ -22,9 +21,9 @@ final class HintTest {
   private TestGroup group;
   private final List<ScriptedSite> sites = new ArrayList<>();
 
-  @BeforeEach
-  void startGroup() {
+  private void startGroup(int auditInterval) {
     TestSettings settings = new TestSettings();
+    settings.hintAuditInterval = auditInterval;
     settings.maxPreparedBlockBytes = 1;
     group = new TestGroup(11, settings);
     for (String member : TestGroup.MEMBERS) {
@@ -36,6 +35,8 @@ final class HintTest {
 
   @Test
   void eachMemberExecutesOnlyTheBacklogOfItsOwnLinks() {
+    // An audit executes its block.
+    startGroup(Integer.MAX_VALUE);
     // A block's ordering then takes longer than the random delays of the loops that carry its hint.
     for (String first : TestGroup.MEMBERS) {
       for (String second : TestGroup.MEMBERS) {
@@ -54,6 +55,7 @@ final class HintTest {
 
   @Test
   void backlogsDrainWhenEveryHintIsLost() {
+    startGroup(4);
     group.simulation.getNetwork().interceptMessages(Channel.HINTS, (_, _) -> {});
     addBacklogs();
     assertBacklogsRanOnce();
@@ -63,6 +65,7 @@ final class HintTest {
 
   @Test
   void theSiteOfAKilledPreparerDrainsThroughAnotherMember() {
+    startGroup(4);
     String preparer = group.getLeader().equals("hq-2") ? "hq-3" : "hq-2";
     addBacklogs();
     group.simulation.runUntil(

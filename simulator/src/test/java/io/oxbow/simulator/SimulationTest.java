@@ -24,6 +24,8 @@ class SimulationTest {
     for (String name :
         List.of(
             "verdicts",
+            "commit_installed_writes",
+            "commit_audited_hints",
             "exclusive_reads",
             "goods_totals",
             "observed_holdings",

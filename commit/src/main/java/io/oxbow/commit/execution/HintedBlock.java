@@ -103,6 +103,9 @@ final class HintedBlock {
    * replica sets write too, so that workers execute most of what the hint cannot supply.
    */
   void startBlock() {
+    if (!isFinalPass && audit != null) {
+      return;
+    }
     boolean isCacheComplete = records.isCacheCompleteAfter(baseCsn);
     for (int index = 0; index < keys.length; index++) {
       Key key = keys[index];
@@ -188,7 +191,7 @@ final class HintedBlock {
       return Arrays.equals(records.read(key.slot), key.baseValue);
     }
     boolean isExpected = records.hasVersion(key.slot, key.baseVersion, baseCsn);
-    if (!isExpected && isFinalPass && audit != null) {
+    if (!isExpected && audit != null) {
       audit.checkChangedKey(records, key.slot, baseCsn);
     }
     return isExpected;

@@ -15,8 +15,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member that loads hints must end with the same bytes as one that never sees any. */
 final class HintValidationTest {
@@ -154,7 +157,7 @@ final class HintValidationTest {
 
     assertThatThrownBy(() -> applyBlock(block))
         .hasMessageContaining(
-            "the hint of hq-1 differs from this member's execution of sequence 1");
+            "the hint of hq-1 differs from this member's execution in _sessions/");
   }
 
   @Test
@@ -170,6 +173,48 @@ final class HintValidationTest {
     assertThatThrownBy(() -> applyBlock(block))
         .hasMessageContaining(
             "the hint of hq-1 differs from this member's value of global/stock/7-sku");
+  }
+
+  @Test
+  void randomInterleavingsGiveTheSerialResult() {
+    Random random = new Random(1);
+    for (int round = 0; round < 150; round++) {
+      preparedChanges.clear();
+      List<Command.Section> sections = new ArrayList<>();
+      for (int count = random.nextInt(1, 3); count > 0; count--) {
+        sections.add(site.buildRandomWrites(random, 30));
+        deliverHint(prepareBlock(sections.getLast()), random.nextInt(8) == 0);
+      }
+      sections.add(random.nextInt(sections.size() + 1), otherSite.buildRandomWrites(random, 15));
+      applyCommand(new Command(0, 64 << 20, sections));
+    }
+
+    assertThat(receiver.takeCount("commit_installed_writes")).isGreaterThan(1000);
+    assertThat(receiver.takeCount("commit_restarted_passes")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300_000, 450_000})
+  void aMemoryBudgetStopsAtTheSameWriteWithAHint(int memoryBytes) {
+    Command.Section first = site.buildReceipts(range(0, 200).map(number -> number % 2));
+    deliverHint(prepareBlock(first), false);
+    applyCommand(
+        new Command(0, memoryBytes, List.of(first, otherSite.buildReceipts(range(0, 2000)))));
+
+    assertThat(receiver.takeCount("commit_used_hints")).isEqualTo(1);
+    assertThat(receiver.state.getApplied().csn()).isBetween(200L, 2199L);
+  }
+
+  @Test
+  void aBlockThatIsOrderedTwiceIsInstalledOnce() {
+    Command.Section block = site.buildReceipts(range(0, 20));
+    Hint hint = prepareBlock(block);
+    for (int copy = 0; copy < 2; copy++) {
+      deliverHint(hint, false);
+      applyBlock(block);
+    }
+
+    assertThat(receiver.takeCount("commit_installed_writes")).isEqualTo(20);
   }
 
   private TestMember createMember() {
@@ -194,9 +239,13 @@ final class HintValidationTest {
 
   /** Returns the receiver's executions. The preparer holds no hint, so it executes every write. */
   private long applyBlock(Command.Section block) {
+    return applyCommand(new Command(0, 64 << 20, List.of(block)));
+  }
+
+  private long applyCommand(Command command) {
     receiver.takeCount("commit_store_reads");
-    preparer.addEntry(++lastIndex, block);
-    receiver.addEntry(lastIndex, block);
+    preparer.addEntry(++lastIndex, command);
+    receiver.addEntry(lastIndex, command);
     runTasks();
     assertThat(receiver.state.getApplied().index()).isEqualTo(lastIndex);
     assertThat(receiver.listRecords()).isEqualTo(preparer.listRecords());

@@ -11,8 +11,10 @@ import io.oxbow.freight.FreightPack;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -57,6 +59,43 @@ final class TestBlocks {
       WriteRequest request = WriteRequest.createCall(site, ++sequence, "receive_stock", args);
       writes.add(Write.create(request.withVersion(1), SCANNER, site, 0));
     }
+    return buildBlock(writes);
+  }
+
+  /**
+   * Returns a block of receipts, reservations and releases, some of which require an earlier write.
+   * A release finds its SKU in the reservation, so its keys depend on what it reads.
+   */
+  Command.Section buildRandomWrites(RandomGenerator random, int writeCount) {
+    List<Write> writes = new ArrayList<>();
+    while (writes.size() < writeCount) {
+      String sku = "sku-" + random.nextInt(40);
+      String id = "r-" + random.nextInt(30);
+      long quantity = random.nextLong(1, 4);
+      WriteRequest request =
+          switch (random.nextInt(3)) {
+            case 0 -> createCall("receive_stock", Map.of("sku", sku, "quantity", quantity));
+            case 1 ->
+                createCall(
+                    "reserve_stock",
+                    Map.of("sku", sku, "reservation_id", id, "quantity", quantity));
+            default -> createCall("release_stock", Map.of("reservation_id", id));
+          };
+      if (sequence > 3 && random.nextInt(3) == 0) {
+        request = request.withRequires(List.of(sequence - random.nextInt(1, 4)));
+      }
+      writes.add(Write.create(request.withVersion(1), SCANNER, site, 0));
+    }
+    return buildBlock(writes);
+  }
+
+  private WriteRequest createCall(String procedure, Map<String, ?> args) {
+    Map<String, Object> allArgs = new HashMap<>(args);
+    allArgs.put("partition", "global");
+    return WriteRequest.createCall(site, ++sequence, procedure, allArgs);
+  }
+
+  private Command.Section buildBlock(List<Write> writes) {
     BlockBuilder builder =
         new BlockBuilder(VersionVector.EMPTY.advance(site.hashCode(), timestamp));
     writes.stream()

@@ -67,7 +67,11 @@ final class TestMember implements Metrics, AutoCloseable {
 
   /** The catalog is entry 1, so the first block has index 2. */
   void addEntry(long index, Command.Section block) {
-    byte[] command = new Command(0, 64 << 20, List.of(block)).encode();
+    addEntry(index, new Command(0, 64 << 20, List.of(block)));
+  }
+
+  void addEntry(long index, Command decoded) {
+    byte[] command = decoded.encode();
     loop.execute(() -> queue.add(new CommittedEntry(index, 1, command)));
   }
 

@@ -54,6 +54,8 @@ The second had a write log of 5.5 GB, 288 MiB of caches, and 2.6 GB of tables at
 | Installation, first 35 s | About 200,000 CSNs a second, five times the live rate |
 | Installation, next 55 s | About 60,000 a second, because it waited for compaction at 160 files in level 0 |
 | When the load ended, 270 s after the restart | At CSN 13,600,000 of 38,100,000, from 3,000,000 |
+| The whole installation | 23,000,000 CSNs in 215 s, or 107,000 a second. The member then asked for a second incremental checkpoint |
+| Answers | Not checked: the benchmark's one cut site had fallen behind the retained log, which ends a run without `--truncated` |
 
 **So catching up under the load was not shown.** The installation is bound by the [compaction of level 0](sustained-load.md#why-level-0-reaches-the-write-stop), which also stalls the running members with caches this small.
 The wrong guess was that going through the flusher costs nothing: with a small cache it makes hundreds of small table files. Merging the whole range into a few sorted runs before ingestion is the next design to try. So is fetching the write log after the member is ready.

@@ -36,7 +36,15 @@ The two rigs bracket the fleet's figure, and neither is within 20% of it.
 | Verdicts in the write log | ac9807a | A large run is stored as a reference, and derived from the logged command when it is read | |
 
 Hints replaced the leader's effects (13ffe62) before either was measured on separate machines. That was the main mistake: installing effects cost a follower 1.5 µs a write, and following a hint costs it 4.7.
-The four commits were not measured one by one. Between two runs of one build the rig varies by more than their likely gains.
+
+Each commit ran once on rig A, with 4,800,000 writes and a cache of 2 GiB. The differences in rate are within the rig's variation, so **none of the four shows a gain on this workload**. Hints do on [cold keys](cold-keys.md#five-members-with-hints).
+
+| Through | Verdicts/s | Live p99, ms | CPU of the median member, µs a write |
+| --- | --- | --- | --- |
+| Admission; every member executes everything | 258,000 | 399 | 10.8 |
+| Hints, all prepared by the leader | 290,000 | 1,180 | 11.8 |
+| Uploads at every member | 234,000 | Not valid: a member fell behind and lost its links, and the rig's script then stopped it | 14.6 |
+| Verdicts in the write log | 212,000 | 882 | 15.5 |
 
 ## Each later change
 

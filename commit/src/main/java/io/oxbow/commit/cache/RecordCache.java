@@ -62,6 +62,8 @@ public final class RecordCache {
    */
   private volatile long evictedCsn;
 
+  private final CsnAddresses csnAddresses = new CsnAddresses();
+
   /**
    * Creates a cache that exceeds {@code memoryBytes} only by changes that are not flushed. The
    * store holds the state at {@code startCsn}.
@@ -90,6 +92,10 @@ public final class RecordCache {
   /** Returns an address above every entry, and at most that of the next. Executor loop only. */
   public long getEndAddress() {
     return tailSegmentAddress + Math.min(tailOffset, CacheWindow.MAX_SEGMENT_BYTES);
+  }
+
+  public CsnAddresses getCsnAddresses() {
+    return csnAddresses;
   }
 
   /** Allows the eviction of entries below {@code address}, since the store has their changes. */

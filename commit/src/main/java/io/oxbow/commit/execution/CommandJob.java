@@ -153,7 +153,9 @@ final class CommandJob {
     metrics.executions().add(runner.getExecutionCount());
     metrics.serialExecutions().add(runner.getExecutionCount() - speculativeExecutionCount);
 
-    return pass.createOutcome();
+    CommandOutcome outcome = pass.createOutcome();
+    state.getCache().getCsnAddresses().addCommand(outcome.csn(), state.getCache().getEndAddress());
+    return outcome;
   }
 
   /** Repeats the final pass until it has relied on no part of a hint that proved wrong. */

@@ -164,18 +164,24 @@ final class CommandLogger {
     }
     if (write instanceof HintedWrite hinted) {
       for (int index = hinted.firstEffectIndex; index < hinted.endEffectIndex; index++) {
-        if (!hinted.block.getEffectKey(index).isInternal()) {
-          writer.addChange(hinted.block.getEffectKeyHash(index), verdict.csn());
+        long hash = hinted.block.getEffectKeyHash(index);
+        if (hash != 0) {
+          writer.addChange(hash, verdict.csn());
+        } else {
+          indexChange(writer, hinted.block.getEffectKey(index), verdict.csn());
         }
       }
       return;
     }
     Execution execution = write.toPending().execution;
     for (int index = 0; execution != null && index < execution.getEffectCount(); index++) {
-      RecordKey key = execution.getEffectKey(index);
-      if (!key.isInternal()) {
-        writer.addChange(key.computeStableHash(), verdict.csn());
-      }
+      indexChange(writer, execution.getEffectKey(index), verdict.csn());
+    }
+  }
+
+  private static void indexChange(BatchWriter writer, RecordKey key, long csn) {
+    if (!key.isInternal()) {
+      writer.addChange(key.computeStableHash(), csn);
     }
   }
 }

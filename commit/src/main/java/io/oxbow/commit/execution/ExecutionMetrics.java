@@ -24,7 +24,7 @@ record ExecutionMetrics(
         metrics.getCounter("commit_executions", "Runs of a write, speculative ones included"),
         metrics.getCounter("commit_serial_executions", "Runs of a write on the executor loop"),
         metrics.getCounter("commit_store_reads", "Reads that missed the write-back cache"),
-        metrics.getCounter("commit_hinted_reads", "Reads of the store that hints have saved"),
+        metrics.getCounter("commit_hinted_reads", "Reads of a record that a hint has saved"),
         metrics.getCounter("commit_installed_writes", "Writes whose results came from a hint"),
         metrics.getCounter("commit_restarted_passes", "Final passes that had trusted a wrong hint"),
         metrics.getCounter("commit_skipped_blocks", "Blocks that were out of order or malformed"),

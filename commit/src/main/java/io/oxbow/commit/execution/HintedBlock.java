@@ -48,7 +48,7 @@ final class HintedBlock {
   private final Key[] keys;
   private final int[] effectKeyIndexes;
 
-  /** For the history index. They are computed while the keys are in the processor's cache. */
+  /** For the history index, whose thread then visits no key. An internal key has 0. */
   private final long[] keyHashes;
 
   private final boolean[] isDiscarded;
@@ -73,7 +73,9 @@ final class HintedBlock {
     this.keys = keys;
     this.effectKeyIndexes = effectKeyIndexes;
     keyHashes = new long[keys.length];
-    Arrays.setAll(keyHashes, index -> keys[index].slot.key.computeStableHash());
+    Arrays.setAll(
+        keyHashes,
+        index -> keys[index].slot.key.isInternal() ? 0 : keys[index].slot.key.computeStableHash());
     isDiscarded = new boolean[componentCount];
     hasBegun = new boolean[componentCount];
   }
@@ -82,6 +84,7 @@ final class HintedBlock {
     return keys[effectKeyIndexes[effectIndex]].slot.key;
   }
 
+  /** Returns the key's stable hash, or 0 if it must be taken from {@link #getEffectKey}. */
   long getEffectKeyHash(int effectIndex) {
     return keyHashes[effectKeyIndexes[effectIndex]];
   }
@@ -106,6 +109,7 @@ final class HintedBlock {
     if (!isFinalPass && audit != null) {
       return;
     }
+    long changeAddress = records.findChangeAddress(baseCsn);
     boolean isCacheComplete = records.isCacheCompleteAfter(baseCsn);
     for (int index = 0; index < keys.length; index++) {
       Key key = keys[index];
@@ -116,7 +120,8 @@ final class HintedBlock {
       if (!isFinalPass && !isCacheComplete) {
         // Only the store can tell, and the executor loop must not wait for it.
         var _ = records.read(key.slot);
-      } else if ((isFinalPass || key.hasFlag(HintFormat.KEY_IS_SHARED)) && !hasExpectedBase(key)) {
+      } else if ((isFinalPass || key.hasFlag(HintFormat.KEY_IS_SHARED))
+          && !hasExpectedBase(key, changeAddress)) {
         isDiscarded[key.component] = true;
       }
     }
@@ -186,11 +191,11 @@ final class HintedBlock {
     }
   }
 
-  private boolean hasExpectedBase(Key key) {
+  private boolean hasExpectedBase(Key key, long changeAddress) {
     if (key.hasFlag(HintFormat.KEY_IS_SPECULATED)) {
       return Arrays.equals(records.read(key.slot), key.baseValue);
     }
-    boolean isExpected = records.hasVersion(key.slot, key.baseVersion, baseCsn);
+    boolean isExpected = records.hasVersion(key.slot, key.baseVersion, baseCsn, changeAddress);
     if (!isExpected && audit != null) {
       audit.checkChangedKey(records, key.slot, baseCsn);
     }

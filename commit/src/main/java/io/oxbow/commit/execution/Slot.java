@@ -29,9 +29,6 @@ final class Slot {
   /** The cache entry that {@code baseValue} was copied from. */
   long baseAddress;
 
-  /** Whether the final pass has found that the cache lacks the key. */
-  boolean isUncached;
-
   /** Whether the command has added the key to the key filter. */
   boolean addedToFilter;
 

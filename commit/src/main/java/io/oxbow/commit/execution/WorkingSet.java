@@ -95,7 +95,7 @@ final class WorkingSet implements Predecessor {
     return storeReadCount;
   }
 
-  /** Returns how many reads of the store hints have saved. */
+  /** Returns how many reads hints have saved. */
   int getHintedReadCount() {
     return hintedReadCount;
   }
@@ -205,22 +205,32 @@ final class WorkingSet implements Predecessor {
     return cache.holdsAllChangesAfter(csn);
   }
 
+  /** Returns a cache address that no change after {@code csn} is below. */
+  long findChangeAddress(long csn) {
+    return speculating ? 0 : cache.getCsnAddresses().findLowerBound(csn);
+  }
+
   /**
    * Returns whether a key still has the {@code version}, or 0 for no value, that another member
-   * found committed at {@code csn} or later. A key that a complete cache lacks has not changed, so
-   * it needs no read of the store.
+   * found committed at {@code csn} or later. A key that a complete cache lacks from {@code
+   * changeAddress} on has not changed, which its hash bucket alone usually shows.
    */
-  boolean hasVersion(Slot slot, long version, long csn) {
+  boolean hasVersion(Slot slot, long version, long csn, long changeAddress) {
     if (slot.writtenPass == pass) {
       return version == 0 && slot.writtenValue == null;
     }
-    if (slot.source == Source.UNREAD && !loadCachedBase(slot)) {
-      if (isCacheCompleteAfter(csn)) {
-        hintedReadCount += speculating || slot.isUncached || version == 0 ? 0 : 1;
-        slot.isUncached = !speculating;
+    if (slot.source == Source.UNREAD) {
+      boolean isUnchanged =
+          speculating
+              ? !loadCachedBase(slot)
+              : cache.find(cache.getWindow(), slot.key, changeAddress) == RecordCache.NOT_FOUND;
+      if (isUnchanged && isCacheCompleteAfter(csn)) {
+        hintedReadCount += speculating || version == 0 ? 0 : 1;
         return true;
       }
-      loadBase(slot, /* mayAssumeAbsent= */ false);
+      if (slot.source == Source.UNREAD) {
+        loadBase(slot, /* mayAssumeAbsent= */ false);
+      }
     }
     return slot.baseValue == null
         ? version == 0
@@ -347,7 +357,7 @@ final class WorkingSet implements Predecessor {
     cache.prefetchPuts(finalPassHashes);
     long agingAddress = cache.getAgingAddress();
     for (Slot slot : slots) {
-      boolean mayBeCached = slot.source != Source.STORE && !slot.isUncached;
+      boolean mayBeCached = slot.source != Source.STORE;
       if (slot.writtenPass == pass) {
         addToFilter(slot);
         long address = cache.put(slot.key, slot.writtenVersion, slot.writtenValue, mayBeCached);

@@ -10,26 +10,26 @@
   <description>A replicated store that stays writable through network partitions.</description>
 
   <modules>
-    <module>api</module>
-    <module>client</module>
-    <module>runtime</module>
-    <module>storage</module>
-    <module>testkit</module>
-    <module>engine</module>
+    <module>core/runtime</module>
+    <module>core/storage</module>
+    <module>core/engine</module>
+    <module>core/replay</module>
+    <module>core/replication</module>
+    <module>core/service</module>
     <module>freight</module>
-    <module>replay</module>
-    <module>replication</module>
-    <module>service</module>
-    <module>consensus</module>
-    <module>site</module>
-    <module>commit</module>
-    <module>server</module>
-    <module>checker</module>
-    <module>bench</module>
-    <module>cluster</module>
-    <module>simulator</module>
-    <module>cli</module>
-    <module>system-tests</module>
+    <module>node/consensus</module>
+    <module>node/site</module>
+    <module>node/commit</module>
+    <module>node/server</module>
+    <module>clients/api</module>
+    <module>clients/java</module>
+    <module>tools/bench</module>
+    <module>tools/cluster</module>
+    <module>tools/cli</module>
+    <module>testing/testkit</module>
+    <module>testing/checker</module>
+    <module>testing/simulator</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>

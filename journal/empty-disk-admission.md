@@ -8,8 +8,8 @@ Spin model and `RandomFaultTest` stayed within the assumption. But an empty disk
 
 ## Options
 
-`model/empty_disk` lets every member restart, with any number of empty disks beside one old disk. It is a search in Java and not part of the Spin
-model, whose symmetry reduction depends on only member 0 restarting. These are the results of `model/check`, with two elections:
+`testing/model/empty_disk` lets every member restart, with any number of empty disks beside one old disk. It is a search in Java and not part of the Spin
+model, whose symmetry reduction depends on only member 0 restarting. These are the results of `testing/model/check`, with two elections:
 
 | Variant | Restarts | Result | States |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Planted bugs
 
-A simulator that passes proves little until it has been seen to fail. `simulator/planted-bugs/run.py` applies each substitution of
+A simulator that passes proves little until it has been seen to fail. `testing/simulator/planted-bugs/run.py` applies each substitution of
 `bugs.toml` to a temporary copy, and runs seeds from 1 until one fails. All fifteen bugs are caught. The seeds are those of the commit
 "Add a reader without a token, and two aimed faults, to the simulator", where they pass without the bug; any later change to the nodes or the
 simulator changes them. Seeds ran in parallel, so each is the first that reported, and not always the lowest.

@@ -21,9 +21,9 @@ an old disk looks like any other. So every start is treated as possibly forgetfu
 
 ## The model
 
-`model/restart_rule.pml` has five members that decide the first entry. Any member may stand, and member 0 may restart
+`testing/model/restart_rule.pml` has five members that decide the first entry. Any member may stand, and member 0 may restart
 with the log of any earlier term and no memory of its votes. It asserts one leader per term and one committed value.
-With Spin, two elections and one restart (`model/check`, under 3 minutes on a busy machine):
+With Spin, two elections and one restart (`testing/model/check`, under 3 minutes on a busy machine):
 
 | Variant | Result | States |
 | --- | --- | --- |

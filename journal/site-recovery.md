@@ -54,7 +54,7 @@ Stopping a node from following the old history after its report would need a fen
 Recovered writes do not advance a set's committed vector. Reports have gaps, and the vector would make a late node drop the entries in them.
 The session records alone prevent a second execution. One replay step is in flight at a time, which bounds the rate.
 
-`bench/scripts/site_recovery.py --batches 1000` recovers a million writes in 45.5, 49.2, 54.5 and 55.2 s, with all 11 nodes on one 8-core machine. The three copies of a write
+`tools/bench/scripts/site_recovery.py --batches 1000` recovers a million writes in 45.5, 49.2, 54.5 and 55.2 s, with all 11 nodes on one 8-core machine. The three copies of a write
 take 55 bytes of uplink together. More than half of the time goes to the reports, of which each node has one chunk in flight. Neither stage has been tuned.
 
 ## What failed

@@ -5,7 +5,7 @@
 The accept queue, replay slices, commands and fair queuing all counted writes or bytes. A write may take 4,000,000 steps, though, and a freight write takes a few
 hundred. So one batch held a site's loop for 256 costly writes at a time, and then the commit order for all of them.
 
-The table has the longest wait of another client in each run of `bench/scripts/costly_batch.py`, in ms. Runs alternated on a shared 32-core machine at load averages of 23 to 67.
+The table has the longest wait of another client in each run of `tools/bench/scripts/costly_batch.py`, in ms. Runs alternated on a shared 32-core machine at load averages of 23 to 67.
 A third run of 0.1.0 ended with HTTP 504. The changes below were measured only together.
 
 | Batch of 1,000 | Wait | 0.1.0 | Now |

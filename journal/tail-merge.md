@@ -17,7 +17,7 @@ Only the last was built. Batches are pulled only between the loop's tasks: an ac
 
 `TailMergeTest`, with 40,000 writes a side, had 144,952 replays before and has at most 40,000 now.
 
-`bench/scripts/site_stalls.py` ran with 0.1.0 and with commit 3ce0048, once each on three idle 8-core machines:
+`tools/bench/scripts/site_stalls.py` ran with 0.1.0 and with commit 3ce0048, once each on three idle 8-core machines:
 
 | Figure | 0.1.0 | Now |
 | --- | --- | --- |

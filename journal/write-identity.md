@@ -14,7 +14,7 @@ wrong answers at lagging nodes. Each of those has a scripted test that failed be
 | **Let the successor name its predecessor and the skipped ids** | No extra write or verdict. The fields are outside the content hash, so a client may relink a write that it has already sent. |
 
 The commit group keeps every sequence that a mark passes over *open*. The same rule lets a session start at any sequence, and lets a write
-that a restore lost run after its successors. `model/write_identity.py` holds in 1,559,312 states (3 writes, one reopening or clone), and its
+that a restore lost run after its successors. `testing/model/write_identity.py` holds in 1,559,312 states (3 writes, one reopening or clone), and its
 nine weakened variants fail. The list of skipped ids looked redundant beside `previous`, but without it a skipped last write of an old
 session runs unlisted (variant `skip_not_sent`).
 

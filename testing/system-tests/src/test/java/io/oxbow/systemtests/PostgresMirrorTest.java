@@ -1,0 +1,177 @@
+package io.oxbow.systemtests;
+
+import static io.oxbow.systemtests.Commands.runForJson;
+import static io.oxbow.systemtests.Commands.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.WriteBody;
+import io.oxbow.client.Freight;
+import io.oxbow.client.View;
+import io.oxbow.cluster.LocalCluster;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs examples/PostgresMirror.java through its own crashes, and through a restore from the
+ * archive.
+ */
+@Timeout(900)
+@EnabledOnOs(OS.LINUX)
+class PostgresMirrorTest {
+  private static final int BATCH_SIZE = 50;
+  private static final String MIRRORED_CSNS =
+      "SELECT csn FROM oxbow_writes WHERE procedure = 'receive_stock' ORDER BY csn";
+
+  @TempDir private Path directory;
+  private final List<Process> consumers = new ArrayList<>();
+  private final List<Long> csns = new ArrayList<>();
+  private LocalCluster cluster;
+
+  @AfterEach
+  void stopProcesses() {
+    consumers.forEach(Process::destroyForcibly);
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void mirrorHasEachWriteOnce(@TempDir Path postgresDirectory) throws Exception {
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    Path data = directory.resolve("cluster");
+    cluster =
+        LocalCluster.start(
+            TestClusters.createOptions(data, 1)
+                .setSitesStarted(false)
+                .putSetting("write_log.archive_directory", archive.toString()));
+    try (PostgresServer postgres = new PostgresServer(postgresDirectory)) {
+      runForJson("admin backup %s --node hq-2 --dir %s", directory.resolve("full"), data);
+      commitBatch();
+      runForJson(
+          "admin backup %s --base %s --node hq-2 --dir %s",
+          directory.resolve("increment"), directory.resolve("full"), data);
+
+      startConsumer(postgres);
+      waitUntil(
+          "the schema exists",
+          () ->
+              !postgres
+                  .queryLongs("SELECT 1 FROM pg_tables WHERE tablename = 'oxbow_cursor'")
+                  .isEmpty());
+      for (int round = 0; round < 2; round++) {
+        killConsumerInsideTransaction(postgres);
+        startConsumer(postgres);
+      }
+      startConsumer(postgres);
+      commitBatch();
+      waitUntil("the mirror is current", () -> postgres.queryLongs(MIRRORED_CSNS).equals(csns));
+      waitUntil("the archive is current", () -> readArchivedCsn() >= csns.getLast());
+
+      List<Long> lostCsns = List.copyOf(csns.subList(csns.size() - BATCH_SIZE - 7, csns.size()));
+      csns.removeAll(lostCsns);
+      cluster.kill("hq");
+      cluster.wipe("hq");
+      assertThat(
+              runForJson(
+                      "admin restore %s --archive %s --to-csn %s --generation 1 --topology %s --data %s --node hq-1",
+                      directory.resolve("increment"),
+                      archive,
+                      csns.getLast(),
+                      cluster.getTopologyFile(),
+                      data)
+                  .path("fork_csn")
+                  .asLong())
+          .isEqualTo(csns.getLast());
+      cluster.restart("hq");
+      cluster.waitUntilReady("hq", Commands.TIMEOUT);
+      commitBatch();
+
+      waitUntil(
+          "the mirror follows the restore", () -> postgres.queryLongs(MIRRORED_CSNS).equals(csns));
+      assertThat(postgres.queryLongs("SELECT csn FROM oxbow_lost_writes ORDER BY csn"))
+          .isEqualTo(lostCsns);
+      assertThat(
+              postgres.queryLongs(
+                  "SELECT sum((args->>'quantity')::int) FROM oxbow_writes WHERE committed"))
+          .containsExactly(
+              cluster
+                  .createAdminClient()
+                  .getRecord("global", "stock/A", View.LATEST)
+                  .orElseThrow()
+                  .value()
+                  .path("available")
+                  .asLong());
+      assertThat(consumers).allMatch(Process::isAlive);
+    }
+  }
+
+  /**
+   * A table lock stops the consumer after it has moved its cursor, and before it inserts the page.
+   */
+  private void killConsumerInsideTransaction(PostgresServer postgres) throws Exception {
+    waitUntil("the mirror is current", () -> postgres.queryLongs(MIRRORED_CSNS).equals(csns));
+    try (java.sql.Connection blocker = DriverManager.getConnection(postgres.getUrl())) {
+      blocker.setAutoCommit(false);
+      blocker.createStatement().execute("LOCK oxbow_writes");
+      commitBatch();
+      waitUntil(
+          "the consumer waits",
+          () -> !postgres.queryLongs("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
+      consumers.removeLast().destroyForcibly().waitFor();
+    }
+  }
+
+  private void commitBatch() {
+    String session = "batch-" + UUID.randomUUID();
+    List<WriteBody> writes =
+        LongStream.rangeClosed(1, BATCH_SIZE)
+            .mapToObj(
+                sequence ->
+                    new Freight("global").receiveStock("A", sequence).toBody(session, sequence, 0))
+            .toList();
+    cluster
+        .createAdminClient()
+        .sendBatch(writes, Duration.ofSeconds(30))
+        .results()
+        .forEach(result -> csns.add(result.write().csn()));
+  }
+
+  private long readArchivedCsn() {
+    return cluster.createAdminClient().getStatus().details().path("archived_csn").asLong();
+  }
+
+  private void startConsumer(PostgresServer postgres) throws IOException {
+    Path tokenFile = directory.resolve("reader-" + UUID.randomUUID());
+    runForJson(
+        "admin issue-token erp --role reader --site hq --keys %s --output %s",
+        cluster.getKeys().path(), tokenFile);
+    String urls =
+        cluster.getNodes("hq").stream()
+            .map(node -> node.url().toString())
+            .collect(Collectors.joining(","));
+    consumers.add(
+        Commands.createJavaProcess(
+                List.of(
+                    "../../examples/PostgresMirror.java",
+                    urls,
+                    tokenFile.toString(),
+                    postgres.getUrl()))
+            .redirectOutput(Redirect.appendTo(Path.of("target/postgres-mirror.log").toFile()))
+            .start());
+  }
+}

@@ -1,0 +1,276 @@
+package io.oxbow.systemtests.conformance;
+
+import static io.oxbow.systemtests.conformance.ClientDriver.DEFAULT_FAILOVER_TIMEOUT;
+import static io.oxbow.systemtests.conformance.ClientDriver.TIMEOUT;
+import static io.oxbow.systemtests.conformance.ClientDriver.createReadCommand;
+import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
+import static io.oxbow.systemtests.conformance.ClientFixture.OTHER_SITE;
+import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
+import static io.oxbow.systemtests.conformance.ClientFixture.createPut;
+import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ApiJson;
+import io.oxbow.cluster.fleet.Polling;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Outboxes that are restored, reset, shared between principals and carried to another site. */
+abstract class DeviceScenarios extends ClientScenarios {
+  private static final String REGION = "region-01";
+
+  @Test
+  void restoredOutboxLosesNoWrite() {
+    runForEachClient(
+        (driver, name) -> {
+          openSession(driver, SITE, name);
+          commitWrite(driver, createReceipt(name, 1));
+          String copy = exportOutbox(driver, name);
+          openSession(driver, SITE, name);
+          commitWrite(driver, createReceipt(name, 1));
+          importOutbox(driver, name, copy);
+          openSession(driver, SITE, name);
+          assertThat(commitWrite(driver, createReceipt(name, 1))).containsExactly("2 committed");
+          assertThat(driver.runCommand("look-up").path("status").asText()).isEqualTo("committed");
+          assertThat(readAvailable(driver, name, "latest")).isEqualTo(3);
+        });
+  }
+
+  @Test
+  void clonesAndNamesakesAtCutSiteLoseAndRepeatNoWrite() {
+    cluster.cut(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          openSession(driver, SITE, name);
+          acknowledgeWrite(driver, createReceipt(name, 1));
+          String copy = exportOutbox(driver, name);
+          Map<String, Object> dependent = new HashMap<>(createReceipt(name, 1));
+          dependent.put("requires", List.of(1));
+          for (int cloneIndex = 0; cloneIndex < 2; cloneIndex++) {
+            importOutbox(driver, name, copy);
+            openSession(driver, SITE, name);
+            acknowledgeWrite(driver, dependent);
+          }
+          deleteOutbox(driver, name);
+          openSession(driver, SITE, name);
+          acknowledgeWrite(driver, createReceipt(name, 1));
+        });
+    healAndCheckStock(4);
+  }
+
+  @Test
+  void outboxSendsEachWriteAsItsOwnPrincipal() {
+    cluster.cut(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          openSessionAs(driver, "ana", name);
+          acknowledgeWrite(driver, createReceipt(name, 5));
+          assertThat(openSessionAs(driver, "bo", name)).isZero();
+          acknowledgeWrite(driver, createReceipt(name, 1));
+          assertThat(runListCommand(driver, "list"))
+              .containsExactlyInAnyOrder("ana 1 pending", "bo 1 pending");
+        });
+    healAndCheckStock(6);
+    runForEachClient(
+        (driver, name) -> {
+          assertThat(runListCommand(driver, "list")).containsExactly("ana 1 pending");
+          driver.runCommand(
+              Map.of("command", "set-token", "token", cluster.issueToken("ana", SITE)));
+          assertThat(commitWrite(driver, createReceipt(name, 1)))
+              .containsExactly("1 committed", "1 committed", "2 committed");
+          assertThat(readAvailable(driver, name, "latest")).isEqualTo(7);
+        });
+  }
+
+  @Test
+  void writesThatAnotherSiteForbidsStayPendingAndBlockNoNewOnes() {
+    cluster.cut(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          carryWritesToOtherSite(driver, name, Collections.nCopies(3, createReceipt(name, 1)));
+          driver.runCommand(
+              createWriteCommand("commit", List.of(createReceipt(OTHER_SITE, name, 1))));
+        });
+    cluster.heal(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          assertThat(drainEvents(driver))
+              .containsExactly("4 committed", "1 committed", "2 committed", "3 committed");
+          openSession(driver, SITE, name);
+          assertThat(readAvailable(driver, name, "latest")).isEqualTo(3);
+        });
+  }
+
+  @Test
+  void abandonedWriteStillCommitsThroughItsSite() {
+    cluster.cut(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          carryWritesToOtherSite(
+              driver, name, List.of(createReceipt(name, 5), createReceipt(REGION, name, 1)));
+          driver.runCommand(Map.of("command", "abandon", "sequence", 1));
+          assertThat(drainEvents(driver)).containsExactly("1 unknown", "2 committed");
+          openSession(driver, SITE, name);
+        });
+    cluster.heal(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          commitWrite(driver, createReceipt(name, 1));
+          assertThat(readAvailable(driver, name, "latest")).isEqualTo(6);
+          assertThat(readAvailable(driver, REGION, name, "latest")).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void expiredVerdictIsUnknownAndHidesNoWriteOfAResetDevice() {
+    Map<String, String> copies = new HashMap<>();
+    cluster.cut(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          openSession(driver, SITE, name);
+          acknowledgeWrite(driver, createReceipt(REGION, name, 1));
+          copies.put(name, exportOutbox(driver, name));
+        });
+    cluster.heal(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          drainEvents(driver);
+          // This write acknowledges the first verdict, which can then expire.
+          commitWrite(driver, createReceipt(name, 1));
+        });
+    runForEachClient(
+        (driver, name) -> {
+          fixture.waitUntilExpired(driver.runCommand("acknowledge").path("session").asText(), 1);
+          importOutbox(driver, name, copies.get(name));
+          openSession(driver, SITE, name);
+          assertThat(drainEvents(driver)).containsExactly("1 unknown");
+        });
+    cluster.cut(OTHER_SITE);
+    runForEachClient(
+        (driver, name) -> {
+          deleteOutbox(driver, name);
+          openSession(driver, OTHER_SITE, name);
+          acknowledgeWrite(driver, createReceipt(REGION, name, 10));
+        });
+    cluster.heal(OTHER_SITE);
+    runForEachClient(
+        (driver, name) -> {
+          assertThat(drainEvents(driver)).containsExactly("1 committed");
+          assertThat(readAvailable(driver, REGION, name, "latest")).isEqualTo(11);
+        });
+  }
+
+  @Test
+  void callbackThatThrowsIsReportedAndRepeated() {
+    runForEachClient(
+        (driver, name) -> {
+          openSession(driver, SITE, name);
+          failCallbacks(driver, 2);
+          assertThat(commitWrite(driver, createReceipt(name, 1))).containsExactly("1 committed");
+          assertThat(runListCommand(driver, "errors"))
+              .anyMatch(error -> error.contains("callback failure"));
+        });
+  }
+
+  @Test
+  void numbersSurviveARestartOfTheOutbox() {
+    String numbers = "[20.00,510,12345678901234567.89,0.1,1E+400]";
+    runForEachClient(
+        (driver, name) -> {
+          openSession(driver, SITE, name);
+          failCallbacks(driver, Integer.MAX_VALUE);
+          acknowledgeWrite(
+              driver, createPut(name, Map.of("numbers", ApiJson.MAPPER.readTree(numbers))));
+          openSession(driver, SITE, name);
+          assertThat(drainEvents(driver)).containsExactly("1 committed");
+          assertThat(
+                  driver
+                      .runCommand(createReadCommand("read", SITE, name, "latest"))
+                      .at("/value/numbers"))
+              .hasToString(numbers);
+        });
+  }
+
+  /** The Java client's own tests open its outbox of that release. */
+  @Test
+  void typeScriptOutboxOfFirstReleaseKeepsItsWrites() {
+    runForEachClient(
+        (driver, _) -> {
+          if (driver.getRuntime() != ClientRuntime.JAVA) {
+            String runtime = driver.getRuntime().name().toLowerCase(Locale.ROOT);
+            String name = "old-" + runtime;
+            Path file = Path.of("../../clients/typescript/test/fixtures/0.1.0-" + runtime + ".outbox");
+            importOutbox(driver, name, Files.readString(file));
+            assertThat(openSessionAs(driver, "bo", name)).isZero();
+            assertThat(openSessionAs(driver, "ana", name)).isEqualTo(4);
+            assertThat(commitWrite(driver, createReceipt(name, 100)))
+                .containsExactlyInAnyOrder(
+                    "1 committed", "2 invalid", "3 committed", "4 committed", "5 committed");
+            assertThat(readAvailable(driver, name, "latest")).isEqualTo(5 + 7 + 11 + 100);
+          }
+        });
+  }
+
+  private static void carryWritesToOtherSite(ClientDriver driver, String name, List<?> calls) {
+    openSession(driver, SITE, name);
+    driver.runCommand(createWriteCommand("write", calls));
+    openSession(driver, OTHER_SITE, name);
+    Polling.waitUntil(
+        TIMEOUT,
+        () ->
+            runListCommand(driver, "errors").contains("forbidden")
+                || !driver.runCommand("events").isEmpty());
+    assertThat(driver.runCommand("events")).isEmpty();
+    assertThat(runListCommand(driver, "list"))
+        .hasSameSizeAs(calls)
+        .startsWith("scanner 1 forbidden");
+  }
+
+  private void healAndCheckStock(long expectedAvailable) {
+    cluster.heal(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          assertThat(drainEvents(driver)).containsExactly("1 committed");
+          assertThat(readAvailable(driver, name, "latest")).isEqualTo(expectedAvailable);
+        });
+  }
+
+  /** Returns the session's events, once its outbox is empty. */
+  private static List<String> commitWrite(ClientDriver driver, Map<String, ?> call) {
+    acknowledgeWrite(driver, call);
+    return drainEvents(driver);
+  }
+
+  private static int openSessionAs(ClientDriver driver, String principal, String session) {
+    return driver
+        .runCommand(
+            ClientDriver.createOpenCommand(
+                cluster.getNodes(SITE),
+                cluster.issueToken(principal, SITE),
+                session,
+                DEFAULT_FAILOVER_TIMEOUT))
+        .asInt();
+  }
+
+  private static void failCallbacks(ClientDriver driver, int count) {
+    driver.runCommand(Map.of("command", "fail-callbacks", "count", count));
+  }
+
+  private static String exportOutbox(ClientDriver driver, String session) {
+    return driver.runCommand(Map.of("command", "export", "session", session)).asText();
+  }
+
+  private static void importOutbox(ClientDriver driver, String session, String content) {
+    driver.runCommand(Map.of("command", "import", "session", session, "content", content));
+  }
+
+  private static void deleteOutbox(ClientDriver driver, String session) {
+    driver.runCommand(Map.of("command", "import", "session", session));
+  }
+}

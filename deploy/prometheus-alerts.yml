@@ -16,6 +16,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Only {{ $value }} commit nodes are ready. A restarted member needs three others to rejoin.
+      - alert: OxbowNoQuorumMargin
+        expr: sum(oxbow_node_ready{site="hq"}) == 3
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Only three commit nodes are ready. One more failure or restart stops all verdicts.
       - alert: OxbowCompactionBehind
         expr: oxbow_commit_compaction_debt_bytes > 8 * 2^30
         for: 15m
@@ -62,6 +68,25 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is down or has not caught up."
+      - alert: OxbowDigestMismatch
+        expr: increase(oxbow_digest_mismatches_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Committed records of {{ $labels.instance }} differ from a commit node's. Its log names the partition.
+      # A repair happens at a start, so the counter is already 1 at the first scrape and never increases.
+      - alert: OxbowNodeRepaired
+        expr: >
+          {__name__=~"oxbow_(site_repairs|commit_repairs|consensus_damaged_logs)_total"} > 0
+          and on (instance) process_uptime_seconds < 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} replaced damaged or diverged data when it started. Check its disk and memory."
+      - alert: OxbowTokensRefused
+        expr: sum by (site) (rate(oxbow_http_refusals_total{code="unauthorized"}[5m])) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.site }} answers {{ $value | humanize }} requests a second with 401. Check for expired tokens, a key rotation and the nodes' clocks."
       - alert: OxbowArchiveLagging
         expr: max(oxbow_commit_archive_lag_seconds) > 60
         for: 2m

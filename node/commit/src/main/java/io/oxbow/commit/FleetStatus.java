@@ -6,7 +6,9 @@ import io.oxbow.consensus.LogStatus;
 import io.oxbow.consensus.MemberHealth;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.replication.wire.SiteReport;
+import io.oxbow.replication.wire.SiteSummary;
 import io.oxbow.runtime.Clock;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -17,9 +19,6 @@ import java.util.Map;
 
 /** Describes the group and the sites for operators; docs/commit-group.md lists the fields. */
 final class FleetStatus {
-  /** Sites report about once a second. */
-  private static final long CONNECTED_REPORT_AGE_MILLIS = 3_500;
-
   private FleetStatus() {}
 
   static Map<String, Object> describeGroup(
@@ -53,9 +52,9 @@ final class FleetStatus {
       site.put("name", record.name());
       site.put("replica_set", record.replicaSet());
       site.put("connected", false);
-      SiteReports.Entry entry = reports.findEntry(record.name());
-      if (entry != null) {
-        addReport(site, clock, entry);
+      SiteSummary summary = reports.findSummary(record.name());
+      if (summary != null) {
+        addSummary(site, clock, summary);
       }
       SiteFeed feed = feeds.get(record.name());
       if (feed != null) {
@@ -71,25 +70,32 @@ final class FleetStatus {
     return sites;
   }
 
-  private static void addReport(Map<String, Object> site, Clock clock, SiteReports.Entry entry) {
-    SiteReport report = entry.report();
-    long ageMillis = clock.getMonotonicMillis() - entry.receiveMillis();
-    // On a slow link, the next report waits behind the blocks that are arriving.
-    boolean connected =
-        ageMillis <= CONNECTED_REPORT_AGE_MILLIS || entry.isUploadOpen().getAsBoolean();
-    site.put("connected", connected);
-    site.put("report_age_ms", ageMillis);
-    site.put("lane", entry.backlogged() ? "backlog" : "live");
+  private static void addSummary(Map<String, Object> site, Clock clock, SiteSummary summary) {
+    SiteReport report = summary.getReport();
+    site.put("connected", summary.getConnected());
+    site.put("report_age_ms", summary.getAgeMillis());
+    site.put("lane", summary.getInBacklogLane() ? "backlog" : "live");
     site.put("csn", report.getCsn());
-    site.put("tentative_count", report.getTentativeCount());
+    site.put("tentative_count", summary.getBacklogCount());
+    site.put("verdict_wait_ms", report.getVerdictWaitMillis());
     if (report.getOldestAcceptTimeMillis() > 0) {
       site.put(
           "backlog_age_ms",
           Math.max(0, clock.getWallClockMillis() - report.getOldestAcceptTimeMillis()));
     }
-    if (connected && entry.backlogged() && entry.drainPerSecond() >= 1) {
-      site.put(
-          "drain_estimate_ms", (long) (report.getTentativeCount() * 1000 / entry.drainPerSecond()));
+    if (summary.hasDrainEstimateMillis()) {
+      site.put("drain_estimate_ms", summary.getDrainEstimateMillis());
     }
+    site.put("nodes", report.getNodesList().stream().map(FleetStatus::describeNode).toList());
+  }
+
+  private static Map<String, Object> describeNode(SiteNodeState report) {
+    Map<String, Object> node = new LinkedHashMap<>();
+    node.put("name", report.getName());
+    node.put("ready", report.getReady());
+    if (!report.getSoftwareVersion().isEmpty()) {
+      node.put("software_version", report.getSoftwareVersion());
+    }
+    return node;
   }
 }

@@ -56,9 +56,47 @@ final class UploadForwardingTest {
     site.waitUntilDrained();
     group.simulation.runFor(1_000);
 
-    List<?> sites = (List<?>) group.getMember(group.getLeader()).getStatus().details().get("sites");
-    assertThat(((Map<?, ?>) sites.getFirst()).get("connected")).isEqualTo(true);
-    assertThat(((Map<?, ?>) sites.getFirst()).get("csn")).isEqualTo(site.position.getCsn());
+    assertThat(getSiteStatus().get("connected")).isEqualTo(true);
+    assertThat(getSiteStatus().get("csn")).isEqualTo(site.position.getCsn());
+  }
+
+  @Test
+  void newLeaderKnowsSinceWhenASiteIsCut() {
+    startDrainAtFollower();
+    site.waitUntilDrained();
+    group.simulation.runFor(1_000);
+    TestGroup.MEMBERS.forEach(member -> group.simulation.getNetwork().cut(site.nodeName, member));
+    group.simulation.runFor(60_000);
+
+    String leader = group.getLeader();
+    group.simulation.getNode(leader).kill();
+    group.simulation.runFor(10_000);
+
+    assertThat(group.getLeader()).isNotEqualTo(leader);
+    assertThat(getSiteStatus().get("connected")).isEqualTo(false);
+    assertThat((Long) getSiteStatus().get("report_age_ms")).isBetween(69_500L, 71_000L);
+  }
+
+  @Test
+  void backlogFallsSteadilyOnASlowLink() {
+    startDrainAtFollower();
+    site.waitUntilDrained();
+    TestGroup.MEMBERS.forEach(
+        member -> group.simulation.getNetwork().setBandwidth(site.nodeName, member, 4_000));
+    long startMillis = group.simulation.getNowMillis();
+    site.addBacklog(10 * WRITE_COUNT);
+
+    group.simulation.runUntil(
+        () ->
+            getSiteStatus().get("tentative_count") instanceof Long count
+                && count > 4 * WRITE_COUNT
+                && count < 6 * WRITE_COUNT,
+        600_000);
+    long elapsedMillis = group.simulation.getNowMillis() - startMillis;
+
+    assertThat(site.isDrained()).isFalse();
+    assertThat((Long) getSiteStatus().get("drain_estimate_ms"))
+        .isBetween(elapsedMillis, 2 * elapsedMillis);
   }
 
   @Test
@@ -82,6 +120,11 @@ final class UploadForwardingTest {
   }
 
   /** Returns the follower at which the site is in the middle of its backlog. */
+  private Map<?, ?> getSiteStatus() {
+    List<?> sites = (List<?>) group.getMember(group.getLeader()).getStatus().details().get("sites");
+    return (Map<?, ?>) sites.getFirst();
+  }
+
   private String startDrainAtFollower() {
     String follower = group.getLeader().equals("hq-2") ? "hq-3" : "hq-2";
     site.moveUpload(follower);

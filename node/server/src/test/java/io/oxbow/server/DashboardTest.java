@@ -34,8 +34,11 @@ final class DashboardTest extends FleetTestBase {
           .forEach(paths::add);
     }
 
-    assertThat(visited).hasSize(7).allMatch(path -> path.startsWith("/dashboard/"));
+    assertThat(visited)
+        .contains("/dashboard/chart.js")
+        .allMatch(path -> path.startsWith("/dashboard/"));
     anonymous.get("/dashboard/..%2FRoute.class").assertProblem(ErrorCode.NOT_FOUND);
+    anonymous.get("/dashboard/missing.js").assertProblem(ErrorCode.NOT_FOUND);
     assertThat(anonymous.get("/openapi.json").getStatus()).isEqualTo(200);
   }
 }

@@ -63,6 +63,18 @@ public final class Admission {
     reports = new SiteReports(environment.getClock());
     leaderLink = new LeaderLink(environment, timeouts, components.nodeName());
     forwarder = new UploadForwarder(environment, settings, components, leaderLink);
+    leaderLink.addListener(
+        new LeaderLink.Listener() {
+          @Override
+          public void onLeaderConnected() {}
+
+          @Override
+          public void onLeaderMessage(Envelope message) {
+            if (leadership == null) {
+              reports.recordSummaries(message.getLeaderReply().getSiteSummariesList());
+            }
+          }
+        });
     MessageLink.listen(
         environment,
         environment.getMainLoop(),

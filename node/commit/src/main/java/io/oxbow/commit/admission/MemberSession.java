@@ -28,6 +28,8 @@ final class MemberSession {
   /** A reply only renews credit, of which a window covers far more than this. */
   private static final long REPLY_DELAY_MILLIS = 10;
 
+  private static final long SUMMARY_INTERVAL_MILLIS = 1_000;
+
   private final Environment environment;
   private final String memberName;
   private final Leadership leadership;
@@ -35,6 +37,7 @@ final class MemberSession {
   private final Map<Long, Upload> uploadsById = new LinkedHashMap<>();
   private LeaderReply.Builder reply = LeaderReply.newBuilder();
 
+  private long nextSummaryMillis = Long.MIN_VALUE;
   private boolean isReplyScheduled;
   private boolean isClosed;
 
@@ -70,13 +73,16 @@ final class MemberSession {
       scheduleReply();
     }
 
-    private boolean isOpen() {
+    boolean isOpen() {
       return uploadsById.containsKey(id);
     }
 
     private void queueBlock(ForwardedBlock block) {
       leadership.updateBacklog(backlogWriteCount, block.getBacklogWriteCount());
       backlogWriteCount = block.getBacklogWriteCount();
+      if (backlogWriteCount > 0) {
+        leadership.getReports().recordBacklogBlock(start.getSite(), this);
+      }
       Command.Section section =
           new Command.Section(
               Command.Kind.UPLOAD, start.getReplicaSet(), id, block.getPayload().toByteArray());
@@ -154,6 +160,12 @@ final class MemberSession {
       leadership.recordProgress(memberName, batch.getCsn());
     }
     batch.getEventsList().forEach(this::receiveEvent);
+    long nowMillis = environment.getClock().getMonotonicMillis();
+    if (nowMillis >= nextSummaryMillis) {
+      nextSummaryMillis = nowMillis + SUMMARY_INTERVAL_MILLIS;
+      reply.addAllSiteSummaries(leadership.getReports().listSummaries());
+      scheduleReply();
+    }
   }
 
   private void receiveEvent(UploadEvent event) {
@@ -169,13 +181,7 @@ final class MemberSession {
     switch (event.getBodyCase()) {
       case BLOCK -> upload.queueBlock(event.getBlock());
       case REPORT ->
-          leadership
-              .getReports()
-              .recordReport(
-                  upload.start.getSite(),
-                  event.getReport(),
-                  upload.backlogWriteCount > 0,
-                  upload::isOpen);
+          leadership.getReports().recordReport(upload.start.getSite(), upload, event.getReport());
       case END -> upload.withdrawBlocks();
       default ->
           throw new MalformedDataException(event.getBodyCase() + " in open upload " + upload.id);

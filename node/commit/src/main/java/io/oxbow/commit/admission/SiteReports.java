@@ -3,63 +3,136 @@ package io.oxbow.commit.admission;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.wire.SiteReport;
+import io.oxbow.replication.wire.SiteSummary;
 import io.oxbow.runtime.Clock;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** What each site last told this member while it led. Owned by the main loop. */
+/**
+ * The last report of each site. The leader receives the reports and relays summaries to the other
+ * members, so a new leader still knows the sites that were cut off before its term. Owned by the
+ * main loop.
+ */
 public final class SiteReports {
-  /** The weight of the newest interval in a site's drain rate. */
-  private static final double RATE_WEIGHT = 0.5;
+  /** Sites report, and the leader relays, about once a second. */
+  private static final long MAX_CONNECTED_AGE_MILLIS = 3_500;
 
-  private static final long MIN_RATE_INTERVAL_MILLIS = 100;
+  private sealed interface Entry {
+    SiteSummary summarize(long nowMillis);
+  }
 
-  /**
-   * A site's last report.
-   *
-   * @param receiveMillis monotonic time
-   * @param drainPerSecond how fast the site's backlog shrinks
-   */
-  public record Entry(
-      BooleanSupplier isUploadOpen,
-      SiteReport report,
-      long receiveMillis,
-      boolean backlogged,
-      double drainPerSecond) {}
+  /** A site whose upload has reached this member as the leader. */
+  private static final class DirectEntry implements Entry {
+    private final String site;
+    private final MemberSession.Upload upload;
+    private final DrainEstimator estimator = new DrainEstimator();
+    private SiteReport report = SiteReport.getDefaultInstance();
+    private long receiveMillis;
+
+    DirectEntry(String site, MemberSession.Upload upload) {
+      this.site = site;
+      this.upload = upload;
+    }
+
+    void recordArrival(long nowMillis) {
+      receiveMillis = nowMillis;
+      estimator.recordCount(nowMillis, getBacklogCount());
+    }
+
+    @Override
+    public SiteSummary summarize(long nowMillis) {
+      long ageMillis = nowMillis - receiveMillis;
+      // On a slow link, one block can take longer than the limit.
+      boolean isConnected = ageMillis <= MAX_CONNECTED_AGE_MILLIS || upload.isOpen();
+      SiteSummary.Builder summary =
+          SiteSummary.newBuilder()
+              .setSite(site)
+              .setReport(report)
+              .setAgeMillis(ageMillis)
+              .setConnected(isConnected)
+              .setInBacklogLane(upload.getBacklogWriteCount() > 0)
+              .setBacklogCount(getBacklogCount());
+      if (isConnected && summary.getInBacklogLane()) {
+        estimator.estimateMillis(nowMillis).ifPresent(summary::setDrainEstimateMillis);
+      }
+      return summary.build();
+    }
+
+    /**
+     * A report waits behind the blocks that were sent before it and still counts their writes, so
+     * only the blocks show a slow link's progress. A count of 1 merely marks the backlog lane.
+     */
+    private long getBacklogCount() {
+      long unsentCount = upload.getBacklogWriteCount();
+      return unsentCount > 1 ? unsentCount : report.getTentativeCount();
+    }
+  }
+
+  private record RelayedEntry(SiteSummary summary, long receiveMillis) implements Entry {
+    @Override
+    public SiteSummary summarize(long nowMillis) {
+      long elapsedMillis = nowMillis - receiveMillis;
+      SiteSummary.Builder aged =
+          summary.toBuilder().setAgeMillis(summary.getAgeMillis() + elapsedMillis);
+      if (elapsedMillis > MAX_CONNECTED_AGE_MILLIS) {
+        aged.setConnected(false).clearDrainEstimateMillis();
+      }
+      return aged.build();
+    }
+  }
 
   private final Clock clock;
-  private final Map<String, Entry> entriesBySite = new HashMap<>();
+  private final Map<String, Entry> entriesBySite = new TreeMap<>();
 
   SiteReports(Clock clock) {
     this.clock = clock;
   }
 
-  public @Nullable Entry findEntry(String site) {
-    return entriesBySite.get(site);
+  public @Nullable SiteSummary findSummary(String site) {
+    Entry entry = entriesBySite.get(site);
+    return entry == null ? null : entry.summarize(clock.getMonotonicMillis());
   }
 
   /** Returns a CSN that every site of {@code replicaSet} is known to hold. */
   public long getHeldCsn(Catalog catalog, String replicaSet) {
     long csn = Long.MAX_VALUE;
     for (SiteRecord site : catalog.getReplicaSetMembers(replicaSet)) {
-      Entry entry = entriesBySite.get(site.name());
-      csn = Math.min(csn, entry == null ? 0 : entry.report().getCsn());
+      SiteSummary summary = findSummary(site.name());
+      csn = Math.min(csn, summary == null ? 0 : summary.getReport().getCsn());
     }
     return csn;
   }
 
-  void recordReport(
-      String site, SiteReport report, boolean backlogged, BooleanSupplier isUploadOpen) {
+  List<SiteSummary> listSummaries() {
     long nowMillis = clock.getMonotonicMillis();
-    Entry previous = entriesBySite.get(site);
-    double rate = previous == null ? 0 : previous.drainPerSecond();
-    if (previous != null && nowMillis - previous.receiveMillis() >= MIN_RATE_INTERVAL_MILLIS) {
-      double drainedCount = previous.report().getTentativeCount() - report.getTentativeCount();
-      double latest = Math.max(0, drainedCount * 1000 / (nowMillis - previous.receiveMillis()));
-      rate = rate == 0 ? latest : RATE_WEIGHT * latest + (1 - RATE_WEIGHT) * rate;
+    return entriesBySite.values().stream().map(entry -> entry.summarize(nowMillis)).toList();
+  }
+
+  void recordSummaries(List<SiteSummary> summaries) {
+    for (SiteSummary summary : summaries) {
+      entriesBySite.put(summary.getSite(), new RelayedEntry(summary, clock.getMonotonicMillis()));
     }
-    entriesBySite.put(site, new Entry(isUploadOpen, report, nowMillis, backlogged, rate));
+  }
+
+  void recordReport(String site, MemberSession.Upload upload, SiteReport report) {
+    DirectEntry entry =
+        entriesBySite.get(site) instanceof DirectEntry current && current.upload.equals(upload)
+            ? current
+            : new DirectEntry(site, upload);
+    entry.report = report;
+    entry.recordArrival(clock.getMonotonicMillis());
+    entriesBySite.put(site, entry);
+  }
+
+  void recordBacklogBlock(String site, MemberSession.Upload upload) {
+    Entry entry = entriesBySite.get(site);
+    if (entry instanceof DirectEntry direct && direct.upload.equals(upload)) {
+      direct.recordArrival(clock.getMonotonicMillis());
+    } else if (entry != null) {
+      // The upload has outlasted a leader, and its next report may be minutes away.
+      recordReport(site, upload, entry.summarize(clock.getMonotonicMillis()).getReport());
+    }
   }
 }

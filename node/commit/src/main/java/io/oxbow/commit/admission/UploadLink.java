@@ -27,6 +27,9 @@ final class UploadLink {
   /** The most that a block's vectors add to its payload. */
   private static final int MAX_BLOCK_OVERHEAD_BYTES = 256 << 10;
 
+  /** Bounds the leader's summaries, which repeat every site's report in one message. */
+  private static final int MAX_REPORT_BYTES = 8 << 10;
+
   /** Credit is granted in steps of at least this fraction of the window. */
   private static final int GRANTS_PER_WINDOW = 8;
 
@@ -91,6 +94,10 @@ final class UploadLink {
   }
 
   void forwardReport(SiteReport report) {
+    if (report.getSerializedSize() > MAX_REPORT_BYTES) {
+      throw new MalformedDataException(
+          "site report of " + report.getSerializedSize() + " bytes exceeds " + MAX_REPORT_BYTES);
+    }
     forwarder.addEvent(createEvent().setReport(report));
   }
 

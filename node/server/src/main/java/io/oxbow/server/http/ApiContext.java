@@ -39,6 +39,17 @@ public record ApiContext(
     return urls;
   }
 
+  /** Returns the base URL of each site node, by name. A site node gives only its own site's. */
+  Map<String, String> getSiteUrls() {
+    Map<String, String> urls = new LinkedHashMap<>();
+    for (Topology.Node node : topology.get().nodes()) {
+      if (!node.isCommitNode() && (self.isCommitNode() || node.site().equals(self.site()))) {
+        urls.put(node.name(), node.formatUrl(tls != null));
+      }
+    }
+    return urls;
+  }
+
   /** Runs an operator's command on the main loop. */
   public interface AdminCommands {
     void runAdminCommand(

@@ -12,6 +12,7 @@ import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.Verdict;
+import io.oxbow.runtime.Release;
 import io.oxbow.server.process.NodeMetrics;
 import io.oxbow.server.process.PrometheusExporter;
 import io.oxbow.server.security.TlsContexts;
@@ -76,6 +77,8 @@ final class OperatorEndpoints {
     fields.put("commit_urls", api.getCommitUrls());
     Map<String, Object> details = new LinkedHashMap<>(status.details());
     details.put("keys", describeKeys());
+    details.put("software_version", Release.VERSION);
+    details.put("site_urls", api.getSiteUrls());
     fields.put("details", details);
     exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, fields));
   }

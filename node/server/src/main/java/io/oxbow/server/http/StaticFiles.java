@@ -9,20 +9,18 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Serves the dashboard and the OpenAPI file from the class path. */
 final class StaticFiles {
-  private static final String JAVASCRIPT = "text/javascript; charset=utf-8";
-  private static final Map<String, String> DASHBOARD_CONTENT_TYPES =
+  private static final Pattern DASHBOARD_FILE_NAME = Pattern.compile("[a-z-]+\\.(html|css|svg|js)");
+  private static final Map<String, String> CONTENT_TYPES_BY_EXTENSION =
       Map.of(
-          "index.html", "text/html; charset=utf-8",
-          "style.css", "text/css; charset=utf-8",
-          "icon.svg", "image/svg+xml",
-          "main.js", JAVASCRIPT,
-          "elements.js", JAVASCRIPT,
-          "exceptions.js", JAVASCRIPT,
-          "fleet.js", JAVASCRIPT,
-          "site.js", JAVASCRIPT);
+          "html", "text/html; charset=utf-8",
+          "css", "text/css; charset=utf-8",
+          "svg", "image/svg+xml",
+          "js", "text/javascript; charset=utf-8");
 
   /** Trusted Types make the browser refuse any attempt to turn text into markup. */
   private static final String CONTENT_SECURITY_POLICY =
@@ -42,10 +40,11 @@ final class StaticFiles {
   }
 
   void sendDashboardFile(Exchange exchange, String name) {
-    String contentType = DASHBOARD_CONTENT_TYPES.get(name);
-    if (contentType == null) {
-      throw new RefusedException(ErrorCode.NOT_FOUND, "path", "the dashboard has no such file");
+    Matcher matcher = DASHBOARD_FILE_NAME.matcher(name);
+    if (!matcher.matches()) {
+      throw createNotFoundException();
     }
+    String contentType = Objects.requireNonNull(CONTENT_TYPES_BY_EXTENSION.get(matcher.group(1)));
     // The fleet view reads the status of every member.
     String members =
         api.self().isCommitNode() ? " " + String.join(" ", api.getCommitUrls().values()) : "";
@@ -59,9 +58,16 @@ final class StaticFiles {
     return contentByResource.computeIfAbsent(resource, StaticFiles::readResource);
   }
 
+  private static RefusedException createNotFoundException() {
+    return new RefusedException(ErrorCode.NOT_FOUND, "path", "the dashboard has no such file");
+  }
+
   private static byte[] readResource(String resource) {
     try (InputStream input = StaticFiles.class.getResourceAsStream(resource)) {
-      return Objects.requireNonNull(input, resource).readAllBytes();
+      if (input == null) {
+        throw createNotFoundException();
+      }
+      return input.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

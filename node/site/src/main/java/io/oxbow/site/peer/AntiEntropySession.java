@@ -9,6 +9,7 @@ import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.PeerStatus;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.runtime.Release;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.TentativeLog;
@@ -227,6 +228,7 @@ public final class AntiEntropySession {
                     .setReceived(Vectors.toWire(newlyCommitted.merge(tail.getReceivedVector())))
                     .setDurable(Vectors.toWire(newlyCommitted.merge(tail.getDurableVector())))
                     .setConsumedBlockBytes(consumedBlockBytes)
+                    .setSoftwareVersion(lineageChanged ? Release.VERSION : "")
                     .setReady(flags.ready())
                     .setUrgent(flags.urgent())
                     .setDiskStalled(flags.diskStalled())

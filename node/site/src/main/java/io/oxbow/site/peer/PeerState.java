@@ -4,6 +4,7 @@ import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.PeerStatus;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.replica.PeerRetention;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ public final class PeerState {
   private final boolean sameSite;
   private Position position = Position.getDefaultInstance();
   private PeerStatus status = PeerStatus.getDefaultInstance();
+  private String softwareVersion = "";
   private VersionVector receivedVector = VersionVector.EMPTY;
   private VersionVector durableVector = VersionVector.EMPTY;
 
@@ -100,6 +102,9 @@ public final class PeerState {
 
   void applyStatus(PeerStatus update, VersionVector committed) {
     status = update;
+    if (!update.getSoftwareVersion().isEmpty()) {
+      softwareVersion = update.getSoftwareVersion();
+    }
     position =
         update.getPosition().getPartitionsCount() > 0
             ? update.getPosition()
@@ -115,12 +120,23 @@ public final class PeerState {
     receivedVector = receivedVector.merge(vector);
   }
 
+  public SiteNodeState createReport() {
+    return SiteNodeState.newBuilder()
+        .setName(identity.name())
+        .setReady(isServing())
+        .setSoftwareVersion(softwareVersion)
+        .build();
+  }
+
   public Map<String, Object> describe() {
     Map<String, Object> description = new LinkedHashMap<>();
     description.put("name", identity.name());
     description.put("alive", isAlive());
     description.put("ready", isAlive() && status.getReady());
     description.put("csn", position.getCsn());
+    if (!softwareVersion.isEmpty()) {
+      description.put("software_version", softwareVersion);
+    }
     return description;
   }
 

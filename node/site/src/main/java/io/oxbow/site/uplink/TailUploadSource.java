@@ -2,22 +2,35 @@ package io.oxbow.site.uplink;
 
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.BlockBuilder;
+import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.Upload;
+import io.oxbow.runtime.Clock;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.site.trace.SiteTracer;
+import java.util.List;
+import java.util.function.Supplier;
 
 /** Divides a replica's tail into blocks, in tentative order. Owned by the main loop. */
 final class TailUploadSource implements UploadSource {
   private final Replica replica;
   private final SiteTracer tracer;
+  private final Clock clock;
+  private final Supplier<List<SiteNodeState>> nodeStates;
   private final int blockBytes;
   private VersionVector leaderVector = VersionVector.EMPTY;
   private VersionVector sentVector = VersionVector.EMPTY;
   private long unsentWriteCount;
 
-  TailUploadSource(Replica replica, SiteTracer tracer, int blockBytes) {
+  TailUploadSource(
+      Replica replica,
+      SiteTracer tracer,
+      Clock clock,
+      Supplier<List<SiteNodeState>> nodeStates,
+      int blockBytes) {
+    this.clock = clock;
+    this.nodeStates = nodeStates;
     this.replica = replica;
     this.tracer = tracer;
     this.blockBytes = blockBytes;
@@ -64,10 +77,14 @@ final class TailUploadSource implements UploadSource {
 
   @Override
   public SiteReport createReport() {
+    long oldestMillis = replica.getTail().getOldestAcceptTimeMillis();
     return SiteReport.newBuilder()
         .setCsn(replica.getCsn())
         .setTentativeCount(replica.getTail().getWriteCount())
-        .setOldestAcceptTimeMillis(replica.getTail().getOldestAcceptTimeMillis())
+        .setOldestAcceptTimeMillis(oldestMillis)
+        .setVerdictWaitMillis(
+            oldestMillis == 0 ? 0 : Math.max(0, clock.getWallClockMillis() - oldestMillis))
+        .addAllNodes(nodeStates.get())
         .build();
   }
 }

@@ -1,6 +1,8 @@
 package io.oxbow.site.uplink;
 
+import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.Release;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.pacing.Demand;
@@ -15,6 +17,7 @@ import io.oxbow.site.trace.SiteTracer;
 import io.oxbow.storage.Disk;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Decides whether this node carries its site's traffic to the commit group. There is no election:
@@ -81,7 +84,12 @@ public final class Uplink {
         new Uploader(
             environment,
             identity,
-            new TailUploadSource(replica, parts.tracer(), settings.siteBlockBytes()),
+            new TailUploadSource(
+                replica,
+                parts.tracer(),
+                environment.getClock(),
+                this::listNodeStates,
+                settings.siteBlockBytes()),
             onEvent);
     reporter = new RecoveryReporter(environment, identity, parts);
     leaderWatch =
@@ -179,6 +187,16 @@ public final class Uplink {
   private boolean isChangingHistory() {
     return replica.getPrefix().getPosition().getHistoryId()
         != replica.getCommitLog().getPosition().getHistoryId();
+  }
+
+  private List<SiteNodeState> listNodeStates() {
+    SiteNodeState self =
+        SiteNodeState.newBuilder()
+            .setName(nodeName)
+            .setReady(!watchdog.isStalled())
+            .setSoftwareVersion(Release.VERSION)
+            .build();
+    return Stream.concat(Stream.of(self), peers.stream().map(PeerState::createReport)).toList();
   }
 
   private boolean isBehindPeer() {

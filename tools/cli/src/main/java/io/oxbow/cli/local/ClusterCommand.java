@@ -13,8 +13,10 @@ import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.cluster.NodeStatus;
 import io.oxbow.cluster.fleet.AotCache;
+import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -161,7 +163,8 @@ public final class ClusterCommand {
     TextTable table = new TextTable("NODE", "STATE", "CSN", "TENTATIVE", "PID", "URL");
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     ArrayNode nodes = json.putArray("nodes");
-    for (NodeStatus status : cluster.getStatus()) {
+    List<NodeStatus> statuses = cluster.getStatus();
+    for (NodeStatus status : statuses) {
       table.addRow(
           status.node().name(),
           describeState(status),
@@ -183,8 +186,30 @@ public final class ClusterCommand {
     }
     json.put("admin_token", cluster.getAdminToken());
     cluster.getCaCertificateFile().ifPresent(file -> json.put("ca_certificate", file.toString()));
+    String dashboardUrl = findDashboardUrl(statuses);
+    json.put("dashboard_url", dashboardUrl);
     output.printResult(
-        table + "\nThe admin token is in " + cluster.getDirectory().resolve("admin.token"), json);
+        "%s\nThe dashboard is at %s, and each site node's URL shows its site.\nSign in with the admin token, which is in %s%s"
+            .formatted(
+                table,
+                dashboardUrl,
+                cluster.getDirectory().resolve("admin.token"),
+                cluster
+                    .getCaCertificateFile()
+                    .map(file -> "\nThe browser must trust the CA in " + file)
+                    .orElse("")),
+        json);
+  }
+
+  /** Returns the URL of a commit node, preferably a running one. */
+  private static String findDashboardUrl(List<NodeStatus> statuses) {
+    return statuses.stream()
+        .filter(status -> status.node().site().equals(Topology.COMMIT_SITE))
+        .min(Comparator.comparing(status -> status.pid() == null))
+        .orElseThrow()
+        .node()
+        .url()
+        .toString();
   }
 
   private static String describeState(NodeStatus status) {

@@ -19,14 +19,15 @@ export function createPanel(title, ...content) {
   return createElement("section", { className: "panel" }, createElement("h2", {}, title), ...content);
 }
 
-/** `tiles` is a list of [label, value]. */
+/** `tiles` is a list of [label, value, optional note]. */
 export function createTiles(tiles) {
-  const createTile = ([label, value]) =>
+  const createTile = ([label, value, note]) =>
     createElement(
       "div",
       { className: "tile" },
       createElement("span", { className: "muted" }, label),
       createElement("strong", {}, value),
+      note && createElement("small", { className: "muted" }, note),
     );
   return createElement("div", { className: "tiles" }, ...tiles.map(createTile));
 }

@@ -1,97 +1,117 @@
-// A commit node's view: the commit group, and every site's link, backlog and snapshot.
-import {
-  createBadge,
-  createElement,
-  createNotice,
-  createPanel,
-  createTable,
-  createTiles,
-  formatBytes,
-  formatCount,
-  formatDuration,
-  updateChildren,
-} from "./elements.js";
-
-/** How long a refresh waits for the other members. A later answer shows in the next one. */
-const MEMBER_WAIT_MILLIS = 500;
-
-/** A site has the first state that matches. The table lists them in this order. */
-const SITE_STATES = [
-  { label: "Receiving snapshot", tone: "busy", matches: (site) => site.snapshot_bytes !== undefined },
-  { label: "Disconnected", tone: "bad", matches: (site) => !site.connected },
-  { label: "Draining backlog", tone: "warning", matches: (site) => site.lane === "backlog" },
-  { label: "Connected", tone: "good", matches: () => true },
-];
-
-function findState(site) {
-  return SITE_STATES.find((state) => state.matches(site));
-}
-
-function compareByUrgency(left, right) {
-  const state = findState(left);
-  const byBacklog = state.tone === "good" ? 0 : (right.tentative_count ?? 0) - (left.tentative_count ?? 0);
-  return SITE_STATES.indexOf(state) - SITE_STATES.indexOf(findState(right)) || byBacklog;
-}
+// A commit node's view. It reads every member, so it keeps working when its own node fails.
+import { TimeChart } from "./chart.js";
+import { createElement, createNotice, createTiles, formatCount, formatDuration, updateChildren } from "./elements.js";
+import { ExceptionList } from "./exceptions.js";
+import { assessGroup, createGroupPanel, listGroupProblems, MemberPoller } from "./group.js";
+import { assessSites, listSiteProblems, SiteList } from "./site-list.js";
 
 function findMaximum(sites, field) {
   const values = sites.map((site) => site[field]).filter((value) => value !== undefined);
   return values.length === 0 ? undefined : Math.max(...values);
 }
 
+function sumBacklogs(sites) {
+  return sites.length === 0 ? undefined : sites.reduce((sum, site) => sum + site.tentative_count, 0);
+}
+
+function formatWait(millis) {
+  return millis < 1000 ? `${millis} ms` : formatDuration(millis);
+}
+
+function createMarginTile({ hasLeader, margin, healthyCount, voterCount }) {
+  const value = !hasLeader ? "No quorum" : margin < 0 ? "Unknown" : String(margin);
+  return ["Quorum margin", value, `${healthyCount} of ${voterCount} members healthy`];
+}
+
+function createBacklogTile(sites, connectedSites) {
+  const count = sumBacklogs(connectedSites);
+  const unknownCount = sites.length - connectedSites.length;
+  if (unknownCount === 0) return ["Backlog", formatCount(count), "writes"];
+  return ["Backlog", count > 0 ? `≥ ${formatCount(count)}` : "Unknown", `unknown at ${unknownCount} of ${sites.length} sites`];
+}
+
+function listVersionProblems({ members }, sites) {
+  const nodes = [...members.map(({ status }) => status?.details ?? {}), ...sites.flatMap((site) => site.nodes)];
+  const versions = new Set(nodes.map((node) => node.software_version).filter(Boolean));
+  return versions.size > 1 ? [{ tone: "busy", text: `The nodes run several versions: ${[...versions].sort().join(", ")}.` }] : [];
+}
+
 export class FleetView {
-  #summary = createElement("div", {});
-  #group = createElement("div", {});
-  #siteMap = createElement("div", {});
-  #siteTable = createElement("div", {});
-  #filter = createElement("input", { type: "search", placeholder: "Filter by name", ariaLabel: "Filter sites" });
-  #sitesPanel = createPanel("Sites", this.#siteMap, createElement("div", { className: "toolbar" }, this.#filter), this.#siteTable);
-  #callApi;
-  /** The latest status of each other member, or null if it did not answer. */
-  #otherStatuses = new Map();
-  #polledMembers = new Set();
-  #sites = [];
+  #problems = createElement("div", { id: "problems", role: "status" });
+  #tiles = createElement("div", {});
+  #group = createElement("div", { id: "members", className: "stacked" });
+  #siteList = new SiteList();
+  #backlogChart = new TimeChart({ title: "Backlog", seriesNames: ["Writes at connected sites"], formatValue: formatCount });
+  #waitChart = new TimeChart({
+    title: "Wait for a verdict",
+    seriesNames: ["Slowest site", "Median site"],
+    formatValue: formatWait,
+    isLogarithmic: true,
+  });
+  #poller;
+  #exceptions;
+  #isReadingExceptions = false;
+  #sourceUrl = "";
   #previousSample = null;
 
-  constructor(container, callApi) {
-    this.#callApi = callApi;
-    this.#filter.addEventListener("input", () => this.#renderSiteTable());
-    container.replaceChildren(this.#summary, this.#group, this.#sitesPanel);
+  constructor(container, callApi, status) {
+    this.#poller = new MemberPoller(status, callApi);
+    this.#exceptions = new ExceptionList((path, ...request) => callApi(this.#sourceUrl + path, ...request));
+    const charts = createElement("div", { className: "charts" }, this.#backlogChart.element, this.#waitChart.element);
+    container.replaceChildren(this.#problems, this.#tiles, charts, this.#group, this.#siteList.element, this.#exceptions.element);
   }
 
-  /** Sites report to the leader, and any member may send a snapshot, so this merges all members. */
-  async renderStatus(status) {
-    const polls = Object.entries(status.commit_urls)
-      .filter(([name]) => name !== status.name && !this.#polledMembers.has(name))
-      .map(([name, url]) => this.#pollMember(name, url));
-    await Promise.race([Promise.all(polls), new Promise((resolve) => setTimeout(resolve, MEMBER_WAIT_MILLIS))]);
-
-    const members = Object.entries(status.commit_urls).map(([name, url]) => ({
-      name,
-      url,
-      status: name === status.name ? status : this.#otherStatuses.get(name),
-    }));
-    const statuses = members.map((member) => member.status).filter(Boolean);
-    const leader = statuses
-      .filter((candidate) => candidate.leader)
-      .sort((left, right) => right.details.group.term - left.details.group.term)[0];
-    const snapshotBytesBySite = new Map(
-      statuses
-        .flatMap((member) => member.details.sites)
-        .filter((site) => site.snapshot_bytes !== undefined)
-        .map((site) => [site.name, site.snapshot_bytes]),
-    );
-    this.#sites = (leader?.details.sites ?? []).map((site) => ({ ...site, snapshot_bytes: snapshotBytesBySite.get(site.name) }));
-    this.#sitesPanel.hidden = !leader;
-    this.#renderSummary(status, leader);
-    this.#renderGroup(members);
-    this.#renderSiteMap();
-    this.#renderSiteTable();
+  async refreshView() {
+    const group = assessGroup(await this.#poller.pollMembers());
+    const sites = assessSites(group);
+    const connectedSites = sites.filter((site) => site.connected);
+    this.#sourceUrl = this.#poller.getBaseUrl(group.source.name);
+    this.#renderProblems(group, sites);
+    this.#renderTiles(group, sites, connectedSites);
+    this.#renderCharts(connectedSites);
+    updateChildren(this.#group, createGroupPanel(group));
+    this.#siteList.renderSites(sites, group.source.details.site_urls);
+    this.#refreshExceptions();
   }
 
-  async #pollMember(name, url) {
-    this.#polledMembers.add(name);
-    this.#otherStatuses.set(name, await this.#callApi(`${url}/v1/status`).catch(() => null));
-    this.#polledMembers.delete(name);
+  /** Runs in the background, so that a member that stops answering does not hold up the view. */
+  #refreshExceptions() {
+    if (this.#isReadingExceptions) return;
+    this.#isReadingExceptions = true;
+    this.#exceptions
+      .refreshPage()
+      .catch((error) => console.warn("The exceptions were not refreshed", error))
+      .finally(() => (this.#isReadingExceptions = false));
+  }
+
+  #renderProblems(group, sites) {
+    const problems = [...listGroupProblems(group), ...listSiteProblems(sites), ...listVersionProblems(group, sites)];
+    if (problems.length === 0) {
+      problems.push({ tone: "good", text: "All members and all sites are healthy." });
+    }
+    updateChildren(this.#problems, ...problems.map(({ tone, text }) => createNotice(tone, text)));
+  }
+
+  #renderTiles(group, sites, connectedSites) {
+    const { csn } = group.source;
+    const tiles = [
+      createMarginTile(group),
+      ["Sites connected", `${connectedSites.length} of ${sites.length}`],
+      createBacklogTile(sites, connectedSites),
+      ["Oldest pending write", formatDuration(findMaximum(sites, "backlog_age_ms")), "of those reported"],
+      ["Drains in", formatDuration(findMaximum(connectedSites, "drain_estimate_ms")), "at the slowest site"],
+      ["Verdicts per second", formatCount(this.#measureVerdictRate(csn)), `CSN ${formatCount(csn)}`],
+    ];
+    updateChildren(this.#tiles, createTiles(tiles));
+  }
+
+  #renderCharts(connectedSites) {
+    const waits = connectedSites
+      .filter((site) => site.tentative_count > 0)
+      .map((site) => site.verdict_wait_ms)
+      .sort((left, right) => left - right);
+    this.#backlogChart.addSample([sumBacklogs(connectedSites)]);
+    this.#waitChart.addSample([waits.at(-1), waits[Math.floor((waits.length - 1) / 2)]]);
   }
 
   #measureVerdictRate(csn) {
@@ -99,84 +119,5 @@ export class FleetView {
     const millis = performance.now();
     this.#previousSample = { csn, millis };
     return previous ? (Math.max(0, csn - previous.csn) * 1000) / (millis - previous.millis) : undefined;
-  }
-
-  #renderSummary(status, leader) {
-    const sites = this.#sites;
-    const tiles = [
-      ["Verdicts per second", formatCount(this.#measureVerdictRate(status.csn))],
-      ["Committed CSN", formatCount(status.csn)],
-    ];
-    let notice = null;
-    if (leader) {
-      tiles.unshift(
-        ["Sites connected", `${sites.filter((site) => site.connected).length} of ${sites.length}`],
-        ["Reported backlog", formatCount(sites.reduce((sum, site) => sum + (site.tentative_count ?? 0), 0))],
-        ["Oldest pending write", formatDuration(findMaximum(sites, "backlog_age_ms"))],
-        ["Longest drain estimate", formatDuration(findMaximum(sites, "drain_estimate_ms"))],
-      );
-    } else if (status.details.group.leader) {
-      notice = createNotice("warning", `Sites report to the leader, ${status.details.group.leader}, which this browser cannot reach.`);
-    } else {
-      notice = createNotice("bad", "This member knows no leader. Sites stay writable, and their verdicts wait.");
-    }
-    updateChildren(this.#summary, notice, createTiles(tiles));
-  }
-
-  #renderGroup(members) {
-    const createState = ({ status }) => {
-      if (!status) return createBadge("bad", "Unreachable");
-      if (!status.ready) return createBadge("warning", `Not ready: ${status.details.group.phase.replaceAll("_", " ")}`);
-      if (status.leader) return createBadge("good", "Leader");
-      return createBadge("neutral", status.details.group.learners.includes(status.name) ? "Learner" : "Follower");
-    };
-    const columns = [
-      { title: "Member", renderCell: ({ name, url }) => createElement("a", { href: url }, name) },
-      { title: "State", renderCell: createState },
-      { title: "Term", isNumber: true, renderCell: ({ status }) => formatCount(status?.details.group.term) },
-      { title: "Commit index", isNumber: true, renderCell: ({ status }) => formatCount(status?.details.group.commit_index) },
-      { title: "Applied index", isNumber: true, renderCell: ({ status }) => formatCount(status?.details.group.applied_index) },
-      { title: "CSN", isNumber: true, renderCell: ({ status }) => formatCount(status?.csn) },
-      { title: "Log starts after CSN", isNumber: true, renderCell: ({ status }) => formatCount(status?.details.log_start_csn) },
-      { title: "Log size", isNumber: true, renderCell: ({ status }) => formatBytes(status?.details.log_bytes) },
-    ];
-    updateChildren(this.#group, createPanel("Commit group", createTable(columns, members)));
-  }
-
-  #renderSiteMap() {
-    const sites = this.#sites;
-    const createLegend = (state) =>
-      createBadge(state.tone, `${state.label}: ${sites.filter((site) => findState(site) === state).length}`);
-    const createCell = (site) =>
-      createElement(
-        "span",
-        { className: findState(site).tone, title: `${site.name}: ${findState(site).label}` },
-        site.name.split("-").at(-1),
-      );
-    updateChildren(
-      this.#siteMap,
-      createElement("div", { className: "toolbar" }, ...SITE_STATES.map(createLegend)),
-      createElement("div", { className: "site-map" }, ...sites.map(createCell)),
-    );
-  }
-
-  #renderSiteTable() {
-    const filter = this.#filter.value.trim().toLowerCase();
-    const sites = this.#sites
-      .filter((site) => site.name.toLowerCase().includes(filter))
-      .sort(compareByUrgency);
-    const formatReportAge = (site) =>
-      site.report_age_ms === undefined ? "none to this leader" : `${formatDuration(site.report_age_ms)} ago`;
-    const columns = [
-      { title: "Site", renderCell: (site) => site.name },
-      { title: "Link", renderCell: (site) => createBadge(findState(site).tone, findState(site).label) },
-      { title: "Last report", isNumber: true, renderCell: formatReportAge },
-      { title: "Backlog at last report", isNumber: true, renderCell: (site) => formatCount(site.tentative_count) },
-      { title: "Oldest pending write", isNumber: true, renderCell: (site) => formatDuration(site.backlog_age_ms) },
-      { title: "Drains in", isNumber: true, renderCell: (site) => formatDuration(site.drain_estimate_ms) },
-      { title: "Snapshot sent", isNumber: true, renderCell: (site) => formatBytes(site.snapshot_bytes) },
-      { title: "CSN", isNumber: true, renderCell: (site) => formatCount(site.csn) },
-    ];
-    updateChildren(this.#siteTable, createTable(columns, sites));
   }
 }

@@ -1,4 +1,4 @@
-// Signs in, polls the node's status, and hands it to the view of the node's role.
+// Signs in, and refreshes the view of the node's role at an interval.
 import { FleetView } from "./fleet.js";
 import { SiteView } from "./site.js";
 
@@ -21,10 +21,14 @@ function keepExactNumber(_name, value, { source }) {
 }
 
 /** Returns the response's JSON, or throws an Error that has the problem's `code`. */
-async function callApi(url, method = "GET") {
+async function callApi(url, method = "GET", requestBody = undefined) {
   const response = await fetch(url, {
     method,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    headers: {
+      Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`,
+      ...(requestBody === undefined ? {} : { "Content-Type": "application/json" }),
+    },
+    body: JSON.stringify(requestBody),
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   });
   const body = JSON.parse(await response.text(), keepExactNumber);
@@ -55,19 +59,21 @@ async function pollStatus() {
   signInForm.hidden = true;
   signOutButton.hidden = false;
   try {
-    const status = await callApi("/v1/status");
-    if (sessionStorage.getItem(TOKEN_KEY) !== token) return;
-    document.title = `${status.name} · Oxbow`;
-    document.getElementById("node-name").textContent = `${status.name} · cluster ${status.cluster_id}`;
-    view ??= new (status.role === "commit" ? FleetView : SiteView)(viewElement, callApi);
-    await view.renderStatus(status);
+    if (view === null) {
+      const status = await callApi("/v1/status");
+      if (sessionStorage.getItem(TOKEN_KEY) !== token) return;
+      document.title = `${status.name} · Oxbow`;
+      document.getElementById("node-name").textContent = `${status.name} · cluster ${status.cluster_id}`;
+      view = new (status.role === "commit" ? FleetView : SiteView)(viewElement, callApi, status);
+    }
+    await view.refreshView();
     showError("");
   } catch (error) {
     if (error.code === "unauthorized") {
       signOut();
       showError(`The token was refused: ${error.message}.`);
     } else {
-      showError(`The node does not answer (${error.message}). What is shown is out of date.`);
+      showError(`The status is unavailable (${error.message}). What is shown is out of date.`);
     }
   }
   clearTimeout(pollTimer);

@@ -10,45 +10,65 @@ import {
   updateChildren,
 } from "./elements.js";
 import { ExceptionList } from "./exceptions.js";
+import { MAX_VERDICT_WAIT_MILLIS } from "./site-list.js";
 
-function createWarning({ ready, details }) {
+function listNotices({ ready, details }, waitMillis) {
+  const notices = [];
+  const addNotice = (tone, text) => notices.push(createNotice(tone, text));
   if (details.refused_history_id) {
-    return createNotice("bad", `The commit group follows another history (${details.refused_history_id}), as after a restore.`);
+    addNotice("bad", `The commit group follows another history (${details.refused_history_id}), as after a restore.`);
   }
-  if (!ready) return createNotice("warning", "This node is catching up and does not serve scanners yet.");
-  if (details.alone) return createNotice("bad", "This node reaches no peer. New writes are on one disk only.");
-  if (details.receiving_snapshot) return createNotice("busy", "Receiving a snapshot. The site stays writable.");
-  return details.site_connected
-    ? null
-    : createNotice("warning", "The uplink is down. Writes are accepted, and their verdicts wait.");
+  if (!ready) addNotice("warning", `This node does not serve scanners: ${details.not_ready_reason}.`);
+  if (details.alone) {
+    addNotice("bad", "This node reaches no peer. New writes are on one disk only.");
+  } else if (details.peers.some((peer) => !peer.ready)) {
+    addNotice("warning", "A peer is down or catching up.");
+  }
+  if (details.receiving_snapshot) addNotice("busy", "Receiving a snapshot. The site stays writable.");
+  if (!details.site_connected) {
+    const text = "The uplink is down, or the commit group has no quorum. Writes are accepted, and their verdicts wait.";
+    notices.push(createNotice("warning", text, createElement("br", {}), createElement("small", {}, details.uplink_error)));
+  } else if (waitMillis > MAX_VERDICT_WAIT_MILLIS) {
+    addNotice("warning", `The uplink is up, but a write has waited ${formatDuration(waitMillis)} for its verdict.`);
+  }
+  return notices;
+}
+
+function createNodeBadge({ name, alive, ready, software_version: version }, urlsByNode) {
+  const [tone, state] = ready ? ["good", "ready"] : alive ? ["warning", "not ready"] : ["bad", "unreachable"];
+  const link = urlsByNode[name] ? { href: urlsByNode[name] } : {};
+  return createElement("a", { className: `badge ${tone}`, ...link }, [name, state, version].filter(Boolean).join(" · "));
 }
 
 export class SiteView {
   #summary = createElement("div", {});
+  #callApi;
   #exceptions;
 
   constructor(container, callApi) {
+    this.#callApi = callApi;
     this.#exceptions = new ExceptionList(callApi);
     container.replaceChildren(this.#summary, this.#exceptions.element);
   }
 
-  async renderStatus(status) {
+  async refreshView() {
+    const status = await this.#callApi("/v1/status");
     const { details } = status;
-    const oldestMillis = details.oldest_accept_time_millis;
-    const createPeer = ({ name, alive, ready }) =>
-      createBadge(ready ? "good" : alive ? "warning" : "bad", `${name} ${ready ? "ready" : alive ? "catching up" : "unreachable"}`);
+    const waitMillis = details.oldest_accept_time_millis ? Date.now() - details.oldest_accept_time_millis : undefined;
+    const self = { name: status.name, alive: true, ready: status.ready, software_version: details.software_version };
+    const nodeBadges = [self, ...details.peers].map((node) => createNodeBadge(node, details.site_urls));
     updateChildren(
       this.#summary,
-      createWarning(status),
+      ...listNotices(status, waitMillis),
       createTiles([
-        ["Uplink", details.site_connected ? "Connected" : "Down"],
+        ["Commit group", details.site_connected ? "Connected" : "Unavailable"],
         ["Writes awaiting a verdict", formatCount(status.tentative_count)],
-        ["Oldest pending write", formatDuration(oldestMillis ? Date.now() - oldestMillis : undefined)],
+        ["Oldest pending write", formatDuration(waitMillis)],
         ["Committed CSN", formatCount(status.csn)],
       ]),
       createPanel(
         `Site ${status.site}`,
-        createElement("div", { className: "toolbar" }, "Peers", ...details.peers.map(createPeer)),
+        createElement("div", { className: "toolbar" }, "Nodes", ...nodeBadges),
         createElement("div", { className: "toolbar" }, "Partitions", ...details.partitions.map((name) => createBadge("neutral", name))),
       ),
     );

@@ -1,21 +1,25 @@
-import { Semaphore } from "./concurrency.js";
-import { OxbowError, hasErrorCode } from "./errors.js";
+import { Semaphore, sleep } from "./concurrency.js";
+import { OxbowError, RefusedError, UnavailableError, hasErrorCode } from "./errors.js";
 import { Exchange, dropReadGuarantees } from "./exchange.js";
 import { formatJson, type Json } from "./json.js";
 import { NodePool, type ClientOptions } from "./node-pool.js";
 import type { OutboxStore } from "./outbox-store.js";
 import { Outbox } from "./outbox.js";
 import type {
+  ChangesReply,
   HistoryReply,
   LogReply,
   RecordReply,
   ScanReply,
   SessionReply,
   View,
+  WatchReply,
   WriteReply,
 } from "./protocol.js";
+import { WatchedCopy, type WatchUpdate } from "./record-watch.js";
 import { formatTarget, isDotSegment, type NodeRequest } from "./request.js";
 import { Session, type SessionListener } from "./session.js";
+import { runWithStreamPermit } from "./stream-permit.js";
 import type { WriteQueue } from "./write-queue.js";
 
 /**
@@ -26,6 +30,26 @@ const MAX_CONCURRENT_READS = 3;
 
 /** A member reads its log at low priority, and may wait for its newest record. */
 const LOG_SERVICE_TIME_MILLIS = 1000;
+
+/** A paused node is noticed after this long, plus the service time and the failover timeout. */
+const WATCH_WAIT_MILLIS = 4000;
+
+/** A node serves watches at low priority. A hedged page would start the watch again. */
+const WATCH_SERVICE_TIME_MILLIS = 1000;
+
+/** The pause after a failed page, and between pages while a browser has no connection to spare. */
+const WATCH_POLL_MILLIS = 500;
+
+export interface WatchOptions {
+  prefix?: string;
+  view?: Exclude<View, "latest">;
+  /** Ends the watch. */
+  signal?: AbortSignal;
+  /** Called while no node serves the watch, so that a screen can mark its records as stale. */
+  onError?: (error: OxbowError) => void;
+  /** Called when a node serves the watch again after `onError`. */
+  onResume?: () => void;
+}
 
 export interface LogOptions {
   /** The previous page's `next`. Default: from the oldest retained write. */
@@ -130,6 +154,53 @@ export class OxbowClient {
     );
   }
 
+  /**
+   * Yields the current records, and then their changes, rollbacks included. Changes that happen
+   * while the caller is busy are coalesced. It throws only for a refusal that a retry cannot cure.
+   */
+  async *watchRecords<Value = Json>(
+    partition: string,
+    options: WatchOptions = {},
+  ): AsyncGenerator<WatchUpdate<Value>> {
+    const { signal, onError, onResume } = options;
+    const copy = new WatchedCopy<Value>();
+    let page: WatchReply<Value> | undefined;
+    let hasFailed = false;
+    while (!signal?.aborted) {
+      try {
+        page = await this.#fetchWatchPage(partition, options, page);
+      } catch (error) {
+        if (signal?.aborted) {
+          return;
+        }
+        if (!isTransientError(error)) {
+          throw error;
+        }
+        hasFailed = true;
+        onError?.(error);
+        await sleep(signal, WATCH_POLL_MILLIS);
+        continue;
+      }
+      if (hasFailed && page.current) {
+        hasFailed = false;
+        onResume?.();
+      }
+      const update = copy.applyPage(page);
+      if (update) {
+        yield update;
+      }
+    }
+  }
+
+  /** Returns the next committed changes of `partition`, and waits up to `waitMillis` for the first. */
+  async getChanges<Value = Json>(
+    partition: string,
+    { after, limit, waitMillis = 0 }: Pick<LogOptions, "after" | "limit" | "waitMillis"> = {},
+  ): Promise<ChangesReply<Value>> {
+    const query = { partition, after, limit, wait_ms: waitMillis };
+    return this.#fetchReply(formatTarget(["changes"], query), { serviceTimeMillis: waitMillis });
+  }
+
   /** Returns a page of the write log. The client's nodes must be commit nodes. */
   async getLog({
     after,
@@ -210,6 +281,36 @@ export class OxbowClient {
     return queue?.lastChain.lastSequence ? queue : undefined;
   }
 
+  /** A request that waits holds a connection, so it counts as a stream and not as a read. */
+  async #fetchWatchPage<Value>(
+    partition: string,
+    { prefix, view, signal }: WatchOptions,
+    previous: WatchReply<Value> | undefined,
+  ): Promise<WatchReply<Value>> {
+    const createRequest = (waitMillis: number): NodeRequest => ({
+      target: formatTarget(["watch", partition], {
+        prefix,
+        view,
+        after: previous?.next,
+        wait_ms: waitMillis,
+      }),
+      serviceTimeMillis: waitMillis + WATCH_SERVICE_TIME_MILLIS,
+      signal,
+    });
+    if (previous?.current) {
+      let page: WatchReply<Value> | undefined;
+      await runWithStreamPermit(async () => {
+        page = await new Exchange(this.#pool, createRequest(WATCH_WAIT_MILLIS)).fetchReply();
+      });
+      if (page) {
+        return page;
+      }
+      await sleep(signal, WATCH_POLL_MILLIS);
+    }
+    const request = createRequest(0);
+    return this.#fetchReply(request.target, request);
+  }
+
   #fetchReply<Reply>(target: string, options?: Partial<NodeRequest>): Promise<Reply> {
     return this.#readPermits.runTask(() =>
       new Exchange(this.#pool, { ...options, target }).fetchReply(),
@@ -221,6 +322,13 @@ export class OxbowClient {
       hasErrorCode(error, "not_found") ? undefined : Promise.reject(error),
     );
   }
+}
+
+/** After `history_forked` the client has dropped its read guarantees, and the node sends a reset. */
+function isTransientError(error: unknown): error is OxbowError {
+  return error instanceof RefusedError
+    ? error.problem.status >= 500 || ["overloaded", "history_forked"].includes(error.problem.code)
+    : error instanceof UnavailableError;
 }
 
 async function* readPages<Value>(

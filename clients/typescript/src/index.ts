@@ -1,4 +1,10 @@
-export { OxbowClient, type LogOptions, type LookUpOptions, type ScanOptions } from "./client.js";
+export {
+  OxbowClient,
+  type LogOptions,
+  type LookUpOptions,
+  type ScanOptions,
+  type WatchOptions,
+} from "./client.js";
 export {
   OutboxInUseError,
   OutcomeUnknownError,
@@ -13,4 +19,5 @@ export type { ClientOptions } from "./node-pool.js";
 export type * from "./outbox-store.js";
 export type { SubmittedWrite } from "./pending-write.js";
 export type * from "./protocol.js";
+export type { WatchUpdate } from "./record-watch.js";
 export type { OutboxEntry, Session, SessionListener } from "./session.js";

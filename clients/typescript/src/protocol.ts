@@ -109,3 +109,23 @@ export interface ScanReply<Value = Json> {
   next: string | null;
   csn: number;
 }
+
+/** One page of a watch: the next edits of the watcher's copy of the records. */
+export interface WatchReply<Value = Json> {
+  /** Whether the copy must be emptied first. */
+  reset: boolean;
+  records: RecordReply<Value>[];
+  deleted: string[];
+  /** Whether the copy then equals the view. */
+  current: boolean;
+  next: string;
+  csn: number;
+}
+
+/** The committed changes of the CSNs after `from_csn` through `to_csn`, to be applied together. */
+export interface ChangesReply<Value = Json> {
+  from_csn: number;
+  /** The following request's `after`. */
+  to_csn: number;
+  changes: { partition: string; key: string; version: number; deleted: boolean; value?: Value }[];
+}

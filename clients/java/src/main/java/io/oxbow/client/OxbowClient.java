@@ -13,6 +13,7 @@ import io.oxbow.api.RecordReply;
 import io.oxbow.api.ScanReply;
 import io.oxbow.api.SessionReply;
 import io.oxbow.api.StatusReply;
+import io.oxbow.api.WatchReply;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.core.Cancellable;
@@ -55,6 +56,9 @@ import org.jspecify.annotations.Nullable;
 public final class OxbowClient {
   /** A member reads its log at low priority, and may wait for its newest record. */
   private static final Duration LOG_SERVICE_TIME = Duration.ofSeconds(1);
+
+  /** A node serves watches at low priority. A hedged page would start the watch again. */
+  private static final Duration WATCH_SERVICE_TIME = Duration.ofSeconds(1);
 
   private static final int PAGE_SIZE = 1000;
 
@@ -177,6 +181,23 @@ public final class OxbowClient {
           }
         };
     return StreamSupport.stream(pages, false).flatMap(page -> page.records().stream());
+  }
+
+  /**
+   * Returns a watch on the keys that start with {@code prefix}. It sends no request yet.
+   *
+   * @param view tentative or committed
+   */
+  public RecordWatch watchRecords(String partition, String prefix, View view) {
+    return new RecordWatch(
+        (cursor, wait) ->
+            fetchReply(
+                HttpCall.create(WatchReply.class, "GET", "/v1/watch/%s", partition)
+                    .withParameter("prefix", prefix.isEmpty() ? null : prefix)
+                    .withParameter("view", formatView(view))
+                    .withParameter("after", cursor)
+                    .withParameter("wait_ms", wait.toMillis())
+                    .withServiceTime(wait.plus(WATCH_SERVICE_TIME))));
   }
 
   /** Returns the next committed changes, and waits up to {@code wait} for the first. */

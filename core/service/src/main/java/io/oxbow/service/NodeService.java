@@ -49,6 +49,15 @@ public interface NodeService extends ReadService, AutoCloseable {
       Responder<ChangePage> responder);
 
   /**
+   * Responds with the next page of a watch. The default suits a node without tentative writes,
+   * whose two views are the same.
+   */
+  default void watchRecords(
+      RequestContext context, WatchRequest request, Responder<WatchPage> responder) {
+    new ChangeFeedWatch(this, context, request, responder).start();
+  }
+
+  /**
    * Responds with a page of the write log, as {@code encoder} returns it on a background thread.
    * Refuses with {@code expired} if the node no longer has the writes after the cursor.
    */

@@ -231,6 +231,7 @@ public final class SimulationRun {
     participants.add(new SimulatedObserver(run, oracle));
     participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 150));
     participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 4000));
+    participants.addAll(WatchAudit.startWatchers(run));
     participants.add(new WriteLogConsumer(run));
     participants.add(new PermissionChanges(run, administrator));
     participants.add(new LargeRecordEditor(run, administrator));

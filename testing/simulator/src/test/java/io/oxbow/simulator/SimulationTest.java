@@ -33,6 +33,8 @@ class SimulationTest {
             "oracle_predictions",
             "oracle_point_reads",
             "oracle_scans",
+            "watch_comparisons",
+            "watch_resets",
             "latest_reads",
             "gateway_reads",
             "compacted_token_marks",

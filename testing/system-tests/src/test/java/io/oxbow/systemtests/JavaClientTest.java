@@ -12,6 +12,7 @@ import io.oxbow.client.ClientOptions;
 import io.oxbow.client.Freight;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
+import io.oxbow.client.RecordWatch;
 import io.oxbow.client.RefusedException;
 import io.oxbow.client.Session;
 import io.oxbow.client.SessionListener;
@@ -19,9 +20,13 @@ import io.oxbow.client.SubmittedWrite;
 import io.oxbow.client.View;
 import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.LocalCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.net.URI;
+import java.net.URLConnection;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 class JavaClientTest implements SessionListener {
   private static final String SITE = "site-001";
   private static final Freight FREIGHT = new Freight(SITE);
+  private static final Duration VERDICT_WAIT = Duration.ofMinutes(1);
 
   @TempDir private static Path directory;
   private static LocalCluster cluster;
@@ -232,6 +238,63 @@ class JavaClientTest implements SessionListener {
       assertThat(first.awaitVerdicts(TIMEOUT) && second.awaitVerdicts(TIMEOUT)).isTrue();
     }
     assertThat(events).contains("1 COMMITTED", "1 REJECTED");
+  }
+
+  @Test
+  void watchShowsACutSitesWriteAndItsRollbackAcrossAFailover() throws Exception {
+    Freight region = new Freight("region-01");
+    OxbowClient headquarters = TestClusters.createScannerClient(cluster, "hq");
+    client.sendWrite(region.receiveStock(name, 1), VERDICT_WAIT);
+    String prefix = "reservation/" + name;
+    RecordWatch tentative = client.watchRecords("region-01", prefix, View.TENTATIVE);
+    RecordWatch committed = client.watchRecords("region-01", prefix, View.COMMITTED);
+    assertThat(tentative.awaitUpdate(TIMEOUT).orElseThrow().changed()).isEmpty();
+    assertThat(committed.awaitUpdate(TIMEOUT).orElseThrow().changed()).isEmpty();
+
+    cluster.cut(SITE);
+    client.sendWrite(region.reserveStock(name, name + "-site", 1), Duration.ZERO);
+    headquarters.sendWrite(region.reserveStock(name, name + "-hq", 1), VERDICT_WAIT);
+    assertThat(tentative.awaitUpdate(TIMEOUT).orElseThrow().changed())
+        .singleElement()
+        .matches(record -> record.tentative() && record.key().equals(prefix + "-site"));
+    cluster.restart(SITE + "-a");
+    assertThat(tentative.awaitUpdate(Duration.ofMillis(200))).isEmpty();
+    assertThat(committed.awaitUpdate(Duration.ofMillis(200))).isEmpty();
+
+    cluster.heal(SITE);
+    assertThat(tentative.awaitUpdate(TIMEOUT).orElseThrow().deleted())
+        .containsExactly(prefix + "-site");
+    assertThat(committed.awaitUpdate(TIMEOUT)).isPresent();
+    assertThat(tentative.getRecords()).containsOnlyKeys(prefix + "-hq");
+    assertThat(committed.getRecords()).containsOnlyKeys(prefix + "-hq");
+    assertThat(
+            Commands.runForJson(
+                    "watch region-01 --prefix %s --updates 1 --dir %s", prefix, directory)
+                .at("/changed/0/key")
+                .asText())
+        .isEqualTo(prefix + "-hq");
+    assertThatThrownBy(
+            () -> client.watchRecords("site-002", "", View.TENTATIVE).awaitUpdate(TIMEOUT))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("forbidden");
+  }
+
+  @Test
+  void watchStreamSendsTheRecordsAndThenTheirChanges() throws Exception {
+    client.sendWrite(FREIGHT.receiveStock(name, 1), VERDICT_WAIT);
+    String path = "/v1/watch/" + SITE + "?prefix=stock/" + name;
+    URLConnection stream =
+        cluster.getNodes(SITE).getFirst().url().resolve(path).toURL().openConnection();
+    stream.setRequestProperty("Authorization", "Bearer " + cluster.issueToken("screen", SITE));
+    try (BufferedReader reader =
+        new BufferedReader(
+            new InputStreamReader(stream.getInputStream(), StandardCharsets.UTF_8))) {
+      assertThat(reader.lines().takeWhile(line -> !line.equals("event: current")))
+          .containsSubsequence("event: reset", "event: record", "event: token");
+      client.sendWrite(FREIGHT.receiveStock(name, 1), Duration.ZERO);
+      assertThat(reader.lines().filter(line -> line.contains("\"available\":2")).findFirst())
+          .isPresent();
+    }
   }
 
   @Test

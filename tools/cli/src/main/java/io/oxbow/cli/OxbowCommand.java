@@ -17,6 +17,7 @@ import io.oxbow.cli.data.LookupCommand;
 import io.oxbow.cli.data.ProcedureCommand;
 import io.oxbow.cli.data.ScanCommand;
 import io.oxbow.cli.data.VerdictCommand;
+import io.oxbow.cli.data.WatchCommand;
 import io.oxbow.cli.data.WriteCommand;
 import io.oxbow.cli.local.ClusterCommand;
 import io.oxbow.cli.local.DemoCommand;
@@ -45,6 +46,7 @@ public final class OxbowCommand {
           WriteCommand.class,
           GetCommand.class,
           ScanCommand.class,
+          WatchCommand.class,
           LookupCommand.class,
           IndexCommand.class,
           VerdictCommand.class,

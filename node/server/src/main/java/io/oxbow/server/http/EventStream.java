@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.oxbow.service.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A response of server-sent events. Its source is asked for the next page only when the socket has
@@ -45,6 +46,14 @@ final class EventStream {
     return lastEventId == null || lastEventId.isEmpty()
         ? after
         : QueryParameters.parseLong(lastEventId, LAST_EVENT_ID, 0, maximum);
+  }
+
+  /** Like {@link #getResumeId}, for an id that is not a number. Returns null if there is none. */
+  static @Nullable String getResumeText(Exchange exchange) {
+    String lastEventId = exchange.getHeader(LAST_EVENT_ID);
+    return lastEventId == null || lastEventId.isEmpty()
+        ? exchange.getQuery().getText("after")
+        : lastEventId;
   }
 
   static void appendEvent(ByteBuf events, String type, Exchange.JsonBody data) {

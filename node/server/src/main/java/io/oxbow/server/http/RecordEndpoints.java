@@ -54,7 +54,7 @@ final class RecordEndpoints {
     ScanRequest request =
         new ScanRequest(
             checkPartition(exchange, exchange.getPathParameter(0)),
-            checkKeyLength(Objects.requireNonNullElse(query.getText("prefix"), ""), "prefix"),
+            parsePrefix(query),
             after == null ? null : checkKeyLength(after, "after"),
             query.getLimit(),
             query.getView());
@@ -114,6 +114,10 @@ final class RecordEndpoints {
   static RecordKey parseRecordKey(Exchange exchange) {
     String partition = checkPartition(exchange, exchange.getPathParameter(0));
     return RecordKey.of(partition, checkKeyLength(exchange.getPathParameter(1), "key"));
+  }
+
+  static String parsePrefix(QueryParameters query) {
+    return checkKeyLength(Objects.requireNonNullElse(query.getText("prefix"), ""), "prefix");
   }
 
   static String checkPartition(Exchange exchange, @Nullable String partition) {

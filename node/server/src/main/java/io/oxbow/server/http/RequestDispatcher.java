@@ -31,6 +31,7 @@ final class RequestDispatcher {
   private final SessionEndpoints sessions;
   private final RecordEndpoints records;
   private final LogEndpoint writeLog;
+  private final WatchEndpoint watches;
   private final OperatorEndpoints operators;
   private final StaticFiles staticFiles;
   private final Map<Route, Metrics.Counter> requestCounters = new EnumMap<>(Route.class);
@@ -49,6 +50,7 @@ final class RequestDispatcher {
     sessions = new SessionEndpoints(api, authenticator);
     records = new RecordEndpoints(api.service(), pages);
     writeLog = new LogEndpoint(api, authenticator);
+    watches = new WatchEndpoint(api, authenticator);
     operators = new OperatorEndpoints(api, authenticator);
     staticFiles = new StaticFiles(api);
   }
@@ -193,6 +195,7 @@ final class RequestDispatcher {
       case SCAN_RECORDS -> records.scanRecords(exchange);
       case LOOK_UP_RECORDS -> records.lookUpRecords(exchange);
       case LIST_CHANGES -> records.listChanges(exchange);
+      case WATCH_RECORDS -> watches.watchRecords(exchange);
       case READ_LOG -> writeLog.readLog(exchange);
       case READ_HISTORY -> writeLog.readHistory(exchange);
       case LIST_EXCEPTIONS -> operators.listExceptions(exchange);

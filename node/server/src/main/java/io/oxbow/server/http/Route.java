@@ -14,6 +14,7 @@ enum Route {
   SCAN_RECORDS("GET", "/v1/records/{partition}", Role.READER, "prefix", "after", "limit", "view"),
   LOOK_UP_RECORDS(
       "GET", "/v1/indexes/{partition}/{name}", Role.READER, "equals", "after", "limit", "view"),
+  WATCH_RECORDS("GET", "/v1/watch/{partition}", Role.READER, "prefix", "view", "after", "wait_ms"),
   GET_WRITE("GET", "/v1/writes/{session}/{sequence}", Role.READER, "wait_ms"),
   GET_SESSION("GET", "/v1/sessions/{session}", Role.READER),
   LIST_VERDICTS("GET", "/v1/sessions/{session}/verdicts", Role.READER, "after", "limit", "wait_ms"),

@@ -22,6 +22,8 @@ import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
+import io.oxbow.service.WatchPage;
+import io.oxbow.service.WatchRequest;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -40,6 +42,7 @@ import io.oxbow.site.request.RecordReads;
 import io.oxbow.site.request.RequestSupport;
 import io.oxbow.site.request.SessionGuarantees;
 import io.oxbow.site.request.SessionReads;
+import io.oxbow.site.request.WatchReads;
 import io.oxbow.site.request.WriteAcceptance;
 import io.oxbow.site.request.WriteLookup;
 import io.oxbow.site.request.WriteReply;
@@ -65,6 +68,7 @@ public final class SiteNode implements NodeService {
   private final ExceptionReads exceptionReads;
   private final DeviceBlockReads deviceBlockReads;
   private final RecordReads recordReads;
+  private final WatchReads watchReads;
   private final SessionReads sessionReads;
   private final WriteValidator validator = new WriteValidator();
   private final WriteReply.Counters writeCounters;
@@ -96,6 +100,8 @@ public final class SiteNode implements NodeService {
     exceptionReads = new ExceptionReads(support);
     deviceBlockReads = new DeviceBlockReads(view, identity.siteName());
     recordReads = new RecordReads(support);
+    watchReads =
+        new WatchReads(support, recordReads, replica.getViewChanges(), replica.getOriginId());
     sessionReads = new SessionReads(support);
     writeCounters = new WriteReply.Counters(environment.getMetrics());
     registerGauges(environment.getMetrics());
@@ -147,6 +153,14 @@ public final class SiteNode implements NodeService {
       RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
     if (admitViewRequest(responder)) {
       recordReads.scanRecords(context, request, responder);
+    }
+  }
+
+  @Override
+  public void watchRecords(
+      RequestContext context, WatchRequest request, Responder<WatchPage> responder) {
+    if (admitViewRequest(responder)) {
+      watchReads.watchRecords(context, request, responder);
     }
   }
 

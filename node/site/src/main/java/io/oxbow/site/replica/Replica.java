@@ -45,6 +45,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private final TentativeView view;
   private final int maxInsertionCount;
   private final PublicationListener listener;
+  private final ViewChanges viewChanges = new ViewChanges();
 
   /** What the tail held at start-up, less what has committed, which a restore may lose again. */
   private VersionVector recoveredVector;
@@ -119,6 +120,10 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   public TentativeView getView() {
     return view;
+  }
+
+  public ViewChanges getViewChanges() {
+    return viewChanges;
   }
 
   public CommittedPrefix getPrefix() {
@@ -239,6 +244,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     // As at the peers, a copy of a write that looks decided is only logged.
     if (write.getSequence() > session.getVerdictSequence()) {
       view.appendPredicted(lastStamp, accepted);
+      viewChanges.addExecution(execution);
       session.putStamp(write.getSequence(), lastStamp);
     }
     openWrites.add(accepted);
@@ -321,7 +327,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         lastStamp = entry.getStamp(index);
         if (write.getSequence() > session.getVerdictSequence()
             && session.findStamp(write.getSequence()) == null) {
-          var _ = view.predict(write);
+          viewChanges.addExecution(view.predict(write));
           view.appendPredicted(lastStamp, write);
           session.putStamp(write.getSequence(), lastStamp);
         }
@@ -395,6 +401,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     if (batch != null || !insertedVector.isEmpty()) {
       insertionsDeferred = defersInsertions;
       pass = new Pass(batch, insertedVector);
+      viewChanges.beginRebase();
       view.beginRebase(
           new Rebase(
               target,
@@ -484,10 +491,21 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return insertedVector;
   }
 
+  /** Returns what {@code batch} changes in the published prefix, or null if that is not known. */
+  private @Nullable List<Rebase.Change> getCommittedChanges(FrameApplier.@Nullable Batch batch) {
+    if (batch == null) {
+      return List.of();
+    }
+    return isSameLineage(prefix.getPosition(), batch.prefix().getPosition())
+        ? batch.changes()
+        : null;
+  }
+
   private void publishRebase(Pass finished) {
     pass = null;
     cleaning = true;
     FrameApplier.Batch batch = finished.batch();
+    viewChanges.publishRebase(getCommittedChanges(batch));
     if (batch != null) {
       prefix.close();
       prefix = batch.prefix();

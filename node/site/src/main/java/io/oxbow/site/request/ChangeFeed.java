@@ -58,18 +58,21 @@ public final class ChangeFeed {
             () -> respond(new ChangePage(afterCsn, examinedCsn, List.of())));
   }
 
+  static Refusal createPartitionNotHeld(String partition) {
+    return new Refusal(
+        ErrorCode.FAILED_PRECONDITION,
+        "this node does not hold partition " + partition + "; ask a commit node",
+        "partition",
+        0);
+  }
+
   private boolean tryRespond() {
     CommittedPrefix prefix = published.getPrefix();
     String site = support.identity().siteName();
     if (!CommittedReads.canRead(prefix.getCatalog(), site, partition)) {
       responder.refuse(Refusal.createReadForbidden(site, partition));
     } else if (!prefix.holdsPartition(partition)) {
-      responder.refuse(
-          new Refusal(
-              ErrorCode.FAILED_PRECONDITION,
-              "this node does not hold partition " + partition + "; ask a commit node",
-              "partition",
-              0));
+      responder.refuse(createPartitionNotHeld(partition));
     } else if (examinedCsn >= prefix.getCsn()) {
       return false;
     } else {

@@ -11,6 +11,7 @@ import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
+import io.oxbow.service.Responders;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
@@ -54,15 +55,7 @@ public final class RecordReads {
         /* key= */ null,
         request.view(),
         () -> checkScan(request),
-        () ->
-            request.view() == View.TENTATIVE
-                ? CommittedReads.scanRecords(
-                    published.getPrefix().getState(),
-                    request,
-                    this::openOverlay,
-                    this::readTentativeRow,
-                    key -> readRecord(key, View.TENTATIVE))
-                : CommittedReads.scanRecords(published.getPrefix().getState(), request),
+        () -> scanLocally(request),
         () -> support.commitGroup().scanRecords(context, request, responder),
         responder);
   }
@@ -71,6 +64,35 @@ public final class RecordReads {
     new GuardedRead<>(
             context, /* key= */ null, /* tentative= */ false, responder, () -> published.getCsn())
         .start(() -> true, () -> null, () -> {});
+  }
+
+  /** Runs {@code read} under the session guarantees, or refuses if the partition is not held. */
+  <T> void readHeldPartition(
+      RequestContext context,
+      String partition,
+      View view,
+      Supplier<T> read,
+      Responder<T> responder) {
+    serveRead(
+        context,
+        partition,
+        /* key= */ null,
+        view,
+        () -> null,
+        read,
+        () -> responder.refuse(ChangeFeed.createPartitionNotHeld(partition)),
+        responder);
+  }
+
+  RecordPage scanLocally(ScanRequest request) {
+    return request.view() == View.TENTATIVE
+        ? CommittedReads.scanRecords(
+            published.getPrefix().getState(),
+            request,
+            this::openOverlay,
+            this::readTentativeRow,
+            key -> readRecord(key, View.TENTATIVE))
+        : CommittedReads.scanRecords(published.getPrefix().getState(), request);
   }
 
   /** {@code key} is null unless the read is of one record. */
@@ -101,7 +123,7 @@ public final class RecordReads {
         : CommittedReads.checkScan(published.getPrefix().getState(), request);
   }
 
-  private RecordResult readRecord(RecordKey key, View view) {
+  RecordResult readRecord(RecordKey key, View view) {
     TentativeValue tentative = view == View.TENTATIVE ? published.findTentativeValue(key) : null;
     if (tentative == null) {
       return CommittedReads.getRecord(published.getPrefix().getState(), key);

@@ -4,6 +4,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.WriteId;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import java.util.HashMap;

@@ -7,6 +7,7 @@ import io.oxbow.replication.Verdict;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
+import io.oxbow.service.Responders;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;

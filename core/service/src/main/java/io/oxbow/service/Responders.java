@@ -1,8 +1,5 @@
-package io.oxbow.site.request;
+package io.oxbow.service;
 
-import io.oxbow.service.Refusal;
-import io.oxbow.service.Responder;
-import io.oxbow.service.SessionToken;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 

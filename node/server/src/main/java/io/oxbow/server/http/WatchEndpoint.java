@@ -1,0 +1,128 @@
+package io.oxbow.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.View;
+import io.oxbow.service.WatchCursor;
+import io.oxbow.service.WatchPage;
+import io.oxbow.service.WatchRequest;
+import java.io.IOException;
+
+/** {@code GET /v1/watch}: an event stream, or with {@code wait_ms} one page of it. */
+final class WatchEndpoint {
+  private final ApiContext api;
+  private final Authenticator authenticator;
+
+  WatchEndpoint(ApiContext api, Authenticator authenticator) {
+    this.api = api;
+    this.authenticator = authenticator;
+  }
+
+  void watchRecords(Exchange exchange) {
+    WatchRequest request = parseRequest(exchange);
+    exchange.getForkGuard().requireReadGuarantees(ForkGuard.Requirement.BEFORE_AND_AFTER_SERVING);
+    if (exchange.getQuery().getText("wait_ms") == null) {
+      // The first page does not wait, so that a refusal is an ordinary HTTP error.
+      streamPage(exchange, new EventStream(api, authenticator, exchange, () -> {}), request);
+    } else {
+      exchange.<WatchPage>callService(
+          responder -> api.service().watchRecords(exchange.getContext(), request, responder),
+          page -> exchange.sendJson(HttpResponseStatus.OK, json -> writePage(json, page)));
+    }
+  }
+
+  private static WatchRequest parseRequest(Exchange exchange) {
+    QueryParameters query = exchange.getQuery();
+    String partition = RecordEndpoints.checkPartition(exchange, exchange.getPathParameter(0));
+    if (query.getView() == View.LATEST) {
+      throw RefusedException.createInvalid("view", "view must be tentative or committed");
+    }
+    String cursor = EventStream.getResumeText(exchange);
+    try {
+      return new WatchRequest(
+          RecordKey.of(partition, RecordEndpoints.parsePrefix(query)),
+          query.getView(),
+          cursor == null ? null : WatchCursor.decode(cursor),
+          query.getWaitMillis());
+    } catch (MalformedDataException e) {
+      throw RefusedException.createInvalid(
+          "after", "after is not the cursor of a watch: " + e.getMessage());
+    }
+  }
+
+  private void streamPage(Exchange exchange, EventStream stream, WatchRequest request) {
+    exchange.<WatchPage>callService(
+        responder -> api.service().watchRecords(exchange.getContext(), request, responder),
+        page -> {
+          WatchRequest next =
+              new WatchRequest(
+                  request.prefix(),
+                  request.view(),
+                  page.cursor(),
+                  EventStream.HEARTBEAT_INTERVAL_MILLIS);
+          stream.sendPage(encodeEvents(exchange, page), () -> streamPage(exchange, stream, next));
+        },
+        stream::sendError);
+  }
+
+  private static ByteBuf encodeEvents(Exchange exchange, WatchPage page) {
+    ByteBuf events = exchange.getConnection().getSocket().alloc().ioBuffer();
+    if (page.isReset()) {
+      // The empty id keeps a client that has emptied its copy from resuming at the old cursor.
+      events.writeCharSequence("id:\nevent: reset\ndata: {}\n\n", US_ASCII);
+    }
+    for (RecordResult record : page.records()) {
+      if (record.value() == null) {
+        EventStream.appendEvent(events, "delete", json -> writeDeletion(json, record));
+      } else {
+        EventStream.appendEvent(events, "record", json -> ResponseJson.writeRecord(json, record));
+      }
+    }
+    events.writeCharSequence(
+        "id: "
+            + page.cursor().encode()
+            + "\nevent: token\ndata: "
+            + exchange.encodeToken()
+            + "\n\n",
+        US_ASCII);
+    if (page.cursor().isCurrent()) {
+      events.writeCharSequence("event: current\ndata: {\"csn\":" + page.csn() + "}\n\n", US_ASCII);
+    }
+    return events;
+  }
+
+  private static void writeDeletion(JsonGenerator json, RecordResult record) throws IOException {
+    json.writeStartObject();
+    json.writeStringField("key", record.key().getKey());
+    json.writeEndObject();
+  }
+
+  private static void writePage(JsonGenerator json, WatchPage page) throws IOException {
+    json.writeStartObject();
+    json.writeBooleanField("reset", page.isReset());
+    json.writeArrayFieldStart("records");
+    for (RecordResult record : page.records()) {
+      if (record.value() != null) {
+        ResponseJson.writeRecord(json, record);
+      }
+    }
+    json.writeEndArray();
+    json.writeArrayFieldStart("deleted");
+    for (RecordResult record : page.records()) {
+      if (record.value() == null) {
+        json.writeString(record.key().getKey());
+      }
+    }
+    json.writeEndArray();
+    json.writeBooleanField("current", page.cursor().isCurrent());
+    json.writeStringField("next", page.cursor().encode());
+    json.writeNumberField("csn", page.csn());
+    json.writeEndObject();
+  }
+}

@@ -52,6 +52,7 @@ final class KeyTable implements OrderedIndex.Owner {
   private int baseEpoch = 1;
 
   private int firstFrozen;
+  private @Nullable RebaseKeyListener keyListener;
 
   KeyTable(PageCache pages, PagedHeap heap, VersionTable versions, AccessTable accesses) {
     this.heap = heap;
@@ -60,6 +61,10 @@ final class KeyTable implements OrderedIndex.Owner {
     values = new ValueTable(heap, versions);
     hashIndex = new HashIndex(pages);
     orderedIndex = new OrderedIndex(pages, this);
+  }
+
+  void setKeyListener(RebaseKeyListener listener) {
+    keyListener = listener;
   }
 
   /** Returns the node of {@code key}, or NULL. */
@@ -185,6 +190,9 @@ final class KeyTable implements OrderedIndex.Owner {
       heap.putInt(node, FROZEN_VALUE, output);
       heap.putInt(node, NEXT_FROZEN, firstFrozen);
       firstFrozen = node;
+      if (keyListener != null && keyListener.isListening()) {
+        keyListener.onKeyStaged(RecordKey.wrap(loadKey(node)));
+      }
     }
   }
 

@@ -62,6 +62,10 @@ public final class ScopedView extends AbstractView {
     keys = tables.keys();
   }
 
+  public void setKeyListener(RebaseKeyListener keyListener) {
+    keys.setKeyListener(keyListener);
+  }
+
   public SpaceUsage getSpaceUsage() {
     return new SpaceUsage(
         pages.getAllocatedBytes(),

@@ -133,6 +133,7 @@ final class Components implements AutoCloseable {
     replica =
         new Replica(
             environment.getRandom().nextLong(), parts, settings.siteRebaseWrites(), waiters);
+    scopedView.setKeyListener(replica.getViewChanges());
     new ViewCheckpointer(
             environment, checkpoints, replica, scopedView, settings.replay().checkpointWrites())
         .start();

@@ -6,6 +6,7 @@ import io.oxbow.engine.SplitRecords;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.RebaseKeyListener;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
@@ -85,7 +86,7 @@ public final class ViewChanges implements RebaseKeyListener {
   }
 
   void beginRebase() {
-    stagedKeys = null;
+    stagedKeys = onQueued == null ? null : new ArrayList<>();
   }
 
   /** {@code committed} is null if the changes of the committed prefix are not known. */

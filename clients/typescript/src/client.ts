@@ -1,5 +1,12 @@
 import { Semaphore, sleep } from "./concurrency.js";
 import { OxbowError, RefusedError, UnavailableError, hasErrorCode } from "./errors.js";
+import type {
+  ExceptionChangeOptions,
+  ExceptionChangeReply,
+  ExceptionGroupsReply,
+  ExceptionListOptions,
+  ExceptionsReply,
+} from "./exceptions.js";
 import { Exchange, dropReadGuarantees } from "./exchange.js";
 import { formatJson, type Json } from "./json.js";
 import { NodePool, type ClientOptions } from "./node-pool.js";
@@ -50,6 +57,9 @@ export interface WatchOptions {
   /** Called when a node serves the watch again after `onError`. */
   onResume?: () => void;
 }
+
+/** A node may read all of its exceptions to answer one request. */
+const EXCEPTION_SCAN_MILLIS = 10_000;
 
 export interface LogOptions {
   /** The previous page's `next`. Default: from the oldest retained write. */
@@ -261,6 +271,41 @@ export class OxbowClient {
     }));
   }
 
+  /** Returns a page of exceptions in CSN order. */
+  async getExceptions(options: ExceptionListOptions = {}): Promise<ExceptionsReply> {
+    return this.#fetchReply(formatTarget(["exceptions"], { ...options }), {
+      serviceTimeMillis: EXCEPTION_SCAN_MILLIS,
+    });
+  }
+
+  /** Returns the counts of the matching exceptions, and a page of their groups by root cause. */
+  async getExceptionGroups(options: ExceptionListOptions = {}): Promise<ExceptionGroupsReply> {
+    return this.#fetchReply(formatTarget(["exceptions", "groups"], { ...options }), {
+      serviceTimeMillis: EXCEPTION_SCAN_MILLIS,
+    });
+  }
+
+  /** Resolves up to 5,000 open exceptions. */
+  async resolveExceptions(
+    { csns, ...options }: ExceptionChangeOptions,
+    note = "",
+  ): Promise<ExceptionChangeReply> {
+    return this.#postExceptionAction(["resolve"], { csns, note }, options);
+  }
+
+  /** Undoes `resolveExceptions`. An exception that a retry resolved stays so. */
+  async reopenExceptions({
+    csns,
+    ...options
+  }: ExceptionChangeOptions): Promise<ExceptionChangeReply> {
+    return this.#postExceptionAction(["reopen"], { csns }, options);
+  }
+
+  /** Sends a rejected write again as the caller's. If it succeeds, its exception is resolved. */
+  async retryException(csn: number, note = "", waitMillis = 0): Promise<WriteReply> {
+    return this.#postExceptionAction([csn, "retry"], { note }, { waitMillis });
+  }
+
   /** Returns the `sub` claim of the bearer token, or of the last one that had any. */
   getPrincipal(): Promise<string | undefined> {
     return this.#pool.credentials.refreshPrincipal();
@@ -309,6 +354,18 @@ export class OxbowClient {
     }
     const request = createRequest(0);
     return this.#fetchReply(request.target, request);
+  }
+
+  #postExceptionAction<Reply>(
+    segments: (string | number)[],
+    body: object,
+    { waitMillis = 0, ...filter }: Omit<ExceptionChangeOptions, "csns">,
+  ): Promise<Reply> {
+    const target = formatTarget(["exceptions", ...segments], { ...filter, wait_ms: waitMillis });
+    return this.#fetchReply(target, {
+      body: JSON.stringify(body),
+      serviceTimeMillis: EXCEPTION_SCAN_MILLIS + waitMillis,
+    });
   }
 
   #fetchReply<Reply>(target: string, options?: Partial<NodeRequest>): Promise<Reply> {

@@ -21,3 +21,4 @@ export type { SubmittedWrite } from "./pending-write.js";
 export type * from "./protocol.js";
 export type { WatchUpdate } from "./record-watch.js";
 export type { OutboxEntry, Session, SessionListener } from "./session.js";
+export type * from "./exceptions.js";

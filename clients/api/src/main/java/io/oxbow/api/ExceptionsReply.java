@@ -5,11 +5,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A page of exceptions in CSN order. {@code next} is the following request's {@code after}. */
-public record ExceptionsReply(List<Entry> exceptions, long next) {
+public record ExceptionsReply(List<Entry> exceptions, long next, boolean hasMore) {
   /**
    * A write that needs a supervisor's attention.
    *
    * @param causes empty if it is listed only because its verdict differs from its prediction
+   * @param replicaSet whose list it is on; {@code site} accepted the write
+   * @param retryable whether the answering node can retry it
+   * @param tentative whether the write that resolved or reopened it has yet to commit
+   * @param resolution null while it is open
    */
   public record Entry(
       long csn,
@@ -22,7 +26,25 @@ public record ExceptionsReply(List<Entry> exceptions, long next) {
       @Nullable JsonNode args,
       Decision predicted,
       Decision verdict,
-      List<Reason> causes) {}
+      List<Reason> causes,
+      String replicaSet,
+      String code,
+      Explanation explanation,
+      boolean retryable,
+      boolean tentative,
+      @Nullable Resolution resolution) {}
+
+  /** An exception in plain words. */
+  public record Explanation(
+      String told, String happened, @Nullable String winningSite, List<String> goods) {}
+
+  /** Who dealt with an exception. {@code retrySession} is that of the repeated write, if any. */
+  public record Resolution(
+      String principal,
+      String site,
+      String resolvedAt,
+      String note,
+      @Nullable String retrySession) {}
 
   /** An outcome with its result or reason. */
   public record Decision(

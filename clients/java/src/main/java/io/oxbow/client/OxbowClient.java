@@ -5,6 +5,8 @@ import io.oxbow.api.BatchReply;
 import io.oxbow.api.ChangesReply;
 import io.oxbow.api.DevicesReply;
 import io.oxbow.api.ErrorCode;
+import io.oxbow.api.ExceptionChangeReply;
+import io.oxbow.api.ExceptionGroupsReply;
 import io.oxbow.api.ExceptionsReply;
 import io.oxbow.api.HistoryReply;
 import io.oxbow.api.LogFilter;
@@ -54,6 +56,9 @@ import org.jspecify.annotations.Nullable;
  * reads on whichever node serves them.
  */
 public final class OxbowClient {
+  /** A node may read all of its exceptions to answer one request. */
+  private static final Duration EXCEPTION_SCAN_TIME = Duration.ofSeconds(10);
+
   /** A member reads its log at low priority, and may wait for its newest record. */
   private static final Duration LOG_SERVICE_TIME = Duration.ofSeconds(1);
 
@@ -284,13 +289,63 @@ public final class OxbowClient {
     return fetchReply(new Request.GetSession(resolveSession(session, Long.MAX_VALUE)));
   }
 
-  /** Returns a page of the writes whose verdict differs from their prediction. For supervisors. */
+  /** Returns a page of the open exceptions of the node's replica set. */
   public ExceptionsReply getExceptions(long afterCsn) {
     return fetchReply(
         HttpCall.create(ExceptionsReply.class, "GET", "/v1/exceptions")
             .withParameter("after", afterCsn));
   }
 
+  public ExceptionsReply getExceptions(
+      ExceptionFilter filter, ExceptionFilter.State state, long afterCsn, int limit) {
+    return fetchExceptionPage(
+        HttpCall.create(ExceptionsReply.class, "GET", "/v1/exceptions"),
+        filter,
+        state,
+        afterCsn,
+        limit);
+  }
+
+  /** Returns the counts of the matches, and a page of their groups by root cause. */
+  public ExceptionGroupsReply getExceptionGroups(
+      ExceptionFilter filter, ExceptionFilter.State state, long afterCsn, int limit) {
+    return fetchExceptionPage(
+        HttpCall.create(ExceptionGroupsReply.class, "GET", "/v1/exceptions/groups"),
+        filter,
+        state,
+        afterCsn,
+        limit);
+  }
+
+  /**
+   * Resolves up to 5,000 open exceptions.
+   *
+   * @param csns empty for all that match {@code filter}, which then needs a last CSN
+   */
+  public ExceptionChangeReply resolveExceptions(
+      ExceptionFilter filter, List<Long> csns, String note, Duration verdictWait) {
+    Map<String, ?> body =
+        csns.isEmpty() ? Map.of("note", note) : Map.of("note", note, "csns", csns);
+    return changeExceptions("resolve", filter, body, verdictWait);
+  }
+
+  /** Undoes {@link #resolveExceptions}. An exception that a retry resolved stays so. */
+  public ExceptionChangeReply reopenExceptions(
+      ExceptionFilter filter, List<Long> csns, Duration verdictWait) {
+    return changeExceptions(
+        "reopen", filter, csns.isEmpty() ? Map.of() : Map.of("csns", csns), verdictWait);
+  }
+
+  /** Sends a rejected write again as the caller's. If it succeeds, its exception is resolved. */
+  public WriteReply retryException(long csn, String note, Duration verdictWait) {
+    return fetchReply(
+        HttpCall.create(WriteReply.class, "POST", "/v1/exceptions/%s/retry", csn)
+            .withBody(Json.encodeValue(Map.of("note", note)))
+            .withWait(verdictWait)
+            .withoutRetries());
+  }
+
+  /** Resolves one exception without a note. */
   public WriteReply clearException(long csn, Duration verdictWait) {
     return fetchReply(
         HttpCall.create(WriteReply.class, "DELETE", "/v1/exceptions/%s", csn)
@@ -320,6 +375,31 @@ public final class OxbowClient {
    */
   public void dropReadGuarantees() {
     fetchReply(new Request.DropReadGuarantees());
+  }
+
+  private <T> T fetchExceptionPage(
+      HttpCall<T> call,
+      ExceptionFilter filter,
+      ExceptionFilter.State state,
+      long afterCsn,
+      int limit) {
+    return fetchReply(
+        filter
+            .addTo(call)
+            .withParameter("state", state.toParameter())
+            .withParameter("after", afterCsn)
+            .withParameter("limit", limit)
+            .withServiceTime(EXCEPTION_SCAN_TIME));
+  }
+
+  private ExceptionChangeReply changeExceptions(
+      String action, ExceptionFilter filter, Map<String, ?> body, Duration verdictWait) {
+    return fetchReply(
+        filter
+            .addTo(HttpCall.create(ExceptionChangeReply.class, "POST", "/v1/exceptions/%s", action))
+            .withBody(Json.encodeValue(body))
+            .withServiceTime(EXCEPTION_SCAN_TIME)
+            .withWait(verdictWait));
   }
 
   private static String formatView(View view) {

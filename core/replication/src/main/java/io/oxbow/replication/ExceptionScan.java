@@ -1,30 +1,58 @@
 package io.oxbow.replication;
 
+import io.oxbow.engine.ExceptionResolution;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
-import java.util.ArrayList;
+import io.oxbow.replication.state.StateView;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Collects one page of exceptions, in steps of bounded work. Owned by one thread. */
+/**
+ * Visits the exceptions of some replica sets, one set after the other and each in CSN order. It
+ * runs in steps of bounded work, which may read different views. One thread at a time uses it.
+ */
 public final class ExceptionScan {
-  private final List<ExceptionRecord> exceptions = new ArrayList<>();
-  private final int limit;
+  private static final int MAX_STEP_BYTES = 1 << 20;
+
+  /** Receives the entries, on the thread that runs the step. */
+  public interface Visitor {
+    /** Returns false to skip the rest of the entry's replica set. */
+    boolean visitException(ListedException exception);
+  }
+
+  private final List<String> replicaSets;
+  private final long afterCsn;
+  private final Visitor visitor;
+  private int setIndex;
   private long cursorCsn;
-  private long byteCount;
+  private long firstVisitedCsn;
+  private boolean hasTentativeEntry;
 
-  public ExceptionScan(long afterCsn, int limit) {
+  public ExceptionScan(List<String> replicaSets, long afterCsn, Visitor visitor) {
+    this.replicaSets = replicaSets;
+    this.afterCsn = afterCsn;
+    this.visitor = visitor;
     cursorCsn = afterCsn;
-    this.limit = limit;
   }
 
-  public List<ExceptionRecord> getExceptions() {
-    return exceptions;
+  public List<String> getReplicaSets() {
+    return replicaSets;
   }
 
-  /** Returns the CSN after which the scan continues. */
-  public long getCursorCsn() {
-    return cursorCsn;
+  public long getAfterCsn() {
+    return afterCsn;
+  }
+
+  /** In a scan of one set, returns the CSN through which it has found only deleted entries. */
+  public long getDeletedThroughCsn() {
+    return firstVisitedCsn == 0 ? cursorCsn : firstVisitedCsn - 1;
+  }
+
+  public boolean hasTentativeEntry() {
+    return hasTentativeEntry;
   }
 
   public void skipThrough(long csn) {
@@ -32,30 +60,49 @@ public final class ExceptionScan {
   }
 
   /**
-   * Examines up to {@code maxCount} records and tombstones. Returns whether the page is complete.
+   * Examines up to {@code maxCount} records and tombstones, and returns whether the scan has ended.
+   *
+   * @param findTentativeEffect returns what tentative writes have done to a key, or null
    */
-  public boolean readRecords(SetReader reader, int maxCount) {
-    SetRecords records = reader.records();
+  public boolean runStep(
+      StateView state, Function<RecordKey, @Nullable Effect> findTentativeEffect, int maxCount) {
+    String replicaSet = replicaSets.get(setIndex);
+    SetRecords records = new SetRecords(replicaSet);
     KeyRange range =
         KeyRange.ofPrefix(records.getExceptionPrefix())
             .startAfter(records.createExceptionKey(cursorCsn));
-    try (StateCursor cursor = reader.state().openCursor(range, StateCursor.Direction.ASCENDING)) {
-      for (int count = 0; count < maxCount && !isFull(); count++) {
+    try (StateCursor cursor = state.openCursor(range, StateCursor.Direction.ASCENDING)) {
+      long byteCount = 0;
+      for (int count = 0; count < maxCount && byteCount < MAX_STEP_BYTES; count++) {
         Effect record = cursor.readNext();
         if (record == null) {
-          return true;
+          return finishSet();
         }
         cursorCsn = SetRecords.getKeyNumber(record.key());
-        if (!record.isDeletion()) {
-          exceptions.add(ExceptionRecord.decode(record.getLiveValue()));
-          byteCount += record.getSizeBytes();
+        byteCount += record.getSizeBytes();
+        if (record.isDeletion()) {
+          continue;
+        }
+        firstVisitedCsn = firstVisitedCsn == 0 ? cursorCsn : firstVisitedCsn;
+        RecordKey resolutionKey = records.createResolutionKey(cursorCsn);
+        Effect tentative = findTentativeEffect.apply(resolutionKey);
+        hasTentativeEntry |= tentative != null;
+        byte[] value = tentative == null ? state.readValue(resolutionKey) : tentative.value();
+        ExceptionResolution resolution = value == null ? null : ExceptionResolution.decode(value);
+        if (!visitor.visitException(
+            new ListedException(replicaSet, record, resolution, tentative != null))) {
+          return finishSet();
         }
       }
     }
-    return isFull();
+    return false;
   }
 
-  private boolean isFull() {
-    return exceptions.size() >= limit || byteCount >= SetReader.MAX_PAGE_BYTES;
+  private boolean finishSet() {
+    if (++setIndex == replicaSets.size()) {
+      return true;
+    }
+    cursorCsn = afterCsn;
+    return false;
   }
 }

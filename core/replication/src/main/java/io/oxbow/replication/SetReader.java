@@ -10,10 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a replica set's verdicts, exceptions and committed vector from one view. */
+/** Reads a replica set's verdicts and committed vector from one view. */
 public record SetReader(StateView state, SetRecords records) {
-  /** A page of verdicts or exceptions ends once it holds this much. */
-  static final int MAX_PAGE_BYTES = 4 << 20;
+  /** A page of verdicts ends once it holds this much. */
+  private static final int MAX_PAGE_BYTES = 4 << 20;
 
   public CommittedOrigins readRecentOrigins() {
     CommittedOrigins origins = CommittedOrigins.EMPTY;
@@ -83,12 +83,6 @@ public record SetReader(StateView state, SetRecords records) {
       }
     }
     return verdicts;
-  }
-
-  public List<ExceptionRecord> listExceptions(long afterCsn, int limit) {
-    ExceptionScan scan = new ExceptionScan(afterCsn, limit);
-    scan.readRecords(this, Integer.MAX_VALUE);
-    return scan.getExceptions();
   }
 
   private static VerdictRun decodeRun(Effect record) {

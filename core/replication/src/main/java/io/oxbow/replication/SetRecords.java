@@ -1,6 +1,7 @@
 package io.oxbow.replication;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.runtime.ByteReader;
@@ -16,13 +17,13 @@ import java.util.Arrays;
  *   <li>{@code "blocks/" site}: the site's {@link io.oxbow.engine.DeviceBlocks}.
  *   <li>{@code 'e' csn}: an {@link ExceptionRecord}.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.
+ *   <li>{@code 'r' csn}: that exception's {@link ExceptionResolution}.
  *   <li>{@code 'v' session 0x00 lastSequence}: a {@link VerdictRun}.
  * </ul>
  *
  * Numbers in keys are 8 bytes, big-endian.
  */
 public final class SetRecords {
-  private static final byte EXCEPTION = 'e';
   private static final byte ORIGIN = 'o';
   private static final byte VERDICT_RUN = 'v';
   private static final byte[] PARTITION_PREFIX =
@@ -30,14 +31,20 @@ public final class SetRecords {
 
   private final String partition;
   private final RecordKey exceptionPrefix;
+  private final RecordKey resolutionPrefix;
   private final RecordKey originPrefix;
   private final RecordKey verdictPrefix;
 
   public SetRecords(String replicaSet) {
     partition = Catalog.getSetPartition(replicaSet);
-    exceptionPrefix = RecordKey.of(partition, new byte[] {EXCEPTION});
+    exceptionPrefix = RecordKey.of(partition, new byte[] {ExceptionResolution.EXCEPTION_KEY_TAG});
+    resolutionPrefix = RecordKey.of(partition, new byte[] {ExceptionResolution.RESOLUTION_KEY_TAG});
     originPrefix = RecordKey.of(partition, new byte[] {ORIGIN});
     verdictPrefix = RecordKey.of(partition, new byte[] {VERDICT_RUN});
+  }
+
+  public String getReplicaSet() {
+    return partition.substring(PARTITION_PREFIX.length);
   }
 
   public String getPartition() {
@@ -46,6 +53,10 @@ public final class SetRecords {
 
   public RecordKey getExceptionPrefix() {
     return exceptionPrefix;
+  }
+
+  public RecordKey getResolutionPrefix() {
+    return resolutionPrefix;
   }
 
   public RecordKey getOriginPrefix() {
@@ -67,6 +78,17 @@ public final class SetRecords {
 
   public RecordKey createExceptionKey(long csn) {
     return appendNumber(exceptionPrefix, csn);
+  }
+
+  public RecordKey createResolutionKey(long csn) {
+    return appendNumber(resolutionPrefix, csn);
+  }
+
+  /** Returns the key of the exception that has the resolution with {@code resolutionKey}. */
+  public static RecordKey toExceptionKey(RecordKey resolutionKey) {
+    byte[] encoded = resolutionKey.getEncoded().clone();
+    encoded[resolutionKey.getPartitionLength() + 1] = ExceptionResolution.EXCEPTION_KEY_TAG;
+    return RecordKey.wrap(encoded);
   }
 
   public RecordKey createOriginKey(long originId) {

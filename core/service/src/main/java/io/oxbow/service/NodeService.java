@@ -4,6 +4,8 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.ExceptionScan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,9 +33,40 @@ public interface NodeService extends ReadService, AutoCloseable {
   Registration watchPredictions(
       RequestContext context, String session, Consumer<WriteStatus> listener);
 
-  /** Lists the replica set's writes whose verdict differs from their prediction, in CSN order. */
-  void listExceptions(
-      RequestContext context, long afterCsn, int limit, Responder<List<ExceptionRecord>> responder);
+  /**
+   * Runs {@code scan} to its end, in steps between other requests, and responds with it. A site
+   * node has only its own replica set's exceptions. A commit node runs the steps on other threads.
+   */
+  void scanExceptions(SessionToken token, ExceptionScan scan, Responder<ExceptionScan> responder);
+
+  /** Returns the replica set of the node's site. */
+  String getReplicaSet();
+
+  /** Lists the replica set's exceptions, resolved ones included, in CSN order. */
+  default void listExceptions(
+      RequestContext context,
+      long afterCsn,
+      int limit,
+      Responder<List<ExceptionRecord>> responder) {
+    List<ExceptionRecord> exceptions = new ArrayList<>();
+    scanExceptions(
+        context.token(),
+        new ExceptionScan(
+            List.of(getReplicaSet()),
+            afterCsn,
+            listed -> exceptions.add(listed.decodeRecord()) && exceptions.size() < limit),
+        new Responder<>() {
+          @Override
+          public void respond(ExceptionScan scan, SessionToken token) {
+            responder.respond(exceptions, token);
+          }
+
+          @Override
+          public void refuse(Refusal refusal) {
+            responder.refuse(refusal);
+          }
+        });
+  }
 
   /**
    * Responds with the committed changes to {@code partition} after {@code afterCsn}, as one frame

@@ -26,7 +26,7 @@ import io.oxbow.consensus.RaftGroup;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.ExceptionScan;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -46,6 +46,7 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
+import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
@@ -274,12 +275,14 @@ public final class CommitNode implements NodeService {
   }
 
   @Override
-  public void listExceptions(
-      RequestContext context,
-      long afterCsn,
-      int limit,
-      Responder<List<ExceptionRecord>> responder) {
-    reads.listExceptions(context, afterCsn, limit, responder);
+  public String getReplicaSet() {
+    return Catalog.HEADQUARTERS;
+  }
+
+  @Override
+  public void scanExceptions(
+      SessionToken token, ExceptionScan scan, Responder<ExceptionScan> responder) {
+    reads.scanExceptions(token, scan, responder);
   }
 
   @Override

@@ -67,7 +67,7 @@ final class RetentionTest {
 
   @Test
   void verdictsExpireOnlyAfterTheirSiteHasThemAndLeaveAStub() {
-    settings.retention = new RetentionSettings(1_000, 30_000, 1_000, 100, 3);
+    settings.retention = new RetentionSettings(1_000, 30_000, 30_000, 1_000, 100, 3);
     TestGroup group = new TestGroup(6, settings);
     ScriptedSite site = group.addSite("site-1");
     site.reportsCsn = false;
@@ -99,7 +99,7 @@ final class RetentionTest {
   @ParameterizedTest
   @ValueSource(strings = {"depot-1", "site-1", "site-3"})
   void verdictsOfARemovedReplicaSetExpire(String name) {
-    settings.retention = new RetentionSettings(1_000, 5_000, 1_000, 100, 3);
+    settings.retention = new RetentionSettings(1_000, 5_000, 5_000, 1_000, 100, 3);
     TestGroup group = new TestGroup(7, settings);
     group.addSite("site-2");
     addReceipts(group, group.addSite(name), 3);

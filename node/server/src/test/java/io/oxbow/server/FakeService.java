@@ -8,6 +8,9 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.ExceptionScan;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.LogPage;
@@ -217,12 +220,21 @@ final class FakeService implements NodeService {
   }
 
   @Override
-  public void listExceptions(
-      RequestContext context,
-      long afterCsn,
-      int limit,
-      Responder<List<ExceptionRecord>> responder) {
-    responder.respond(exceptions, context.token());
+  public String getReplicaSet() {
+    return TestFleet.SITE;
+  }
+
+  @Override
+  public void scanExceptions(
+      SessionToken token, ExceptionScan scan, Responder<ExceptionScan> responder) {
+    SetRecords set = new SetRecords(TestFleet.SITE);
+    List<Effect> records = new ArrayList<>();
+    for (ExceptionRecord exception : exceptions) {
+      long csn = exception.verdict().csn();
+      records.add(new Effect(set.createExceptionKey(csn), csn, exception.encode()));
+    }
+    scan.runStep(new FixedStateView(records), _ -> null, Integer.MAX_VALUE);
+    responder.respond(scan, token);
   }
 
   @Override

@@ -180,8 +180,11 @@ final class ReadApiTest extends FleetTestBase {
               "site": "site-001", "accepted_at": "1970-01-01T00:00:01Z", "procedure": "pick_stock",
               "args": {"id": "r"}, "predicted": {"outcome": "deferred"},
               "verdict": {"outcome": "conflict", "reason": {"code": "c", "message": "m"}},
-              "causes": [{"code": "c", "message": "m"}]}],
-             "next": 9}
+              "causes": [{"code": "c", "message": "m"}],
+              "replica_set": "site-001", "code": "c", "retryable": false, "tentative": false,
+              "explanation": {"told": "Accepted, with no prediction.",
+                "happened": "Rejected, and nothing was changed: m. Note: m.", "goods": []}}],
+             "next": 9, "has_more": false}
             """);
   }
 

@@ -220,8 +220,8 @@ final class WriteApiTest extends FleetTestBase {
 
     assertThat(status).isEqualTo(201);
     WriteRequest request = service.submissions.getFirst().request();
-    assertThat(request.procedure()).isEqualTo("clear_exception");
-    assertThat(Values.toJson(request.args())).isEqualTo("{\"csn\":17}");
+    assertThat(request.procedure()).isEqualTo("resolve_exceptions");
+    assertThat(Values.toJson(request.args())).isEqualTo("{\"csns\":[17]}");
   }
 
   private static String formatWrite(String session, long sequence) {

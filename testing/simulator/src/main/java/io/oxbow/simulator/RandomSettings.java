@@ -91,6 +91,7 @@ final class RandomSettings {
     return new RetentionSettings(
         verdictsExpire ? random.nextLong(1000, 3000) : defaults.acknowledgedVerdictMillis(),
         verdictsExpire ? random.nextLong(3000, 10_000) : defaults.verdictMillis(),
+        defaults.resolvedExceptionMillis(),
         drawLimit(500, defaults.tombstoneMillis()),
         drawLimit(50, defaults.sweepMillis()),
         drawLimit(8, defaults.sweepRecordCount()));

@@ -51,7 +51,8 @@ class ExpiredVerdictsTest {
         defaults.pipeline(),
         defaults.feed(),
         defaults.snapshot(),
-        new RetentionSettings(RETENTION_MILLIS, RETENTION_MILLIS, RETENTION_MILLIS, 1000, 2000),
+        new RetentionSettings(
+            RETENTION_MILLIS, RETENTION_MILLIS, RETENTION_MILLIS, RETENTION_MILLIS, 1000, 2000),
         defaults.requests(),
         defaults.consensus(),
         defaults.link(),

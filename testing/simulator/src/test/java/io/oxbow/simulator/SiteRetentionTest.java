@@ -108,7 +108,7 @@ final class SiteRetentionTest extends SessionTestBase {
                     tombstoneMillis)),
             SettingsRecords.replaceComponents(
                 SettingsRecords.SMALL_CACHE,
-                Map.of("retention", new RetentionSettings(2000, 2000, 2000, 500, 2000))));
+                Map.of("retention", new RetentionSettings(2000, 2000, 2000, 2000, 500, 2000))));
     scanner = new ScriptedScanner(cluster);
     simulation = cluster.getSimulation();
     lastSequence = 0;

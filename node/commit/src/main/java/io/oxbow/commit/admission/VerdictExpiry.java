@@ -8,6 +8,7 @@ import io.oxbow.commit.state.StoreClock;
 import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.replication.SetRecords;
@@ -26,16 +27,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Expires verdicts. The leader walks the replica sets in bounded steps, also those whose sites have
- * all been removed, and proposes the runs to drop as a command, so every member drops the same ones
- * at the same CSN. A step reads only the oldest runs of each session. Owned by the main loop; the
- * steps run on a reader.
+ * Expires resolved exceptions and verdicts. The leader walks the replica sets in bounded steps,
+ * also those whose sites have all been removed, and proposes the runs to drop as a command, so
+ * every member drops the same ones at the same CSN. A step reads only the oldest runs of each
+ * session. Owned by the main loop; the steps run on a reader.
  *
  * <p>Expiry cannot be undone, so two independent measures must both show a verdict's age: the wall
  * clock against the commit time, and the {@link StoreClock} against the store's samples.
  */
 public final class VerdictExpiry {
   private static final String SET_PARTITION_PREFIX = Catalog.getSetPartition("");
+
+  private static final int MAX_RESOLUTION_PAYLOAD_BYTES = 256 << 10;
 
   /** Names are ASCII, so they sort below U+007F. */
   private static final KeyRange ALL_SETS =
@@ -114,7 +117,7 @@ public final class VerdictExpiry {
     readers.execute(
         () -> {
           Step step =
-              state.readUnresolvedView(view -> findExpiredRuns(view, set, afterKey, heldCsn));
+              state.readUnresolvedView(view -> findExpiredRecords(view, set, afterKey, heldCsn));
           String nextSet = step.lastKey() == null ? findNextSet(currentSet) : currentSet;
           environment.getMainLoop().execute(() -> finishStep(step, nextSet));
         });
@@ -158,9 +161,42 @@ public final class VerdictExpiry {
         });
   }
 
-  private Step findExpiredRuns(
+  /** Sweeps a set's resolutions, and then its runs. */
+  private Step findExpiredRecords(
       StateView view, SetRecords set, @Nullable RecordKey afterKey, long heldCsn) {
     ByteWriter payload = new ByteWriter(256);
+    if (afterKey != null && !afterKey.startsWith(set.getResolutionPrefix())) {
+      return findExpiredRuns(view, set, afterKey, heldCsn, payload);
+    }
+    Cutoff cutoff = computeCutoff(settings.resolvedExceptionMillis(), Long.MAX_VALUE);
+    KeyRange range = KeyRange.ofPrefix(set.getResolutionPrefix());
+    try (StateCursor cursor =
+        view.openCursor(
+            afterKey == null ? range : range.startAfter(afterKey),
+            StateCursor.Direction.ASCENDING)) {
+      int budget = settings.sweepRecordCount();
+      for (Effect record; (record = cursor.readNext()) != null; ) {
+        byte[] value = record.value();
+        if (value != null
+            && record.version() <= cutoff.version()
+            && ExceptionResolution.decode(value).timeMillis() <= cutoff.commitTimeMillis()) {
+          payload.writeBytes(record.key().getEncoded());
+          payload.writeBytes(value);
+        }
+        if (--budget == 0 || payload.getLength() >= MAX_RESOLUTION_PAYLOAD_BYTES) {
+          return new Step(payload.toByteArray(), record.key());
+        }
+      }
+    }
+    return findExpiredRuns(view, set, null, heldCsn, payload);
+  }
+
+  private Step findExpiredRuns(
+      StateView view,
+      SetRecords set,
+      @Nullable RecordKey afterKey,
+      long heldCsn,
+      ByteWriter payload) {
     Cutoff anyCutoff = computeCutoff(settings.verdictMillis(), heldCsn);
     Cutoff acknowledgedCutoff = computeCutoff(settings.acknowledgedVerdictMillis(), heldCsn);
     KeyRange allRuns = KeyRange.ofPrefix(set.getVerdictPrefix());

@@ -9,6 +9,7 @@ import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
+import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
@@ -23,6 +24,7 @@ import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -444,10 +446,23 @@ final class CommandPass {
     }
     csn++;
     for (Effect replacement : expiry.replacements()) {
+      if (ExceptionResolution.isExceptionOrResolutionKey(replacement.key())) {
+        expireException(replacement);
+        continue;
+      }
       records.write(records.getSlot(replacement.key()), csn, replacement.value());
       if (replacement.value() != null) {
         sessions.expireMarks(replacement.key(), csn);
       }
+    }
+  }
+
+  /** Deletes an exception, unless it was reopened after the leader saw {@code resolution}. */
+  private void expireException(Effect resolution) {
+    Slot slot = records.getSlot(resolution.key());
+    if (Arrays.equals(records.readNow(slot), resolution.value())) {
+      records.write(slot, csn, null);
+      records.write(records.getSlot(SetRecords.toExceptionKey(resolution.key())), csn, null);
     }
   }
 

@@ -6,7 +6,7 @@ import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
-import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.ExceptionScan;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
@@ -30,7 +30,7 @@ import java.util.function.BiPredicate;
  * not wait for the token's uncommitted writes, since it may be what asks about them. Main loop.
  */
 public final class CommitReads implements ReadService {
-  private static final SetRecords HEADQUARTERS_RECORDS = new SetRecords(Catalog.HEADQUARTERS);
+  private static final int EXCEPTION_STEP_RECORD_COUNT = 2_000;
 
   private final ViewReads reads;
 
@@ -172,19 +172,18 @@ public final class CommitReads implements ReadService {
         (state, token, mayWait) -> Answer.createResponse(token.csn(), token));
   }
 
-  public void listExceptions(
-      RequestContext context,
-      long afterCsn,
-      int limit,
-      Responder<List<ExceptionRecord>> responder) {
-    reads.read(
-        context.token(),
+  /** Runs {@code scan} on the readers, one step at a time, so that it delays no other read. */
+  public void scanExceptions(
+      SessionToken token, ExceptionScan scan, Responder<ExceptionScan> responder) {
+    reads.<ExceptionScan>read(
+        token,
         false,
         0,
         responder,
-        (state, token, mayWait) ->
-            Answer.createResponse(
-                new SetReader(state, HEADQUARTERS_RECORDS).listExceptions(afterCsn, limit), token));
+        (state, viewToken, mayWait) ->
+            scan.runStep(state, _ -> null, EXCEPTION_STEP_RECORD_COUNT)
+                ? Answer.createResponse(scan, viewToken)
+                : _ -> scanExceptions(token, scan, responder));
   }
 
   private BiPredicate<Verdict, String> createDetailFilter(RequestContext context) {

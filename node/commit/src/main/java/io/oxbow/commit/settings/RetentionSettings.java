@@ -3,10 +3,12 @@ package io.oxbow.commit.settings;
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
 /**
- * How long verdicts and tombstones are kept. A verdict never expires before its site has it.
+ * How long verdicts, resolved exceptions and tombstones are kept. A verdict never expires before
+ * its site has it.
  *
  * @param acknowledgedVerdictMillis the age at which a verdict that its client has expires
  * @param verdictMillis the age at which any verdict expires
+ * @param resolvedExceptionMillis how long an exception stays after it was resolved
  * @param tombstoneMillis how long a site may be offline and still get an incremental snapshot
  * @param sweepMillis the interval between the steps of a sweep that has found nothing to drop
  * @param sweepRecordCount the records that one step examines
@@ -14,6 +16,7 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
 public record RetentionSettings(
     long acknowledgedVerdictMillis,
     long verdictMillis,
+    long resolvedExceptionMillis,
     long tombstoneMillis,
     int sweepMillis,
     int sweepRecordCount) {
@@ -22,11 +25,13 @@ public record RetentionSettings(
   private static final int BUSY_SWEEP_FACTOR = 100;
 
   public static final RetentionSettings DEFAULTS =
-      new RetentionSettings(7 * DAY_MILLIS, 90 * DAY_MILLIS, 14 * DAY_MILLIS, 1_000, 2_000);
+      new RetentionSettings(
+          7 * DAY_MILLIS, 90 * DAY_MILLIS, 30 * DAY_MILLIS, 14 * DAY_MILLIS, 1_000, 2_000);
 
   public RetentionSettings {
     checkRange("acknowledgedVerdictMillis", acknowledgedVerdictMillis, 0, Long.MAX_VALUE);
     checkRange("verdictMillis", verdictMillis, acknowledgedVerdictMillis, Long.MAX_VALUE);
+    checkRange("resolvedExceptionMillis", resolvedExceptionMillis, 0, Long.MAX_VALUE);
     checkRange("tombstoneMillis", tombstoneMillis, 0, Long.MAX_VALUE);
     checkRange("sweepMillis", sweepMillis, 1, Integer.MAX_VALUE);
     checkRange("sweepRecordCount", sweepRecordCount, 2, 20_000);

@@ -4,14 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
 import io.oxbow.engine.DeviceBlocks;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
-import io.oxbow.replication.ExceptionRecord;
-import io.oxbow.replication.Verdict;
 import io.oxbow.runtime.Release;
 import io.oxbow.server.process.NodeMetrics;
 import io.oxbow.server.process.PrometheusExporter;
@@ -148,66 +142,6 @@ final class OperatorEndpoints {
     exchange.<Map<String, Object>>callService(
         responder -> commands.runAdminCommand(command, arguments, responder),
         result -> exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, result)));
-  }
-
-  void listExceptions(Exchange exchange) {
-    long after = exchange.getQuery().getAfter();
-    int limit = exchange.getQuery().getLimit();
-    exchange.<List<ExceptionRecord>>callService(
-        responder -> api.service().listExceptions(exchange.getContext(), after, limit, responder),
-        exceptions ->
-            exchange.sendJson(
-                HttpResponseStatus.OK,
-                json -> {
-                  json.writeStartObject();
-                  json.writeArrayFieldStart("exceptions");
-                  for (ExceptionRecord exception : exceptions) {
-                    writeException(json, exception, canReadWrite(exchange.getCaller(), exception));
-                  }
-                  json.writeEndArray();
-                  json.writeNumberField(
-                      "next", exceptions.isEmpty() ? after : exceptions.getLast().verdict().csn());
-                  json.writeEndObject();
-                }));
-  }
-
-  /** A write of another replica set may also have used partitions that this site cannot read. */
-  private boolean canReadWrite(Caller caller, ExceptionRecord exception) {
-    Catalog catalog = api.service().getCatalog();
-    SiteRecord site = catalog.getAcceptingOrRetiredSite(exception.write());
-    return caller.isValidAt(exception.write().getSite())
-        || exception
-            .verdict()
-            .isReadableBy(caller, catalog, site == null ? Catalog.HEADQUARTERS : site.replicaSet());
-  }
-
-  private static void writeException(
-      JsonGenerator json, ExceptionRecord exception, boolean isReadable) throws IOException {
-    Write write = exception.write();
-    json.writeStartObject();
-    ResponseJson.writeOriginFields(json, exception.verdict().csn(), write);
-    if (!write.isInline()) {
-      json.writeStringField("procedure", write.getProcedure());
-      ResponseJson.writeValueField(
-          json, "args", isReadable ? write.getArgs() : Verdict.encodeWithheld());
-    }
-    Outcome predicted = write.getPredictedOutcome();
-    json.writeObjectFieldStart("predicted");
-    ResponseJson.writeOutcomeFields(
-        json,
-        predicted == null ? Outcome.DEFERRED : predicted,
-        isReadable ? write.getPredictedResult() : null);
-    json.writeEndObject();
-    Verdict verdict = isReadable ? exception.verdict() : exception.verdict().withholdDetail();
-    json.writeObjectFieldStart("verdict");
-    ResponseJson.writeOutcomeFields(json, verdict.outcome(), verdict.detail());
-    json.writeEndObject();
-    json.writeArrayFieldStart("causes");
-    for (byte[] cause : exception.causes()) {
-      Values.writeJson(cause, json);
-    }
-    json.writeEndArray();
-    json.writeEndObject();
   }
 
   private static void writeValue(JsonGenerator json, @Nullable Object value) throws IOException {

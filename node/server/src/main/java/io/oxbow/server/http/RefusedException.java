@@ -11,8 +11,12 @@ final class RefusedException extends RuntimeException {
   private final transient Refusal refusal;
 
   RefusedException(ErrorCode code, @Nullable String field, String message) {
-    super(message, null, false, false);
-    refusal = new Refusal(code, message, field, 0);
+    this(new Refusal(code, message, field, 0));
+  }
+
+  RefusedException(Refusal refusal) {
+    super(refusal.message(), null, false, false);
+    this.refusal = refusal;
   }
 
   static RefusedException createInvalid(@Nullable String field, String message) {

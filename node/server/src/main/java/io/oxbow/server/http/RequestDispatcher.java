@@ -32,6 +32,7 @@ final class RequestDispatcher {
   private final RecordEndpoints records;
   private final LogEndpoint writeLog;
   private final WatchEndpoint watches;
+  private final ExceptionEndpoints exceptions;
   private final OperatorEndpoints operators;
   private final StaticFiles staticFiles;
   private final Map<Route, Metrics.Counter> requestCounters = new EnumMap<>(Route.class);
@@ -51,6 +52,7 @@ final class RequestDispatcher {
     records = new RecordEndpoints(api.service(), pages);
     writeLog = new LogEndpoint(api, authenticator);
     watches = new WatchEndpoint(api, authenticator);
+    exceptions = new ExceptionEndpoints(api);
     operators = new OperatorEndpoints(api, authenticator);
     staticFiles = new StaticFiles(api);
   }
@@ -177,7 +179,9 @@ final class RequestDispatcher {
     if (onDrained != null) {
       throw new RefusedException(ErrorCode.NOT_READY, null, "this node is stopping");
     }
-    if (route == Route.LIST_CHANGES || route == Route.LIST_EXCEPTIONS) {
+    if (route == Route.LIST_CHANGES
+        || route == Route.LIST_EXCEPTIONS
+        || route == Route.LIST_EXCEPTION_GROUPS) {
       exchange.getForkGuard().requireCursor(exchange.getQuery().getAfter());
     } else if (route == Route.GET_RECORD
         || route == Route.SCAN_RECORDS
@@ -187,7 +191,7 @@ final class RequestDispatcher {
     switch (route) {
       case SUBMIT_WRITE -> writes.submitWrite(exchange);
       case SUBMIT_BATCH -> writes.submitBatch(exchange);
-      case CLEAR_EXCEPTION -> writes.clearException(exchange);
+      case CLEAR_EXCEPTION -> exceptions.clearException(exchange);
       case GET_WRITE -> sessions.getWrite(exchange);
       case GET_SESSION -> sessions.getSession(exchange);
       case LIST_VERDICTS -> sessions.listVerdicts(exchange);
@@ -198,7 +202,11 @@ final class RequestDispatcher {
       case WATCH_RECORDS -> watches.watchRecords(exchange);
       case READ_LOG -> writeLog.readLog(exchange);
       case READ_HISTORY -> writeLog.readHistory(exchange);
-      case LIST_EXCEPTIONS -> operators.listExceptions(exchange);
+      case LIST_EXCEPTIONS -> exceptions.listExceptions(exchange);
+      case LIST_EXCEPTION_GROUPS -> exceptions.listGroups(exchange);
+      case RESOLVE_EXCEPTIONS -> exceptions.resolveExceptions(exchange);
+      case REOPEN_EXCEPTIONS -> exceptions.reopenExceptions(exchange);
+      case RETRY_EXCEPTION -> exceptions.retryException(exchange);
       case LIST_DEVICES -> operators.listDevices(exchange);
       case GET_STATUS -> operators.getStatus(exchange);
       case RUN_ADMIN_COMMAND -> operators.runAdminCommand(exchange);
@@ -242,6 +250,7 @@ final class RequestDispatcher {
         || route == Route.LOOK_UP_RECORDS
         || route == Route.LIST_DEVICES
         || route == Route.LIST_EXCEPTIONS
+        || route == Route.LIST_EXCEPTION_GROUPS
         || (route == Route.LIST_CHANGES && exchange.getQuery().getWaitMillis() == 0);
   }
 

@@ -4,6 +4,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The API's operations. The OpenAPI file describes exactly these. */
@@ -22,7 +23,15 @@ enum Route {
   READ_LOG(
       "GET", "/v1/log", Role.READER, "after", "limit", "wait_ms", "partition", "site", "principal"),
   READ_HISTORY("GET", "/v1/history/{partition}/{key}", Role.READER, "before", "limit"),
-  LIST_EXCEPTIONS("GET", "/v1/exceptions", Role.SUPERVISOR, "after", "limit"),
+  LIST_EXCEPTIONS(
+      "GET", "/v1/exceptions", Role.READER, addExceptionFilters("state", "after", "limit")),
+  LIST_EXCEPTION_GROUPS(
+      "GET", "/v1/exceptions/groups", Role.READER, addExceptionFilters("state", "after", "limit")),
+  RESOLVE_EXCEPTIONS(
+      "POST", "/v1/exceptions/resolve", Role.SUPERVISOR, addExceptionFilters("wait_ms")),
+  REOPEN_EXCEPTIONS(
+      "POST", "/v1/exceptions/reopen", Role.SUPERVISOR, addExceptionFilters("wait_ms")),
+  RETRY_EXCEPTION("POST", "/v1/exceptions/{csn}/retry", Role.SUPERVISOR, "wait_ms"),
   CLEAR_EXCEPTION("DELETE", "/v1/exceptions/{csn}", Role.SUPERVISOR, "wait_ms"),
   LIST_DEVICES("GET", "/v1/devices", Role.SUPERVISOR),
   GET_STATUS("GET", "/v1/status", Role.READER),
@@ -58,6 +67,13 @@ enum Route {
     this.template = template;
     this.requiredRole = requiredRole;
     this.queryParameters = List.of(queryParameters);
+  }
+
+  private static String[] addExceptionFilters(String... parameters) {
+    return Stream.concat(
+            Stream.of("site", "through", "group", "code", "procedure", "principal", "search"),
+            Stream.of(parameters))
+        .toArray(String[]::new);
   }
 
   /** Finds the route of a request, or throws {@link RefusedException}. */

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.WriteRefusedException;
-import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -54,14 +52,6 @@ final class WriteEndpoints {
 
   void submitWrite(Exchange exchange) {
     submitSingleWrite(exchange, RequestJson.readBody(exchange, WriteParser::readWrite));
-  }
-
-  void clearException(Exchange exchange) {
-    long csn = QueryParameters.parseLong(exchange.getPathParameter(0), "csn", 1, Long.MAX_VALUE);
-    WriteRequest request =
-        WriteRequest.createCall(
-            WriteParser.createOneWriteSession(), 1, "clear_exception", Map.of("csn", csn));
-    submitSingleWrite(exchange, ParsedWrite.fromSubmission(new WriteSubmission(request)));
   }
 
   void submitBatch(Exchange exchange) {

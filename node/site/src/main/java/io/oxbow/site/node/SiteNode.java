@@ -6,7 +6,7 @@ import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteValidator;
-import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.ExceptionScan;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.ChangePage;
@@ -212,14 +212,16 @@ public final class SiteNode implements NodeService {
   }
 
   @Override
-  public void listExceptions(
-      RequestContext context,
-      long afterCsn,
-      int limit,
-      Responder<List<ExceptionRecord>> responder) {
+  public void scanExceptions(
+      SessionToken token, ExceptionScan scan, Responder<ExceptionScan> responder) {
     if (admitRequest(responder)) {
-      exceptionReads.listExceptions(context, afterCsn, limit, responder);
+      exceptionReads.scanExceptions(token, scan, responder);
     }
+  }
+
+  @Override
+  public String getReplicaSet() {
+    return replica.getPrefix().getSetRecords().getReplicaSet();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.oxbow.site.replica;
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.DeviceBlocks;
+import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
@@ -184,7 +185,9 @@ public final class FrameApplier {
 
   private static boolean isReadByWrites(RecordKey key) {
     return key.isInternal()
-        ? Catalog.isSystemKey(key) || DeviceBlocks.isBlocksKey(key)
+        ? Catalog.isSystemKey(key)
+            || DeviceBlocks.isBlocksKey(key)
+            || ExceptionResolution.isExceptionOrResolutionKey(key)
         : !SessionMarks.isMark(key);
   }
 

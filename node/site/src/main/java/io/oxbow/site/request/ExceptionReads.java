@@ -1,57 +1,89 @@
 package io.oxbow.site.request;
 
-import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replay.TentativeValue;
 import io.oxbow.replication.ExceptionScan;
-import io.oxbow.service.RequestContext;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.Responder;
+import io.oxbow.service.SessionToken;
 import io.oxbow.site.replica.CommittedPrefix;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the replica set's exceptions. Cleared ones stay in the store as tombstones, so a page is
- * read in slices between other requests. Owned by the main loop.
+ * Scans the replica set's exceptions, with the tentative resolutions. All scans together run one
+ * slice at a time, between other requests. Owned by the main loop.
  */
 public final class ExceptionReads {
-  private static final int SLICE_RECORD_COUNT = 1000;
+  private static final int SLICE_RECORD_COUNT = 200;
+
+  private record PendingScan(
+      SessionToken token, ExceptionScan scan, Responder<ExceptionScan> responder) {}
 
   private final RequestSupport support;
+  private final Queue<PendingScan> pendingScans = new ArrayDeque<>();
 
-  /** All exceptions through this CSN are cleared. New ones have higher CSNs, so that stays true. */
-  private long clearedCsn;
+  /** All exceptions through this CSN are deleted. New ones have higher CSNs, so that stays true. */
+  private long deletedCsn;
 
-  private long clearedHistoryId;
+  private long deletedHistoryId;
 
   public ExceptionReads(RequestSupport support) {
     this.support = support;
   }
 
-  public void listExceptions(
-      RequestContext context,
-      long afterCsn,
-      int limit,
-      Responder<List<ExceptionRecord>> responder) {
-    readSlice(context, new ExceptionScan(afterCsn, limit), responder);
+  public void scanExceptions(
+      SessionToken token, ExceptionScan scan, Responder<ExceptionScan> responder) {
+    String replicaSet = support.published().getPrefix().getSetRecords().getReplicaSet();
+    if (!scan.getReplicaSets().equals(List.of(replicaSet))) {
+      responder.refuse(
+          new Refusal(
+              ErrorCode.FAILED_PRECONDITION,
+              "this node has only the exceptions of " + replicaSet + "; ask a commit node"));
+      return;
+    }
+    pendingScans.add(new PendingScan(token, scan, responder));
+    if (pendingScans.size() == 1) {
+      runSlice();
+    }
   }
 
-  private void readSlice(
-      RequestContext context, ExceptionScan scan, Responder<List<ExceptionRecord>> responder) {
+  private void runSlice() {
+    PendingScan pending = pendingScans.remove();
+    ExceptionScan scan = pending.scan();
     CommittedPrefix prefix = support.published().getPrefix();
-    if (clearedHistoryId != prefix.getPosition().getHistoryId()) {
-      clearedHistoryId = prefix.getPosition().getHistoryId();
-      clearedCsn = 0;
+    if (deletedHistoryId != prefix.getPosition().getHistoryId()) {
+      deletedHistoryId = prefix.getPosition().getHistoryId();
+      deletedCsn = 0;
     }
-    boolean isAtStart = scan.getExceptions().isEmpty() && scan.getCursorCsn() <= clearedCsn;
-    scan.skipThrough(clearedCsn);
-    boolean isComplete = scan.readRecords(prefix.getSetReader(), SLICE_RECORD_COUNT);
-    if (isAtStart && scan.getExceptions().isEmpty()) {
-      clearedCsn = scan.getCursorCsn();
+    scan.skipThrough(deletedCsn);
+    boolean isComplete =
+        scan.runStep(prefix.getState(), this::findTentativeEffect, SLICE_RECORD_COUNT);
+    if (scan.getAfterCsn() <= deletedCsn) {
+      deletedCsn = Math.max(deletedCsn, scan.getDeletedThroughCsn());
+    }
+    if (!isComplete) {
+      pendingScans.add(pending);
+    }
+    if (!pendingScans.isEmpty()) {
+      support.environment().getMainLoop().schedule(0, this::runSlice);
     }
     if (isComplete) {
-      responder.respond(
-          scan.getExceptions(),
-          support.guarantees().issueReadToken(context.token(), /* tentative= */ false));
-    } else {
-      support.environment().getMainLoop().schedule(0, () -> readSlice(context, scan, responder));
+      boolean isTentative = scan.hasTentativeEntry();
+      support.respondWhenDurable(
+          scan,
+          support.guarantees().issueReadToken(pending.token(), isTentative),
+          isTentative,
+          pending.responder());
     }
+  }
+
+  private @Nullable Effect findTentativeEffect(RecordKey key) {
+    TentativeValue tentative = support.published().findTentativeValue(key);
+    return tentative == null ? null : new Effect(key, 0, tentative.value());
   }
 }

@@ -1,0 +1,101 @@
+package io.oxbow.server.exceptions;
+
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.ListedException;
+import io.oxbow.replication.Verdict;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An exception as one caller may see it. Filters and texts read only this, so that neither reveals
+ * what is withheld.
+ */
+public record ExceptionEntry(
+    ListedException listed, Write write, Verdict verdict, List<byte[]> causes, boolean isReadable) {
+  public static ExceptionEntry create(ListedException listed, Caller caller, Catalog catalog) {
+    ExceptionRecord record = listed.decodeRecord();
+    boolean isReadable = canReadWrite(record, caller, catalog);
+    Verdict verdict = isReadable ? record.verdict() : record.verdict().withholdDetail();
+    return new ExceptionEntry(listed, record.write(), verdict, record.causes(), isReadable);
+  }
+
+  /** Returns null for an inline write. */
+  public byte @Nullable [] getArguments() {
+    if (write.isInline()) {
+      return null;
+    }
+    return isReadable ? write.getArgs() : Verdict.encodeWithheld();
+  }
+
+  public Outcome getPredictedOutcome() {
+    Outcome outcome = write.getPredictedOutcome();
+    return outcome == null ? Outcome.DEFERRED : outcome;
+  }
+
+  public byte @Nullable [] getPredictedDetail() {
+    return isReadable ? write.getPredictedResult() : null;
+  }
+
+  /** Returns the code of the rejection, else of the first cause, else of the misprediction. */
+  public String getCode() {
+    if (getReason().get("code") instanceof String code) {
+      return code;
+    }
+    return verdict.outcome() == Outcome.MERGED ? "alternative_taken" : "result_changed";
+  }
+
+  /** Returns why the write cannot be sent again at {@code nodeSite}, or null if it can. */
+  public @Nullable String findRetryObstacle(String nodeSite) {
+    if (listed.resolution() != null) {
+      return "it is already resolved";
+    }
+    if (verdict.outcome() != Outcome.CONFLICT) {
+      return "its write committed";
+    }
+    if (write.isInline() || write.getProcedureVersion() == 0) {
+      return "its write does not call a stored procedure";
+    }
+    // Elsewhere the write would have other rights, and its holdings would go to another site.
+    return write.getSite().equals(nodeSite)
+        ? null
+        : "only a node of " + write.getSite() + ", which accepted its write, can do that";
+  }
+
+  /** Returns the reason of the rejection, else the first cause, else an empty map. */
+  Map<?, ?> getReason() {
+    if (verdict.outcome() == Outcome.CONFLICT) {
+      return decodeFields(verdict.detail());
+    }
+    return causes.isEmpty() ? Map.of() : decodeFields(causes.getFirst());
+  }
+
+  Map<?, ?> getReasonDetails() {
+    return getReason().get("details") instanceof Map<?, ?> details ? details : Map.of();
+  }
+
+  static Map<?, ?> decodeFields(byte @Nullable [] value) {
+    return value != null && Values.toJava(value) instanceof Map<?, ?> fields ? fields : Map.of();
+  }
+
+  private static boolean canReadWrite(ExceptionRecord record, Caller caller, Catalog catalog) {
+    Write write = record.write();
+    // A built-in procedure may name credentials or change the catalog, which no reader sees.
+    if (caller.role() == Role.READER && write.getProcedureVersion() == 0) {
+      return false;
+    }
+    // A write of another replica set may have used partitions that this site cannot read.
+    SiteRecord site = catalog.getAcceptingOrRetiredSite(write);
+    return caller.isValidAt(write.getSite())
+        || record
+            .verdict()
+            .isReadableBy(caller, catalog, site == null ? Catalog.HEADQUARTERS : site.replicaSet());
+  }
+}

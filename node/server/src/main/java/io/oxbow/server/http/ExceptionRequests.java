@@ -1,0 +1,134 @@
+package io.oxbow.server.http;
+
+import static io.oxbow.server.http.RefusedException.createInvalid;
+import static io.oxbow.server.http.RefusedException.quoteText;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionProcedures;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.value.InvalidFieldException;
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
+import io.oxbow.server.exceptions.ExceptionFilter;
+import io.oxbow.server.exceptions.ExceptionQuery;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the requests of {@link ExceptionEndpoints}, or throws {@link RefusedException}. */
+final class ExceptionRequests {
+  static final String ALL_SITES = "*";
+
+  /** A request's body, whose fields are optional. */
+  record Body(@Nullable NavigableSet<Long> csns, String note) {}
+
+  private final ApiContext api;
+
+  ExceptionRequests(ApiContext api) {
+    this.api = api;
+  }
+
+  ExceptionQuery createQuery(Exchange exchange, ExceptionFilter filter) {
+    // As in the write log, a reader sees every write and a scanner no other principal's.
+    if (exchange.getCaller().role() == Role.SCANNER) {
+      throw new RefusedException(
+          ErrorCode.FORBIDDEN, null, "/v1/exceptions needs the reader or supervisor role");
+    }
+    return new ExceptionQuery(
+        listReplicaSets(exchange.getQuery().getText("site")),
+        filter,
+        exchange.getCaller(),
+        api.service().getCatalog());
+  }
+
+  /** Returns the sets that {@code name} selects: null for the node's own, or a site or a set. */
+  List<String> listReplicaSets(@Nullable String name) {
+    Catalog catalog = api.service().getCatalog();
+    boolean isAll = ALL_SITES.equals(name);
+    if (isAll && api.self().isCommitNode()) {
+      return Stream.concat(
+              Stream.of(Catalog.HEADQUARTERS),
+              catalog.getSites().stream().map(SiteRecord::replicaSet))
+          .distinct()
+          .toList();
+    }
+    String selected = name == null || isAll ? api.self().site() : name;
+    SiteRecord site = catalog.getSite(selected);
+    site = site == null ? catalog.getRetiredSite(selected) : site;
+    if (site != null) {
+      return List.of(site.replicaSet());
+    }
+    if (selected.equals(api.self().site())
+        || selected.equals(Catalog.HEADQUARTERS)
+        || !catalog.getReplicaSetMembers(selected).isEmpty()
+        || catalog.isReplicaSetRetired(selected)) {
+      return List.of(selected);
+    }
+    throw new RefusedException(
+        ErrorCode.NOT_FOUND, "site", "no site or replica set is named " + quoteText(selected));
+  }
+
+  static ExceptionFilter.State parseState(QueryParameters query) {
+    return switch (query.getText("state")) {
+      case null -> ExceptionFilter.State.OPEN;
+      case "open" -> ExceptionFilter.State.OPEN;
+      case "resolved" -> ExceptionFilter.State.RESOLVED;
+      case "all" -> ExceptionFilter.State.ALL;
+      default -> throw createInvalid("state", "state must be open, resolved or all");
+    };
+  }
+
+  static ExceptionFilter parseFilter(QueryParameters query, ExceptionFilter.State state) {
+    String group = query.getText("group");
+    if (group != null && !group.matches("[0-9a-f]{16}")) {
+      throw createInvalid("group", "group must be a group's id, which has 16 hexadecimal digits");
+    }
+    return new ExceptionFilter(
+        state,
+        query.getLong("through", Long.MAX_VALUE, 0, Long.MAX_VALUE),
+        group == null ? null : HexFormat.fromHexDigitsToLong(group),
+        query.getText("code"),
+        query.getText("procedure"),
+        query.getText("principal"),
+        query.getText("search"));
+  }
+
+  static long parseCsn(Exchange exchange) {
+    return QueryParameters.parseLong(exchange.getPathParameter(0), "csn", 1, Long.MAX_VALUE);
+  }
+
+  static Body parseBody(Exchange exchange, String... fieldNames) {
+    if (exchange.getRequest().bodyLength() == 0) {
+      return new Body(null, "");
+    }
+    try {
+      ValueNode body = ValueNode.decode("body", RequestJson.readBody(exchange, Values::readJson));
+      body.checkFieldNames(fieldNames);
+      ValueNode noteField = body.getField("note");
+      String note = noteField.withDefault("").getString();
+      if (note.getBytes(StandardCharsets.UTF_8).length > ExceptionProcedures.MAX_NOTE_BYTES) {
+        throw noteField.createError(
+            "must have at most " + ExceptionProcedures.MAX_NOTE_BYTES + " bytes");
+      }
+      ValueNode csnsField = body.getField("csns");
+      if (!csnsField.isPresent()) {
+        return new Body(null, note);
+      }
+      NavigableSet<Long> csns = new TreeSet<>();
+      csnsField.getElements().forEach(csn -> csns.add(csn.getLong(1, Long.MAX_VALUE)));
+      if (csns.isEmpty()) {
+        throw csnsField.createError("must not be empty");
+      }
+      return new Body(csns, note);
+    } catch (InvalidFieldException e) {
+      throw createInvalid(e.getPath(), Objects.requireNonNull(e.getMessage()));
+    }
+  }
+}

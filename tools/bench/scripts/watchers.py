@@ -76,11 +76,12 @@ async def run_load(node: Node, rate: int, seconds: int) -> Json:
 
 
 async def run_watchers(node: Node, prefixes: list[str], pipe: Connection) -> None:
-    """Reads the streams, and answers each message on `pipe` with the copies of the first watchers."""
+    """Reads the streams, and answers each message on `pipe` with the copies of the last watchers."""
     copies: list[Json] = [{} for _ in range(CHECKED_WATCHER_COUNT)]
 
     async def read_stream(index: int, reader: asyncio.StreamReader) -> None:
-        if index >= len(copies):
+        """`index` is negative, and counts from the last watcher."""
+        if index < -len(copies):
             while await reader.read(1 << 20):
                 pass
         else:
@@ -105,12 +106,24 @@ async def run_watchers(node: Node, prefixes: list[str], pipe: Connection) -> Non
     tasks: list[Awaitable[None]] = [answer_pipe()]
     for index, (reader, writer) in enumerate(streams):
         writer.write(format_request(node, f"/v1/watch/{PARTITION}?prefix={prefixes[index]}"))
-        tasks.append(read_stream(index, reader))
+        tasks.append(read_stream(index - len(streams), reader))
     await asyncio.gather(*tasks)
 
 
 def serve_watchers(node: Node, prefixes: list[str], pipe: Connection) -> None:
     asyncio.run(run_watchers(node, prefixes, pipe))
+
+
+def wait_until_copies_equal(node: Node, prefixes: list[str], pipe: Connection) -> float:
+    """Returns the seconds until the checked watchers' copies equal the view."""
+    start = time.monotonic()
+    pages = [node.send_request(f"/v1/records/{PARTITION}?prefix={each}") for each in prefixes[-CHECKED_WATCHER_COUNT:]]
+    expected = [{record["key"]: record["value"] for record in page["records"]} for page in pages]
+    while time.monotonic() < start + 120:
+        pipe.send(True)
+        if pipe.recv() == expected:
+            return round(time.monotonic() - start, 2)
+    raise RuntimeError("a watcher's copy differs from the view after 120 s")
 
 
 def measure_shape(node: Node, prefixes: list[str], rate: int, seconds: int) -> Json:
@@ -122,17 +135,11 @@ def measure_shape(node: Node, prefixes: list[str], rate: int, seconds: int) -> J
     child_pipe.close()
     try:
         pipe.recv()
-        result = asyncio.run(run_load(node, rate, seconds))
-        end = time.monotonic()
-        expected = [
-            {each["key"]: each["value"] for each in node.send_request(f"/v1/records/{PARTITION}?prefix={prefix}")["records"]}
-            for prefix in prefixes[:CHECKED_WATCHER_COUNT]
-        ]
-        while time.monotonic() < end + 120:
-            pipe.send(True)
-            if pipe.recv() == expected:
-                return result | {"copies_equal_after_seconds": round(time.monotonic() - end, 2)}
-        raise RuntimeError("a watcher's copy differs from the view after 120 s")
+        initial_seconds = wait_until_copies_equal(node, prefixes, pipe)
+        return asyncio.run(run_load(node, rate, seconds)) | {
+            "initial_copy_seconds": initial_seconds,
+            "final_lag_seconds": wait_until_copies_equal(node, prefixes, pipe),
+        }
     finally:
         watchers.kill()
 

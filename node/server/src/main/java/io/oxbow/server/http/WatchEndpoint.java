@@ -2,6 +2,10 @@ package io.oxbow.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.Responders;
+import io.oxbow.service.SessionToken;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -32,7 +36,7 @@ final class WatchEndpoint {
       streamPage(exchange, new EventStream(api, authenticator, exchange, () -> {}), request);
     } else {
       exchange.<WatchPage>callService(
-          responder -> api.service().watchRecords(exchange.getContext(), request, responder),
+          responder -> requestPage(exchange.getContext(), request, responder),
           page -> exchange.sendJson(HttpResponseStatus.OK, json -> writePage(json, page)));
     }
   }
@@ -58,7 +62,7 @@ final class WatchEndpoint {
 
   private void streamPage(Exchange exchange, EventStream stream, WatchRequest request) {
     exchange.<WatchPage>callService(
-        responder -> api.service().watchRecords(exchange.getContext(), request, responder),
+        responder -> requestPage(exchange.getContext(), request, responder),
         page -> {
           WatchRequest next =
               new WatchRequest(
@@ -71,30 +75,51 @@ final class WatchEndpoint {
         stream::sendError);
   }
 
+  /**
+   * A committed watch does not wait for the token's tentative writes, which would stop it while its
+   * site is cut off.
+   */
+  private void requestPage(RequestContext context, WatchRequest request, Responder<WatchPage> responder) {
+    if (request.view() == View.TENTATIVE) {
+      api.service().watchRecords(context, request, responder);
+      return;
+    }
+    api.service()
+        .watchRecords(
+            new RequestContext(context.caller(), SessionToken.fromCsn(context.token().csn())),
+            request,
+            Responders.create(
+                (page, token) -> responder.respond(page, context.token().advanceCsn(token.csn())),
+                responder::refuse));
+  }
+
+  /** One generator writes all events, because creating one costs more than a small record. */
   private static ByteBuf encodeEvents(Exchange exchange, WatchPage page) {
     ByteBuf events = exchange.getConnection().getSocket().alloc().ioBuffer();
+    Exchange.appendJson(events, json -> writeEvents(json, page, exchange.encodeToken()));
+    return events;
+  }
+
+  private static void writeEvents(JsonGenerator json, WatchPage page, String token) throws IOException {
+    json.setRootValueSeparator(null);
     if (page.isReset()) {
       // The empty id keeps a client that has emptied its copy from resuming at the old cursor.
-      events.writeCharSequence("id:\nevent: reset\ndata: {}\n\n", US_ASCII);
+      json.writeRaw("id:\nevent: reset\ndata: {}\n\n");
     }
     for (RecordResult record : page.records()) {
       if (record.value() == null) {
-        EventStream.appendEvent(events, "delete", json -> writeDeletion(json, record));
+        json.writeRaw("event: delete\ndata: ");
+        writeDeletion(json, record);
       } else {
-        EventStream.appendEvent(events, "record", json -> ResponseJson.writeRecord(json, record));
+        json.writeRaw("event: record\ndata: ");
+        ResponseJson.writeRecord(json, record);
       }
+      json.writeRaw("\n\n");
     }
-    events.writeCharSequence(
-        "id: "
-            + page.cursor().encode()
-            + "\nevent: token\ndata: "
-            + exchange.encodeToken()
-            + "\n\n",
-        US_ASCII);
+    json.writeRaw("id: " + page.cursor().encode() + "\nevent: token\ndata: " + token + "\n\n");
     if (page.cursor().isCurrent()) {
-      events.writeCharSequence("event: current\ndata: {\"csn\":" + page.csn() + "}\n\n", US_ASCII);
+      json.writeRaw("event: current\ndata: {\"csn\":" + page.csn() + "}\n\n");
     }
-    return events;
   }
 
   private static void writeDeletion(JsonGenerator json, RecordResult record) throws IOException {

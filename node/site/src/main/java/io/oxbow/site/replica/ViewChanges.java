@@ -58,11 +58,11 @@ public final class ViewChanges implements RebaseKeyListener {
     return runs.isEmpty() && !haveAllKeysChanged;
   }
 
-  /** Passes at most {@code keyBudget} queued keys to {@code listener}. */
-  public void drainKeys(int keyBudget, Listener listener) {
+  /** Passes at most {@code keyBudget} queued keys to each of {@code listeners}. */
+  public void drainKeys(int keyBudget, List<Listener> listeners) {
     if (haveAllKeysChanged) {
       haveAllKeysChanged = false;
-      listener.onAllKeysChanged();
+      listeners.forEach(Listener::onAllKeysChanged);
     }
     for (int count = 0; count < keyBudget && !runs.isEmpty(); count++) {
       Run run = runs.getFirst();
@@ -73,7 +73,7 @@ public final class ViewChanges implements RebaseKeyListener {
         runs.removeFirst();
       }
       if (!SplitRecords.isHiddenKey(key)) {
-        listener.onKeyChanged(key, run.isCommitted());
+        listeners.forEach(listener -> listener.onKeyChanged(key, run.isCommitted()));
       }
     }
   }

@@ -54,6 +54,7 @@ public final class WatchReads {
   private final Metrics.Counter resetCounter;
   private final Metrics.Counter recordCounter;
   private final WatchedRanges ranges = new WatchedRanges();
+  private final WatchedRecords recentRecords;
   private final RoundRobinQueue<PageRead> readyReads = new RoundRobinQueue<>();
   private final Queue<Runnable> readyResponses = new ArrayDeque<>();
   private int openPageCount;
@@ -66,6 +67,7 @@ public final class WatchReads {
     this.reads = reads;
     this.changes = changes;
     this.originId = originId;
+    recentRecords = new WatchedRecords(reads);
     published = support.published();
     loop = support.environment().getMainLoop();
     clock = support.environment().getClock();
@@ -105,6 +107,7 @@ public final class WatchReads {
     ranges.removeRangesUnusedSince(clock.getMonotonicMillis() - RANGE_RETENTION_MILLIS);
     if (ranges.getRangeCount() == 0) {
       changes.stopRecording();
+      recentRecords.onAllKeysChanged();
     } else {
       loop.schedule(RANGE_RETENTION_MILLIS, this::removeUnusedRanges);
     }
@@ -143,7 +146,7 @@ public final class WatchReads {
     if (!readyResponses.isEmpty()) {
       readyResponses.remove().run();
     } else if (!changes.isEmpty()) {
-      changes.drainKeys(KEYS_PER_STEP, ranges);
+      changes.drainKeys(KEYS_PER_STEP, List.of(recentRecords, ranges));
     } else if (!readyReads.isEmpty() && openPageCount < MAX_OPEN_PAGES) {
       readyReads.remove().start();
     } else {
@@ -239,7 +242,7 @@ public final class WatchReads {
         if (records.size() == WatchRequest.PAGE_SIZE || byteCount >= MAX_PAGE_BYTES) {
           break;
         }
-        RecordResult record = reads.readRecord(change.getValue(), request.view());
+        RecordResult record = changes.isEmpty() ? recentRecords.readRecord(change.getValue(), request.view()) : reads.readRecord(change.getValue(), request.view());
         records.add(record);
         byteCount += record.value() == null ? 0 : record.value().length;
         position = change.getKey();

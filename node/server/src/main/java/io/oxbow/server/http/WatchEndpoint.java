@@ -1,17 +1,16 @@
 package io.oxbow.server.http;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.oxbow.service.RequestContext;
-import io.oxbow.service.Responder;
-import io.oxbow.service.Responders;
-import io.oxbow.service.SessionToken;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.RecordResult;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.Responders;
+import io.oxbow.service.SessionToken;
 import io.oxbow.service.View;
 import io.oxbow.service.WatchCursor;
 import io.oxbow.service.WatchPage;
@@ -79,7 +78,8 @@ final class WatchEndpoint {
    * A committed watch does not wait for the token's tentative writes, which would stop it while its
    * site is cut off.
    */
-  private void requestPage(RequestContext context, WatchRequest request, Responder<WatchPage> responder) {
+  private void requestPage(
+      RequestContext context, WatchRequest request, Responder<WatchPage> responder) {
     if (request.view() == View.TENTATIVE) {
       api.service().watchRecords(context, request, responder);
       return;
@@ -100,7 +100,8 @@ final class WatchEndpoint {
     return events;
   }
 
-  private static void writeEvents(JsonGenerator json, WatchPage page, String token) throws IOException {
+  private static void writeEvents(JsonGenerator json, WatchPage page, String token)
+      throws IOException {
     json.setRootValueSeparator(null);
     if (page.isReset()) {
       // The empty id keeps a client that has emptied its copy from resuming at the old cursor.

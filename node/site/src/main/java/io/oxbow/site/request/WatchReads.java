@@ -242,7 +242,10 @@ public final class WatchReads {
         if (records.size() == WatchRequest.PAGE_SIZE || byteCount >= MAX_PAGE_BYTES) {
           break;
         }
-        RecordResult record = changes.isEmpty() ? recentRecords.readRecord(change.getValue(), request.view()) : reads.readRecord(change.getValue(), request.view());
+        RecordResult record =
+            changes.isEmpty()
+                ? recentRecords.readRecord(change.getValue(), request.view())
+                : reads.readRecord(change.getValue(), request.view());
         records.add(record);
         byteCount += record.value() == null ? 0 : record.value().length;
         position = change.getKey();

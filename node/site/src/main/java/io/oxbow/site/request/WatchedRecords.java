@@ -1,12 +1,12 @@
 package io.oxbow.site.request;
 
-import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.service.RecordResult;
-import java.util.SequencedMap;
 import io.oxbow.service.View;
 import io.oxbow.site.replica.ViewChanges;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records that watchers read last, so that a change costs one read of the view however many
@@ -61,6 +61,8 @@ final class WatchedRecords implements ViewChanges.Listener {
       return 0;
     }
     byte[] value = record.value();
-    return ENTRY_OVERHEAD_BYTES + record.key().getEncoded().length + (value == null ? 0 : value.length);
+    return ENTRY_OVERHEAD_BYTES
+        + record.key().getEncoded().length
+        + (value == null ? 0 : value.length);
   }
 }

@@ -58,6 +58,16 @@ public final class ArgumentPartitions implements RecordAccess {
   }
 
   @Override
+  public int scan(int partition, int prefix, int limit) {
+    throw createAccessError();
+  }
+
+  @Override
+  public int lookUp(int partition, int index, int values, int limit) {
+    throw createAccessError();
+  }
+
+  @Override
   public void write(int partition, int key, int value) {
     throw createAccessError();
   }

@@ -103,6 +103,17 @@ public final class RecordKey implements Comparable<RecordKey> {
     return length <= encoded.length && Arrays.equals(encoded, 0, length, prefix.encoded, 0, length);
   }
 
+  /** Returns the least key that follows this one. */
+  public RecordKey getSuccessor() {
+    return appendByte((byte) 0);
+  }
+
+  RecordKey appendByte(byte value) {
+    byte[] extended = Arrays.copyOf(encoded, encoded.length + 1);
+    extended[encoded.length] = value;
+    return new RecordKey(extended, partitionLength);
+  }
+
   /**
    * Returns a hash in which keys that differ only in their last byte are consecutive. In a chained
    * table or a filter, ids from a counter then share the processor's cache lines.

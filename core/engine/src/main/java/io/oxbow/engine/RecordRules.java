@@ -1,6 +1,7 @@
 package io.oxbow.engine;
 
 import io.oxbow.engine.expression.AbortException;
+import io.oxbow.engine.expression.EvaluationException;
 import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.procedure.RuleScope;
@@ -85,6 +86,11 @@ final class RecordRules implements RecordReader {
   @Override
   public byte @Nullable [] read(RecordKey key) {
     return effects.containsKey(key) ? effects.get(key) : readPrevious(key);
+  }
+
+  @Override
+  public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+    throw new EvaluationException("a record rule cannot call scan or lookup");
   }
 
   @Override

@@ -77,6 +77,11 @@ final class RowMapper implements RecordReader {
   }
 
   @Override
+  public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+    return reader.listKeys(start, end, limit);
+  }
+
+  @Override
   public boolean holdsPartition(RecordKey key) {
     return reader.holdsPartition(key);
   }

@@ -40,9 +40,12 @@ final class Transaction implements RecordAccess {
   private static final RecordKey PLACEHOLDER_KEY = RecordKey.of("", "");
 
   private final Frame frame;
+  private final RangeReads rangeReads;
   private Entry[] entries = {};
   private int entryCount;
   private int writtenCount;
+  private int rangeReadCount;
+  private Catalog catalog = Catalog.EMPTY;
   private RecordReader reader = _ -> null;
 
   /** Null at headquarters, which may use every partition. */
@@ -55,13 +58,16 @@ final class Transaction implements RecordAccess {
 
   Transaction(WriteContext context) {
     frame = new Frame(this, context);
+    rangeReads = new RangeReads(frame, this);
   }
 
   Frame getFrame() {
     return frame;
   }
 
-  void reset(@Nullable SiteRecord acceptingSite, RecordReader recordReader) {
+  void reset(
+      Catalog currentCatalog, @Nullable SiteRecord acceptingSite, RecordReader recordReader) {
+    catalog = currentCatalog;
     site = acceptingSite;
     restart(recordReader);
   }
@@ -71,6 +77,7 @@ final class Transaction implements RecordAccess {
     reader = recordReader;
     entryCount = 0;
     writtenCount = 0;
+    rangeReadCount = 0;
     writablePartition = NO_PARTITION;
     heldPartition = NO_PARTITION;
   }
@@ -116,6 +123,37 @@ final class Transaction implements RecordAccess {
       entry.value = value == null ? Frame.NULL : frame.appendRecord(value);
     }
     return entry.value;
+  }
+
+  @Override
+  public int scan(int partition, int prefix, int limit) {
+    beginRangeRead(partition);
+    return rangeReads.scanRecords(reader, partition, prefix, limit);
+  }
+
+  @Override
+  public int lookUp(int partition, int index, int values, int limit) {
+    beginRangeRead(partition);
+    return rangeReads.lookUpRecords(catalog, reader, partition, index, values, limit);
+  }
+
+  private void beginRangeRead(int partition) {
+    checkAccess(partition, false);
+    if (++rangeReadCount > ExecutionLimits.MAX_RANGE_READS) {
+      throw AbortException.createLimitExceeded("range read count", ExecutionLimits.MAX_RANGE_READS);
+    }
+    if (!reader.holdsPartition(RecordKey.of(frame.getString(partition), ""))) {
+      throw new DeferredException();
+    }
+    // The reader and the index entries show the state before the write.
+    for (int index = 0; index < entryCount; index++) {
+      if (entries[index].isWritten && frame.areEqual(entries[index].partition, partition)) {
+        throw new EvaluationException(
+            "scan and lookup must precede the write's changes of partition '"
+                + frame.getString(partition)
+                + "'");
+      }
+    }
   }
 
   @Override

@@ -120,7 +120,7 @@ public final class WriteExecutor {
 
   private Execution runAttempt(Catalog catalog, Write write, @Nullable SiteRecord site) {
     context.reset(catalog, write);
-    transaction.reset(site, rows);
+    transaction.reset(catalog, site, rows);
     return context.completeExecution(
         rows.mapEffects(catalog, write, tryDispatch(catalog, write, rows)));
   }

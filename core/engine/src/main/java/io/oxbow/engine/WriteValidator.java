@@ -129,7 +129,7 @@ public final class WriteValidator {
       Catalog catalog, Write write, Procedure procedure, @Nullable BuiltInProcedure builtIn)
       throws WriteRefusedException {
     context.reset(catalog, write);
-    transaction.reset(catalog.getAcceptingSite(write), _ -> null);
+    transaction.reset(catalog, catalog.getAcceptingSite(write), _ -> null);
     try {
       procedure.bindArguments(
           transaction.getFrame(), write.getBuffer(), write.argsStart, write.argsEnd);

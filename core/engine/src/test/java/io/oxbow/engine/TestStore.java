@@ -7,8 +7,9 @@ import io.oxbow.runtime.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A commit group over a map. JSON in tests uses backticks in place of double quotes. */
 final class TestStore {
@@ -16,7 +17,7 @@ final class TestStore {
   static final Caller SCANNER = new Caller("scanner", "scanner-1", Role.SCANNER, "a");
   static final long ACCEPT_TIME_MILLIS = 1_800_000_000_500L;
 
-  final Map<RecordKey, byte[]> records = new TreeMap<>();
+  final NavigableMap<RecordKey, byte[]> records = new TreeMap<>();
   final List<String> readKeys = new ArrayList<>();
   Catalog catalog = Catalog.EMPTY;
   private final WriteValidator validator = new WriteValidator();
@@ -57,7 +58,7 @@ final class TestStore {
   }
 
   Execution commit(Write write) {
-    return applyEffects(executor.execute(catalog, write, this::readRecord));
+    return applyEffects(executor.execute(catalog, write, createReader(_ -> true)));
   }
 
   /** Runs the next step of building or dropping {@code index} in partition {@code a}. */
@@ -110,19 +111,27 @@ final class TestStore {
   /** Runs {@code write} as its accepting site would, without changing any state. */
   Execution predict(Write write) {
     PartitionSet held = new PartitionSet(catalog.getHeldPartitions(write.getSite()));
-    RecordReader reader =
-        new RecordReader() {
-          @Override
-          public byte[] read(RecordKey key) {
-            return readRecord(key);
-          }
+    return WriteExecutor.createForSite()
+        .execute(catalog, write, createReader(held::containsPartitionOf));
+  }
 
-          @Override
-          public boolean holdsPartition(RecordKey key) {
-            return held.containsPartitionOf(key);
-          }
-        };
-    return WriteExecutor.createForSite().execute(catalog, write, reader);
+  private RecordReader createReader(Predicate<RecordKey> isHeld) {
+    return new RecordReader() {
+      @Override
+      public byte[] read(RecordKey key) {
+        return readRecord(key);
+      }
+
+      @Override
+      public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+        return records.subMap(start, end).keySet().stream().limit(limit).toList();
+      }
+
+      @Override
+      public boolean holdsPartition(RecordKey key) {
+        return isHeld.test(key);
+      }
+    };
   }
 
   String getRecord(String partition, String key) {

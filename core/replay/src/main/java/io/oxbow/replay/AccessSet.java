@@ -6,6 +6,7 @@ import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,17 +18,31 @@ abstract class AccessSet implements RecordReader {
   private static final int MAX_UNINDEXED_COUNT = 16;
 
   private final KeyTable keys;
+  private final RangeGuards guards;
   private final RecordReader base;
   private final List<KeyAccess> accesses = new ArrayList<>(4);
   private @Nullable Map<RecordKey, KeyAccess> accessesByKey;
 
-  AccessSet(KeyTable keys, RecordReader base) {
-    this.keys = keys;
+  AccessSet(TailTables tables, RecordReader base) {
+    keys = tables.keys();
+    guards = tables.guards();
     this.base = base;
   }
 
   /** Returns the value of the key just before the write. */
   abstract byte @Nullable [] loadInput(KeyAccess access);
+
+  /** Lists the keys that have a row just before the write, and records nothing. */
+  abstract List<RecordKey> listInputKeys(RecordKey start, RecordKey end, int limit);
+
+  final RecordReader getBase() {
+    return base;
+  }
+
+  /** Returns whether {@code key} has a row just before the write, and records nothing. */
+  final boolean hasInput(RecordKey key) {
+    return loadInput(new KeyAccess(key, keys.findNode(key))) != null;
+  }
 
   final RecordKey getKey(KeyAccess access) {
     if (access.key == null) {
@@ -58,6 +73,19 @@ abstract class AccessSet implements RecordReader {
     KeyAccess access = findOrAddAccess(key);
     access.isRead = true;
     return getInput(access);
+  }
+
+  @Override
+  public final List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+    List<RecordKey> found = listInputKeys(start, end, limit);
+    found.forEach(this::read);
+    byte[] coveredEnd = (found.size() < limit ? end : found.getLast().getSuccessor()).getEncoded();
+    KeyAccess guard = findOrAddAccess(guards.addGuard(start, end));
+    if (!guard.isWritten || Arrays.compareUnsigned(coveredEnd, guard.output) > 0) {
+      guard.isWritten = true;
+      guard.output = coveredEnd;
+    }
+    return found;
   }
 
   @Override
@@ -98,7 +126,7 @@ abstract class AccessSet implements RecordReader {
     return access;
   }
 
-  private @Nullable KeyAccess findAccess(RecordKey key) {
+  final @Nullable KeyAccess findAccess(RecordKey key) {
     if (accessesByKey != null) {
       return accessesByKey.get(key);
     }

@@ -195,6 +195,17 @@ final class AccessTable {
         : findPrevious(writers, keyNode, stamp);
   }
 
+  /** Returns the writer that follows {@code writer}, or the first one if that is NULL. */
+  int getNextWriter(int keyNode, int writer) {
+    return writers.getNextOrFirst(keyNode, writer);
+  }
+
+  int findWriterAfter(int keyNode, Stamp stamp) {
+    return getNextWriter(
+        keyNode,
+        writers.findLast(keyNode, node -> writes.compareStamp(getWriteNode(node), stamp) <= 0));
+  }
+
   /** Returns the access to the same key that follows {@code node}, or NULL. */
   int findNextOfKey(int node) {
     return findNextOfKey(getKeyNode(node), writes.getStamp(getWriteNode(node)), node);

@@ -22,13 +22,15 @@ final class CommitRemoval {
   private final KeyTable keys;
   private final ValueTable values;
   private final VersionVector committedVector;
+  private final PhantomTracker phantoms;
 
   /** The first covered write of each origin. */
   private final VisitQueue coveredWrites;
 
   private final PagedLongs keysWithObservedBase;
 
-  CommitRemoval(TailTables tables, VersionVector committedVector) {
+  CommitRemoval(TailTables tables, VersionVector committedVector, PhantomTracker phantoms) {
+    this.phantoms = phantoms;
     writes = tables.writes();
     accesses = tables.accesses();
     keys = tables.keys();
@@ -87,6 +89,7 @@ final class CommitRemoval {
   }
 
   private void removeWriter(int node) {
+    phantoms.onCommittedWriter(node);
     int keyNode = accesses.getKeyNode(node);
     boolean isFirst = accesses.getFirstOfKey(keyNode) == node;
     boolean isLastWriter = accesses.getLastWriter(keyNode) == node;

@@ -11,7 +11,9 @@ import io.oxbow.replay.memory.HashIndex;
 import io.oxbow.replay.memory.OrderedIndex;
 import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PagedHeap;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +82,21 @@ final class KeyTable implements OrderedIndex.Owner {
   /** Returns the nodes with a published value from {@code from} on, in key order. */
   Iterator<Integer> scanPublished(RecordKey from, boolean isPassRunning) {
     return orderedIndex.scan(from.getEncoded(), getPublishedFlag(isPassRunning));
+  }
+
+  /** Returns the first {@code limit} keys of {@link #scanPublished} that precede {@code end}. */
+  List<RecordKey> listPublishedKeys(
+      RecordKey start, RecordKey end, int limit, boolean isPassRunning) {
+    List<RecordKey> found = new ArrayList<>();
+    for (Iterator<Integer> nodes = scanPublished(start, isPassRunning);
+        found.size() < limit && nodes.hasNext(); ) {
+      RecordKey key = RecordKey.wrap(loadKey(nodes.next()));
+      if (key.compareTo(end) >= 0) {
+        break;
+      }
+      found.add(key);
+    }
+    return found;
   }
 
   /** Adds a node, with no accesses, for a key that has none. */

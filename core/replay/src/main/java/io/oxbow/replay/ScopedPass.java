@@ -6,6 +6,8 @@ import static io.oxbow.replay.WriteTable.REMOVED;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Stamp;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So whatever changes a key's value at some position invalidates only the next access to the
  * key. The visit of that access compares its observed input with the input that it has by then, and
- * carries any difference on.
+ * carries any difference on. {@link PhantomTracker} does the same for range reads.
  */
 final class ScopedPass {
   /** How many changes are looked up together, so that their cache misses overlap. */
@@ -42,6 +44,7 @@ final class ScopedPass {
   private final Rebase rebase;
   private final TailEdits edits;
   private final CommitRemoval commitRemoval;
+  private final PhantomTracker phantoms;
   private final TailTables tables;
   private final boolean isFullReplay;
   private Phase phase = Phase.REMOVING_COMMITS;
@@ -62,7 +65,7 @@ final class ScopedPass {
     final Stamp stamp;
 
     Visit(int writeNode, Stamp stamp) {
-      super(keys, rebase.base());
+      super(tables, rebase.base());
       this.writeNode = writeNode;
       this.stamp = stamp;
     }
@@ -75,6 +78,11 @@ final class ScopedPass {
               : accesses.findPreviousWriter(access.keyNode, stamp, access.oldNode);
       return writer == NULL ? loadBaseValue(access, true) : accesses.loadOutput(writer);
     }
+
+    @Override
+    List<RecordKey> listInputKeys(RecordKey start, RecordKey end, int limit) {
+      return tables.ranges().listKeysBefore(stamp, start, end, limit, this);
+    }
   }
 
   ScopedPass(AbstractView view, TailTables tables, Rebase rebase, TailEdits edits) {
@@ -84,12 +92,17 @@ final class ScopedPass {
     writes = tables.writes();
     accesses = tables.accesses();
     keys = tables.keys();
-    commitRemoval = new CommitRemoval(tables, rebase.committedVector());
+    phantoms = new PhantomTracker(tables, view.getPublishedBase(), rebase);
+    commitRemoval = new CommitRemoval(tables, rebase.committedVector(), phantoms);
     this.rebase = rebase;
     isFullReplay = rebase.isFullReplay();
     if (isFullReplay) {
       keys.invalidateBaseValues();
     }
+  }
+
+  RecordReader getBase() {
+    return rebase.base();
   }
 
   /** Returns the number of writes inserted minus the number removed. */
@@ -116,6 +129,7 @@ final class ScopedPass {
         return true;
       }
       phase = Phase.VISITING;
+      phantoms.startVisits();
       if (isFullReplay) {
         writes.forEachFirstOfOrigin(writes::enqueueVisit);
       }
@@ -140,6 +154,7 @@ final class ScopedPass {
       loadBatch(changes);
     }
     changeIndex++;
+    phantoms.onBaseChange(batchChanges[indexInBatch]);
     // A key that was added since the batch began has no cached base and no reader to invalidate.
     if ((candidateMask & (1L << indexInBatch)) != 0) {
       stageChange(batchChanges[indexInBatch]);
@@ -205,7 +220,7 @@ final class ScopedPass {
       writes.markRemoved(writeNode);
       writeCountChange--;
       recordAccesses(visit);
-    } else if (isInserted || isFullReplay || hasChangedInput(visit)) {
+    } else if (isInserted || isFullReplay || hasChangedInput(visit) || phantoms.hasPhantom(visit)) {
       Execution execution = view.runWrite(writes.loadWrite(writeNode), visit, !isInserted);
       if (writes.updatePrediction(writeNode, Prediction.of(execution))) {
         writes.addModified(writeNode);
@@ -215,6 +230,7 @@ final class ScopedPass {
     } else {
       visit.getAccesses().forEach(this::cacheBaseValue);
     }
+    phantoms.finishVisit(visit, visit.stamp);
   }
 
   private void loadOldAccesses(Visit visit) {
@@ -241,6 +257,7 @@ final class ScopedPass {
 
   /** Replaces the accesses of the write's previous execution by those that it has now. */
   private void recordAccesses(Visit visit) {
+    phantoms.onChangedEffects(visit, visit.stamp);
     int previous = NULL;
     boolean isListChanged = false;
     for (KeyAccess access : visit.getAccesses()) {

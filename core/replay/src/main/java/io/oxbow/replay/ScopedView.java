@@ -15,6 +15,7 @@ import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PagedHeap;
 import io.oxbow.storage.Disk;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +102,8 @@ public final class ScopedView extends AbstractView {
 
   @Override
   public Iterator<TentativeValue> scan(RecordKey from) {
-    Iterator<Integer> keyNodes = keys.scanPublished(from, pass != null);
+    Iterator<Integer> keyNodes =
+        keys.scanPublished(RangeGuards.isGuard(from) ? RangeGuards.GUARDS_END : from, pass != null);
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
@@ -136,13 +138,20 @@ public final class ScopedView extends AbstractView {
   @Override
   RecordReader openPublishedReader() {
     predictedAccesses =
-        new AccessSet(keys, getPublishedBase()) {
+        new AccessSet(tables, getPublishedBase()) {
           @Override
           byte @Nullable [] loadInput(KeyAccess access) {
             // While a pass runs, the cached base values are those of its new base.
             return hasPublishedValue(access.keyNode)
                 ? keys.loadPublishedValue(access.keyNode, pass != null)
                 : loadBaseValue(access, pass == null);
+          }
+
+          @Override
+          List<RecordKey> listInputKeys(RecordKey start, RecordKey end, int limit) {
+            return tables
+                .ranges()
+                .listPublishedKeys(start, end, limit, this, pass == null ? null : pass.getBase());
           }
         };
     return predictedAccesses;
@@ -177,6 +186,9 @@ public final class ScopedView extends AbstractView {
     if (access.isWritten) {
       keys.publishAppendedValue(access.keyNode, access.output);
     }
+    if (access.output != null && !tables.ranges().isEmpty()) {
+      tables.ranges().addKey(Objects.requireNonNull(access.key));
+    }
     if (access.isRead && pass != null) {
       // The write read the published view, so the pass must compare its inputs with the next one.
       accesses.setObservedInput(node, access.input);
@@ -198,6 +210,10 @@ public final class ScopedView extends AbstractView {
   void publishPass() {
     writeCount += Objects.requireNonNull(pass).getWriteCountChange();
     pass = null;
+    tables.ranges().finishPass();
+    if (writeCount == 0) {
+      tables.guards().clear();
+    }
   }
 
   @Override

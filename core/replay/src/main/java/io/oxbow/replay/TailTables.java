@@ -16,7 +16,9 @@ record TailTables(
     AccessTable accesses,
     KeyTable keys,
     VersionTable versions,
-    ValueTable passValues) {
+    ValueTable passValues,
+    RangeGuards guards,
+    RangeViews ranges) {
   static TailTables create(PageCache pages, PagedHeap heap) {
     // A write and its accesses are always visited together, so they share pages.
     BumpAllocator nodeAllocator = new BumpAllocator(heap);
@@ -24,13 +26,16 @@ record TailTables(
     ValueTable passValues = new ValueTable(heap, versions);
     WriteTable writes = new WriteTable(pages, heap, nodeAllocator);
     AccessTable accesses = new AccessTable(heap, nodeAllocator, versions, passValues, writes);
+    KeyTable keys = new KeyTable(pages, heap, versions, accesses);
     return new TailTables(
         pages,
         writes,
         accesses,
-        new KeyTable(pages, heap, versions, accesses),
+        keys,
         versions,
-        passValues);
+        passValues,
+        new RangeGuards(keys),
+        new RangeViews(writes, accesses, keys));
   }
 
   void transferState(Archive archive) {
@@ -39,5 +44,6 @@ record TailTables(
     writes.transferState(archive);
     accesses.transferState(archive);
     keys.transferState(archive);
+    guards.transferState(archive);
   }
 }

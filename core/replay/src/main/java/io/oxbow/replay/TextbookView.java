@@ -9,12 +9,14 @@ import io.oxbow.runtime.Invariants;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,18 @@ public final class TextbookView extends AbstractView {
     public byte @Nullable [] read(RecordKey key) {
       TentativeValue tentative = overlay.get(key);
       return tentative == null ? base.read(key) : tentative.value();
+    }
+
+    @Override
+    public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+      Set<RecordKey> writtenKeys = overlay.subMap(start, end).keySet();
+      return Stream.concat(
+              writtenKeys.stream(), base.listKeys(start, end, limit + writtenKeys.size()).stream())
+          .sorted()
+          .distinct()
+          .filter(key -> read(key) != null)
+          .limit(limit)
+          .toList();
     }
 
     @Override

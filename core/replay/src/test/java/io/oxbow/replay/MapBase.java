@@ -4,13 +4,14 @@ import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** A committed prefix that lists its changes, and fails if it is read after being released. */
 final class MapBase implements RecordReader {
-  private final Map<RecordKey, byte[]> records = new HashMap<>();
+  private final NavigableMap<RecordKey, byte[]> records = new TreeMap<>();
   private final List<Rebase.Change> changes = new ArrayList<>();
   private boolean isReleased;
 
@@ -45,5 +46,18 @@ final class MapBase implements RecordReader {
       throw new AssertionError("read " + key + " from a released base");
     }
     return records.get(key);
+  }
+
+  @Override
+  public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+    List<RecordKey> keys = new ArrayList<>();
+    for (Iterator<RecordKey> all = records.subMap(start, end).keySet().iterator();
+        keys.size() < limit && all.hasNext(); ) {
+      RecordKey key = all.next();
+      if (read(key) != null) {
+        keys.add(key);
+      }
+    }
+    return keys;
   }
 }

@@ -145,9 +145,20 @@ final class RandomHistory implements AutoCloseable {
     Execution execution =
         program.run(
             write,
-            key -> {
-              reads.add(new TentativeValue(key, reader.read(key)));
-              return reads.getLast().value();
+            new RecordReader() {
+              @Override
+              public byte[] read(RecordKey key) {
+                reads.add(new TentativeValue(key, reader.read(key)));
+                return reads.getLast().value();
+              }
+
+              @Override
+              public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+                List<RecordKey> found = reader.listKeys(start, end, limit);
+                found.forEach(this::read);
+                reads.add(new TentativeValue(end, null));
+                return found;
+              }
             });
     if (!reads.equals(readsBySequence.put(write.getSequence(), reads)) && !isPredicting) {
       expectedRuns.add(write.getSequence());

@@ -11,6 +11,7 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SplittableRandom;
@@ -59,6 +60,17 @@ record RandomProgram(long seed, int keyCount, int valueCount) implements WriteRu
       SplittableRandom dependent = new SplittableRandom(state + index);
       SplittableRandom independent = fixed.split();
       RecordKey key = chooseKey(fixed.nextInt(4) == 0 ? dependent : independent);
+      // Range reads multiply the replays, so only histories with few keys have them.
+      if (keyCount <= 64 && seed % 4 != 0 && fixed.nextInt(operationCount + 2) == 0) {
+        String prefix = key.getKey().substring(0, fixed.nextInt(3));
+        List<RecordKey> found =
+            reader.listKeys(
+                RecordKey.of(key.getPartition(), prefix),
+                RecordKey.of(key.getPartition(), prefix + "~"),
+                1 + fixed.nextInt(3));
+        state = state * 31 + found.hashCode();
+        key = found.isEmpty() ? key : found.getFirst();
+      }
       int kind = fixed.nextInt(4);
       if (kind != 0) {
         state = state * 31 + Arrays.hashCode(reader.read(key));

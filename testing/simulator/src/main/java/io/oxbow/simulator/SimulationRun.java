@@ -236,6 +236,7 @@ public final class SimulationRun {
     participants.add(new PermissionChanges(run, administrator));
     participants.add(new LargeRecordEditor(run, administrator));
     participants.add(new IndexAudit(run, administrator));
+    participants.add(new QueueConsumer(run, administrator));
     return participants;
   }
 

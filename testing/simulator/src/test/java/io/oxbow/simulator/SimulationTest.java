@@ -40,6 +40,7 @@ class SimulationTest {
             "compacted_token_marks",
             "change_pages",
             "expired_change_cursors",
+            "range_read_reports",
             "index_lookups",
             "tentative_index_lookups",
             "split_records",

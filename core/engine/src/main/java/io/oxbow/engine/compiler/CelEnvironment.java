@@ -38,6 +38,10 @@ final class CelEnvironment {
   private static final List<CelFunctionDecl> FUNCTIONS =
       List.of(
           declareFunction("read", DYN, STRING, STRING),
+          declareFunction("scan", ListType.create(DYN), STRING, STRING, INT),
+          declareFunction(
+              "lookup", ListType.create(DYN), STRING, STRING, ListType.create(DYN), INT),
+          declareFunction("first_gap", DYN, ListType.create(DYN), STRING, STRING, INT),
           declareFunction("get_field", DYN, DYN, STRING, DYN),
           declareFunction("set_field", DYN, DYN, STRING, DYN),
           declareFunction("remove_fields", DYN, DYN, ListType.create(STRING)),

@@ -13,7 +13,8 @@ enum Inputs {
   /** Nothing, as in a field of an index. */
   RECORD;
 
-  private static final Set<String> STATE_FUNCTIONS = Set.of("read", "accept_time", "is_observed");
+  private static final Set<String> STATE_FUNCTIONS =
+      Set.of("read", "scan", "lookup", "accept_time", "is_observed");
   private static final Set<String> CALLER_FUNCTIONS =
       Set.of("principal", "site", "role", "write_id");
 

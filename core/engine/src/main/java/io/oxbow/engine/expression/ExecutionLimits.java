@@ -16,6 +16,12 @@ public final class ExecutionLimits {
   /** The number of distinct records that are read or written. */
   public static final int MAX_RECORDS = 1024;
 
+  /** The number of calls of {@code scan} and {@code lookup}. */
+  public static final int MAX_RANGE_READS = 64;
+
+  /** The {@code limit} of one of them. */
+  public static final int MAX_RANGE_RECORDS = 1000;
+
   public static final int MAX_RECORD_BYTES = 512 << 10;
 
   /** Applies to records and results, so that they still fit when wrapped in other values. */

@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 
-/** A call of a function of at most three arguments, which are evaluated first. */
+/** A call of a function of at most four arguments, which are evaluated first. */
 final class FunctionCall extends Expression {
   private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]{1,100}");
   static final int STEPS_PER_CONVERSION = 8;
@@ -33,7 +33,10 @@ final class FunctionCall extends Expression {
     CONTAINS(2),
     UTC_DAYS(2),
     REMOVE_FIELDS(2),
-    OVERLAPPING(3);
+    OVERLAPPING(3),
+    SCAN(3),
+    LOOKUP(4),
+    FIRST_GAP(4);
 
     final int arity;
 
@@ -70,6 +73,14 @@ final class FunctionCall extends Expression {
       case INT -> convertToInt(frame, first);
       case EPOCH_NANOS -> frame.appendInt(TimeFunctions.parseTimestamp(frame, first));
       case READ -> frame.getRecords().read(first, second);
+      case SCAN -> frame.getRecords().scan(first, second, operands[2].evaluate(frame));
+      case LOOKUP ->
+          frame
+              .getRecords()
+              .lookUp(first, second, operands[2].evaluate(frame), operands[3].evaluate(frame));
+      case FIRST_GAP ->
+          TimeFunctions.findFirstGap(
+              frame, first, second, operands[2].evaluate(frame), operands[3].evaluate(frame));
       case HAS -> toReference(hasField(frame, first, second));
       case IN -> toReference(containsElement(frame, second, first));
       case STARTS_WITH, ENDS_WITH, CONTAINS -> toReference(containsSubstring(frame, first, second));

@@ -5,6 +5,14 @@ public interface RecordAccess {
   /** Returns the record, including this execution's own changes, or {@link Frame#NULL}. */
   int read(int partition, int key);
 
+  /** Returns the list of the first {@code limit} records whose keys start with {@code prefix}. */
+  int scan(int partition, int prefix, int limit);
+
+  /**
+   * Returns the list of the first records whose leading fields in an index equal {@code values}.
+   */
+  int lookUp(int partition, int index, int values, int limit);
+
   /** Puts a record, or deletes it if {@code value} is {@link Frame#NULL}. */
   void write(int partition, int key, int value);
 

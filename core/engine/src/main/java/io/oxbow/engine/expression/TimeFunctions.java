@@ -5,6 +5,9 @@ import static io.oxbow.engine.expression.FunctionCall.STEPS_PER_CONVERSION;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.Timestamps;
 import io.oxbow.engine.value.Values;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** The functions on timestamps and half-open intervals. */
 final class TimeFunctions {
@@ -59,6 +62,45 @@ final class TimeFunctions {
       }
     }
     return frame.popContainer(Encoding.LIST, base);
+  }
+
+  /**
+   * Returns the earliest {@code {start, end}} of {@code duration} nanoseconds within the half-open
+   * interval that overlaps no element of {@code list}, or null.
+   */
+  static int findFirstGap(Frame frame, int list, int start, int end, int duration) {
+    long durationNanos = frame.getInt(duration);
+    if (durationNanos < 1) {
+      throw new EvaluationException("duration is " + durationNanos + ", expected at least 1");
+    }
+    int overlaps = listOverlapping(frame, list, start, end);
+    int startKey = frame.appendEncoded(START, 0, START.length);
+    int endKey = frame.appendEncoded(END, 0, END.length);
+    NavigableMap<Long, Long> endsByStart = new TreeMap<>();
+    for (int element = frame.getContentStart(overlaps);
+        element < frame.getEnd(overlaps);
+        element = frame.getEnd(element)) {
+      frame.chargeSteps(2 * STEPS_PER_CONVERSION);
+      endsByStart.merge(
+          parseTimestamp(frame, ContainerExpressions.getField(frame, element, startKey)),
+          parseTimestamp(frame, ContainerExpressions.getField(frame, element, endKey)),
+          Math::max);
+    }
+    long gapStart = parseTimestamp(frame, start);
+    for (Map.Entry<Long, Long> taken : endsByStart.entrySet()) {
+      if (taken.getKey() - gapStart < durationNanos) {
+        gapStart = Math.max(gapStart, taken.getValue());
+      }
+    }
+    if (parseTimestamp(frame, end) - gapStart < durationNanos) {
+      return Frame.NULL;
+    }
+    int base = frame.getStackSize();
+    frame.push(endKey);
+    frame.push(frame.appendString(Timestamps.format(gapStart + durationNanos)));
+    frame.push(startKey);
+    frame.push(frame.appendString(Timestamps.format(gapStart)));
+    return frame.popContainer(Encoding.MAP, base);
   }
 
   /** UTC timestamps in whole seconds sort as text, which is several times faster than parsing. */

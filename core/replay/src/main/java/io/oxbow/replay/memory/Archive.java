@@ -86,7 +86,7 @@ public final class Archive {
     return result;
   }
 
-  void transferBits(BitSet bits) {
+  public void transferBits(BitSet bits) {
     bits.or(BitSet.valueOf(transferLongs(bits.toLongArray())));
   }
 }

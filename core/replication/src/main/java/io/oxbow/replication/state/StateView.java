@@ -66,6 +66,18 @@ public interface StateView extends AutoCloseable {
     return records;
   }
 
+  /** Returns the keys of the first {@code limit} live rows in {@code [start, end)}. */
+  default List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+    List<RecordKey> keys = new ArrayList<>();
+    try (StateCursor cursor =
+        openCursor(new KeyRange(start.getEncoded(), end.getEncoded()), Direction.ASCENDING)) {
+      for (Effect row; keys.size() < limit && (row = cursor.readNextLive()) != null; ) {
+        keys.add(row.key());
+      }
+    }
+    return keys;
+  }
+
   /** Returns the first live record under {@code prefix} at or after {@code key}, or null. */
   default @Nullable Effect findCeiling(RecordKey prefix, RecordKey key) {
     try (StateCursor cursor =

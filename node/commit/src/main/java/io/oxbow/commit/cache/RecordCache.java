@@ -1,5 +1,6 @@
 package io.oxbow.commit.cache;
 
+import io.oxbow.engine.LiveKeyCache;
 import io.oxbow.engine.RecordKey;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -42,6 +43,7 @@ public final class RecordCache {
 
   private static final VarHandle BUCKET = MethodHandles.arrayElementVarHandle(long[].class);
 
+  private final LiveKeyCache liveKeys = new LiveKeyCache();
   private final long[] buckets;
   private final long capacityBytes;
   private final int segmentBytes;
@@ -87,6 +89,14 @@ public final class RecordCache {
   /** Returns the current segments. Call it before {@link #find}, whose result it then holds. */
   public CacheWindow getWindow() {
     return window;
+  }
+
+  /**
+   * Returns the keys of the ranges that writes have read, which puts keep current. Executor loop
+   * only.
+   */
+  public LiveKeyCache getLiveKeys() {
+    return liveKeys;
   }
 
   /** Returns an address above every entry, and at most that of the next. Executor loop only. */
@@ -179,6 +189,9 @@ public final class RecordCache {
    * @param mayBeCached false if the caller knows that the cache has no entry of {@code key}
    */
   public long put(RecordKey key, long version, byte @Nullable [] value, boolean mayBeCached) {
+    if (!liveKeys.isEmpty() && value != null) {
+      liveKeys.addKey(key);
+    }
     byte[] encodedKey = key.getEncoded();
     int entryBytes = getEntryBytes(key, value);
     if (entryBytes > tailSegment.length - tailOffset) {

@@ -51,11 +51,14 @@ final class ConflictComponents {
     keys = new ArrayList<>(2 * writes.size());
     parents = new int[writes.size()];
     isExcluded = new boolean[writes.size()];
+    // A range read would make every member discard all components in its turn.
+    boolean hasRangeRead = writes.stream().anyMatch(pending -> pending.hasRangeRead);
     for (int index = 0; index < parents.length; index++) {
       parents[index] = index;
       PendingWrite pending = writes.get(index);
       Execution execution = runner.findCurrentExecution(pending);
-      isExcluded[index] = execution == null || !isSelfContained(pending, execution, catalog);
+      isExcluded[index] =
+          hasRangeRead || execution == null || !isSelfContained(pending, execution, catalog);
       if (execution != null) {
         addAccesses(runner, pending, execution, index);
       }

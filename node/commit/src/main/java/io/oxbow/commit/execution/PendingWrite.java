@@ -35,6 +35,9 @@ final class PendingWrite extends CommandWrite {
 
   int readCount;
 
+  /** Whether {@code execution} read a range, so that no later pass can validate and reuse it. */
+  boolean hasRangeRead;
+
   /** See {@link StepBudget}. */
   long excessSteps;
 

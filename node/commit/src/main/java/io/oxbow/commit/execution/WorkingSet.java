@@ -72,6 +72,9 @@ final class WorkingSet implements Predecessor {
 
   private boolean speculating = true;
 
+  /** Null until the final pass reads a range. */
+  private @Nullable FinalPassRanges ranges;
+
   private int storeReadCount;
   private int hintedReadCount;
 
@@ -152,6 +155,10 @@ final class WorkingSet implements Predecessor {
   /** Forgets the previous pass's writes. */
   void startPass() {
     pass++;
+    if (ranges != null) {
+      ranges.abandonPass();
+      ranges = null;
+    }
   }
 
   Slot getSlot(RecordKey key) {
@@ -266,6 +273,22 @@ final class WorkingSet implements Predecessor {
     slot.writtenPass = pass;
     slot.writtenValue = value;
     slot.writtenVersion = version;
+    if (ranges != null) {
+      ranges.addWrittenSlot(slot);
+    }
+  }
+
+  boolean isSpeculating() {
+    return speculating;
+  }
+
+  /** Lists the keys that have a row now. Only the final pass may call this. */
+  List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+    if (ranges == null) {
+      ranges = new FinalPassRanges(state, this);
+      slots.stream().filter(slot -> slot.writtenPass == pass).forEach(ranges::addWrittenSlot);
+    }
+    return ranges.listKeys(start, end, limit);
   }
 
   /**

@@ -36,6 +36,9 @@ final class WriteRunner implements RecordReader {
   private int accessCount;
   private int executionCount;
 
+  /** Whether the running execution has read a range. */
+  private boolean hasRangeRead;
+
   /** The last list of one partition, and a key in it. Consecutive writes mostly share the list. */
   private List<String> lastPartitions = List.of();
 
@@ -88,7 +91,10 @@ final class WriteRunner implements RecordReader {
   /** Applies the write's effects at {@code csn}, and returns its execution. */
   Execution run(PendingWrite pending, Catalog catalog, String replicaSet, long csn) {
     Execution execution = pending.execution;
-    if (execution == null || !catalog.equals(pending.catalog) || hasChangedRead(pending)) {
+    if (execution == null
+        || pending.hasRangeRead
+        || !catalog.equals(pending.catalog)
+        || hasChangedRead(pending)) {
       execution = execute(pending, catalog, replicaSet);
     }
     pending.runPass = records.getPass();
@@ -123,6 +129,10 @@ final class WriteRunner implements RecordReader {
 
   /** Tells {@code hint} of each key that an execution has read or written. */
   void reportAccesses(PendingWrite pending, Execution execution, HintedBlock hint) {
+    if (pending.hasRangeRead) {
+      // Any installed write may have changed the range, and its effects are not written yet.
+      hint.discardAllComponents();
+    }
     int endIndex = pending.accessIndex + pending.readCount + execution.getEffectCount();
     for (int index = pending.accessIndex; index < endIndex; index++) {
       hint.recordAccess(accessedSlots[index]);
@@ -137,6 +147,18 @@ final class WriteRunner implements RecordReader {
     return value;
   }
 
+  /** Defers the write while speculating, so that it runs in its turn. */
+  @Override
+  public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+    hasRangeRead = true;
+    if (records.isSpeculating()) {
+      return RecordReader.super.listKeys(start, end, limit);
+    }
+    // An empty range also tells something of its partition, which the verdict must therefore list.
+    var _ = read(start);
+    return records.listKeys(start, end, limit);
+  }
+
   private boolean hasChangedRead(PendingWrite pending) {
     for (int index = pending.accessIndex, end = index + pending.readCount; index < end; index++) {
       if (!Arrays.equals(accessedValues[index], records.read(accessedSlots[index]))) {
@@ -148,9 +170,11 @@ final class WriteRunner implements RecordReader {
 
   private Execution execute(PendingWrite pending, Catalog catalog, String replicaSet) {
     executionCount++;
+    hasRangeRead = false;
     pending.accessIndex = accessCount;
     long startSteps = executor.getTotalCostSteps();
     Execution execution = evaluateWrite(pending.write, catalog, replicaSet);
+    pending.hasRangeRead = hasRangeRead;
     for (int index = 0; index < execution.getEffectCount(); index++) {
       recordAccess(records.getSlot(execution.getEffectKey(index)), execution.getEffectValue(index));
     }

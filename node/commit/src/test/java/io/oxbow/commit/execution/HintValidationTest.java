@@ -111,6 +111,28 @@ final class HintValidationTest {
     assertThat(applyBlock(block)).isEqualTo(20);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRangeReadSeesTheHintedWritesBeforeIt(boolean isAudited) {
+    applyBlock(otherSite.buildReceipts(range(50, 53)));
+    // The preparer sees no range read in the first block, and one in the second.
+    Command.Section first = site.buildReceiptsAndDeletions(IntStream.of(60, 10, 61, 11));
+    deliverHint(prepareBlock(first), isAudited);
+    applyBlock(otherSite.buildReceipts(IntStream.of(7)));
+    applyBlock(first);
+    Command.Section second = site.buildReceiptsAndDeletions(IntStream.of(12, 62));
+    deliverHint(prepareBlock(second), isAudited);
+    applyBlock(second);
+
+    List<RecordKey> stockKeys =
+        receiver.state.readView(
+            view ->
+                view.listKeys(
+                    RecordKey.of("global", "stock/"), RecordKey.of("global", "stock0"), 10));
+    assertThat(stockKeys.stream().map(RecordKey::getKey))
+        .containsExactly("stock/60-sku", "stock/61-sku", "stock/62-sku", "stock/7-sku");
+  }
+
   @Test
   void aDamagedHintIsIgnored() {
     Command.Section block = site.buildReceipts(range(0, 20));

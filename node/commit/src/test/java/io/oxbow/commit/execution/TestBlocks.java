@@ -6,7 +6,10 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.WriteValidator;
+import io.oxbow.engine.value.Values;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
@@ -17,10 +20,21 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Builds one site's consecutive blocks, which change stock in a partition that all sites share. */
 final class TestBlocks {
   static final List<String> SITES = List.of("a", "b");
+
+  /** Deletes the first stock record, but reads no range unless the SKU 7 exists. */
+  private static final String DELETE_FIRST =
+      """
+      {"name": "delete_first", "parameters": {"partition": "partition"},
+       "let": {"found": "read(partition, 'stock/7-sku') == null ? [] : scan(partition, 'stock/', 1)"},
+       "update": [{"for": "first", "in": "found",
+                   "do": [{"delete": {"partition": "partition", "key": "first.key"}}]}]}
+      """;
+
   static final Catalog CATALOG = createCatalog(List.of("global"));
   private static final Caller SCANNER = new Caller("ana", "key", Role.SCANNER, Caller.ANY_SITE);
 
@@ -34,6 +48,15 @@ final class TestBlocks {
 
   static Catalog createCatalog(List<String> writablePartitions) {
     Catalog catalog = FreightPack.createCatalog(List.of());
+    Map<String, ?> definition =
+        Map.of("definition", Values.toJavaMap(Values.fromJson(DELETE_FIRST)));
+    try {
+      WriteRequest registration =
+          WriteRequest.createCall("setup", 1, "register_procedure", definition);
+      catalog = FreightPack.applyRequest(catalog, WriteValidator.compile(registration), 0);
+    } catch (WriteRefusedException e) {
+      throw new AssertionError(e);
+    }
     for (String site : SITES) {
       Map<String, ?> args =
           Map.of(
@@ -87,6 +110,19 @@ final class TestBlocks {
       writes.add(Write.create(request.withVersion(1), SCANNER, site, 0));
     }
     return buildBlock(writes);
+  }
+
+  /** Returns a block in which a call of {@code delete_first} follows each receipt. */
+  Command.Section buildReceiptsAndDeletions(IntStream skuNumbers) {
+    return buildBlock(
+        skuNumbers
+            .mapToObj(number -> Map.of("sku", number + "-sku", "quantity", 1L))
+            .flatMap(
+                args ->
+                    Stream.of(
+                        createCall("receive_stock", args), createCall("delete_first", Map.of())))
+            .map(request -> Write.create(request.withVersion(1), SCANNER, site, 0))
+            .toList());
   }
 
   private WriteRequest createCall(String procedure, Map<String, ?> args) {

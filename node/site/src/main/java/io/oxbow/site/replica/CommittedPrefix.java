@@ -216,6 +216,11 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
   }
 
   @Override
+  public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+    return state.listKeys(start, end, limit);
+  }
+
+  @Override
   public void close() {
     state.close();
   }

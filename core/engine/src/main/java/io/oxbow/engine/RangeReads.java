@@ -1,0 +1,112 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.expression.AbortException;
+import io.oxbow.engine.expression.EvaluationException;
+import io.oxbow.engine.expression.ExecutionLimits;
+import io.oxbow.engine.expression.Frame;
+import io.oxbow.engine.expression.RecordAccess;
+import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.InvalidFieldException;
+import io.oxbow.engine.value.Values;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The functions {@code scan} and {@code lookup}. Each lists keys through the {@link RecordReader},
+ * and then reads those records as {@code read} does. Only they are metered, and never the deleted
+ * rows that a reader skips, in which nodes differ. Every int is a reference into the frame.
+ */
+final class RangeReads {
+  /** About the time of a seek. */
+  private static final int STEPS_PER_RANGE_READ = 512;
+
+  private static final byte[] ID = Values.fromJava("id");
+  private static final byte[] KEY = Values.fromJava("key");
+  private static final byte[] VALUE = Values.fromJava("value");
+
+  private final Frame frame;
+  private final RecordAccess records;
+
+  RangeReads(Frame frame, RecordAccess records) {
+    this.frame = frame;
+    this.records = records;
+  }
+
+  int scanRecords(RecordReader reader, int partition, int prefix, int limit) {
+    String keyPrefix = frame.getString(prefix);
+    RecordKey start = RecordKey.of(frame.getString(partition), keyPrefix);
+    if (start.getKeyBytes().length > RecordKey.MAX_KEY_BYTES) {
+      throw new EvaluationException("prefix exceeds " + RecordKey.MAX_KEY_BYTES + " bytes");
+    }
+    return appendRecords(partition, keyPrefix, listKeys(reader, start, limit));
+  }
+
+  int lookUpRecords(
+      Catalog catalog, RecordReader reader, int partition, int name, int values, int limit) {
+    IndexRecord index = readReadyIndex(catalog, reader, frame.abbreviateString(name));
+    frame.checkComplete(values);
+    frame.chargeBytes(frame.getEnd(values) - values);
+    RecordKey start;
+    try {
+      start = IndexEntries.createPrefix(frame.getString(partition), index, frame.copyValue(values));
+    } catch (InvalidFieldException e) {
+      throw new EvaluationException(String.valueOf(e.withParent("values").getMessage()));
+    }
+    List<RecordKey> keys = new ArrayList<>();
+    for (RecordKey entryKey : listKeys(reader, start, limit)) {
+      keys.add(IndexEntries.getRecordKey(index, entryKey));
+    }
+    return appendRecords(partition, index.prefix(), keys);
+  }
+
+  /**
+   * Puts the index's record in the read set, so that the write runs again when its state changes.
+   * During a site's rebase the catalog is ahead of the published rows, and both must agree.
+   */
+  private static IndexRecord readReadyIndex(Catalog catalog, RecordReader reader, String name) {
+    byte[] stored = reader.read(IndexRecord.createKey(name));
+    IndexRecord index = catalog.getIndex(name);
+    if (index == null || index.state() == IndexRecord.State.DROPPING) {
+      throw new AbortException("unknown_index", "index '" + name + "' is not registered");
+    }
+    if (index.state() != IndexRecord.State.READY || !Arrays.equals(stored, index.encoded())) {
+      throw new AbortException("index_not_ready", "index '" + name + "' is still being built");
+    }
+    return index;
+  }
+
+  private List<RecordKey> listKeys(RecordReader reader, RecordKey prefix, int limit) {
+    long count = frame.getInt(limit);
+    if (count < 1 || count > ExecutionLimits.MAX_RANGE_RECORDS) {
+      throw new EvaluationException(
+          "limit is " + count + ", expected 1 to " + ExecutionLimits.MAX_RANGE_RECORDS);
+    }
+    frame.chargeSteps(STEPS_PER_RANGE_READ);
+    // A prefix continues with UTF-8 or a field's tag, both of which are below every hidden prefix.
+    return reader.listKeys(prefix, prefix.appendByte(IndexEntries.KEY_PREFIX), (int) count);
+  }
+
+  /** Appends the list of {@code {id, key, value}}, where {@code id} lacks {@code keyPrefix}. */
+  private int appendRecords(int partition, String keyPrefix, List<RecordKey> keys) {
+    int prefixLength = keyPrefix.getBytes(StandardCharsets.UTF_8).length;
+    int listBase = frame.getStackSize();
+    for (RecordKey key : keys) {
+      byte[] keyBytes = key.getKeyBytes();
+      int keyString = frame.appendString(keyBytes);
+      int value = records.read(partition, keyString);
+      int mapBase = frame.getStackSize();
+      pushField(ID, frame.appendString(keyBytes, prefixLength, keyBytes.length));
+      pushField(KEY, keyString);
+      pushField(VALUE, value);
+      frame.push(frame.popContainer(Encoding.MAP, mapBase));
+    }
+    return frame.popContainer(Encoding.LIST, listBase);
+  }
+
+  private void pushField(byte[] name, int value) {
+    frame.push(frame.appendEncoded(name, 0, name.length));
+    frame.push(value);
+  }
+}

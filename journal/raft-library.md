@@ -34,7 +34,7 @@ there is no separate measurement of each.
 | Learns no term from a refused pre-vote. | A member without a leader takes the term from its peers' reports. |
 | Logs and swallows exceptions in handlers. | Disk failures are recorded and thrown again after the call. |
 
-The cost is a dependency on `io.microraft.impl` in `RaftCore` and `RaftScheduler`. Run many simulation seeds before
+The cost is a dependency on `io.microraft.impl` in `RaftCore`, and `MicroRaftVersionTest` fails on any other version. Run many simulation seeds before
 any upgrade.
 
 ## Measurements

@@ -20,7 +20,8 @@ import org.rocksdb.SstFileWriter;
  * four times for each record, which is a third of the cost of writing the file.
  *
  * <p>The C API's writer is a struct whose only field is the pointer that {@link SstFileWriter} also
- * holds. {@code RocksRunTest} fails if a new release of RocksDB changes that.
+ * holds. This is the only class that depends on RocksDB's internals, and {@code RocksVersionTest}
+ * fails on an upgrade.
  */
 @SuppressWarnings("restricted")
 final class NativeTableWriter implements StoreBatch.Visitor {

@@ -12,6 +12,9 @@ import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.task.FlushTask;
+import io.microraft.impl.task.LeaderBackoffResetTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -35,8 +38,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * MicroRaft behind a synchronous interface. The library decides elections, log matching,
  * commitment, membership changes and leadership confirmation. It sees entries without their bytes,
- * and neither syncs nor sends them. Only this class and {@link RaftScheduler} use its {@code impl}
- * packages. Owned by the Raft loop.
+ * and neither syncs nor sends them. Owned by the Raft loop.
+ *
+ * <p>This is the only class that uses {@code io.microraft.impl}, which may change in any release.
+ * {@code MicroRaftVersionTest} therefore fails on an upgrade.
  */
 final class RaftCore {
   private static final byte[] NO_COMMAND = new byte[0];
@@ -93,6 +98,21 @@ final class RaftCore {
                 .setStateMachine(persistence)
                 .setTransport(new Outbox())
                 .build();
+  }
+
+  /** Returns whether the library's {@code task} syncs its log. */
+  static boolean isFlushTask(Runnable task) {
+    return task instanceof FlushTask;
+  }
+
+  /** Returns whether the library's {@code task} lets its own sender resume after a backoff. */
+  static boolean isBackoffResetTask(Runnable task) {
+    return task instanceof LeaderBackoffResetTask;
+  }
+
+  /** Returns whether the library's {@code task} ends a candidacy. */
+  static boolean isElectionTimeoutTask(Runnable task) {
+    return task instanceof LeaderElectionTimeoutTask;
   }
 
   void start() {

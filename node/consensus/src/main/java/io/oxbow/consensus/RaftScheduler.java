@@ -1,9 +1,6 @@
 package io.oxbow.consensus;
 
 import io.microraft.executor.RaftNodeExecutor;
-import io.microraft.impl.task.FlushTask;
-import io.microraft.impl.task.LeaderBackoffResetTask;
-import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -49,7 +46,7 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
   /** Drops the task that syncs on the Raft loop; {@link RaftCore#reportSynced} replaces it. */
   @Override
   public void submit(Runnable task) {
-    if (!(task instanceof FlushTask)) {
+    if (!RaftCore.isFlushTask(task)) {
       schedule(task, 0, TimeUnit.MILLISECONDS);
     }
   }
@@ -62,11 +59,11 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
    */
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
-    if (task instanceof LeaderBackoffResetTask) {
+    if (RaftCore.isBackoffResetTask(task)) {
       return;
     }
     long delayMillis = unit.toMillis(delay) * context.getHeartbeatMillis() / MILLIS_PER_SECOND;
-    if (task instanceof LeaderElectionTimeoutTask) {
+    if (RaftCore.isElectionTimeoutTask(task)) {
       delayMillis <<= Math.min(candidacyCount++, MAX_ELECTION_TIMEOUT_DOUBLINGS);
     }
     long jitterMillis = context.environment().getRandom().nextLong(delayMillis / 2 + 1);

@@ -95,6 +95,32 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyRaftCoreUsesMicroRaftInternals() {
+    noClasses()
+        .that()
+        .doNotHaveFullyQualifiedName("io.oxbow.consensus.RaftCore")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.microraft.impl..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyNativeTableWriterUsesRocksDbHandles() {
+    noClasses()
+        .that()
+        .doNotHaveFullyQualifiedName("io.oxbow.storage.NativeTableWriter")
+        .should()
+        .accessTargetWhere(
+            describe(
+                "the target is a native handle of RocksDB",
+                (JavaAccess<?> access) ->
+                    access.getTargetOwner().getPackageName().equals("org.rocksdb")
+                        && access.getName().equals("getNativeHandle")))
+        .check(CLASSES);
+  }
+
+  @Test
   void siteRequestHandlersSeeOnlyPublishedView() {
     noClasses()
         .that()

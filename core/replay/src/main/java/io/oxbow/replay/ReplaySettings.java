@@ -1,6 +1,7 @@
 package io.oxbow.replay;
 
 import io.oxbow.replay.memory.PageCacheLimits;
+import io.oxbow.runtime.Setting;
 
 /**
  * The memory of a {@link ScopedView}. It caches an eighth of the tail and its index, within these
@@ -10,7 +11,10 @@ import io.oxbow.replay.memory.PageCacheLimits;
  * @param maxCacheBytes the most memory that the pages ever use
  * @param checkpointWrites the least number of writes between two checkpoints of a site's view
  */
-public record ReplaySettings(long minCacheBytes, long maxCacheBytes, long checkpointWrites) {
+public record ReplaySettings(
+    @Setting("replay.min_cache_bytes") long minCacheBytes,
+    @Setting("replay.max_cache_bytes") long maxCacheBytes,
+    @Setting("replay.checkpoint_writes") long checkpointWrites) {
   public static final ReplaySettings DEFAULTS = new ReplaySettings(128L << 20, 1L << 30, 1 << 16);
 
   private static final long MIN_INDEX_CACHE_BYTES = 8 << 20;

@@ -10,6 +10,7 @@ import io.oxbow.runtime.Link;
 import io.oxbow.runtime.LinkActivity;
 import io.oxbow.runtime.LinkListener;
 import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.runtime.Setting;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -37,7 +38,10 @@ public final class MessageLink {
   }
 
   /** How often an idle link sends, how long it may be silent, and how long it may take to open. */
-  public record Timeouts(long heartbeatMillis, long silenceMillis, long connectMillis) {
+  public record Timeouts(
+      @Setting("link.heartbeat_millis") long heartbeatMillis,
+      @Setting("link.silence_millis") long silenceMillis,
+      @Setting("link.connect_millis") long connectMillis) {
     public static final Timeouts DEFAULT = new Timeouts(500, 3000, 2000);
   }
 

@@ -2,6 +2,8 @@ package io.oxbow.consensus;
 
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
+import io.oxbow.runtime.Setting;
+
 /**
  * Limits and timeouts of the replicated log.
  *
@@ -19,17 +21,17 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  * @param checkpointBytesPerSecond the rate at which a member downloads a checkpoint
  */
 public record ConsensusSettings(
-    int leaderTimeoutMillis,
-    long retentionBytes,
-    long retentionMillis,
-    int segmentBytes,
-    long cacheBytes,
-    int maxBatchBytes,
-    long maxUnacknowledgedBytes,
-    int maxPendingEntries,
-    int markerIntervalEntries,
-    int checkpointChunkBytes,
-    long checkpointBytesPerSecond) {
+    @Setting("consensus.leader_timeout_millis") int leaderTimeoutMillis,
+    @Setting("consensus.retention_bytes") long retentionBytes,
+    @Setting("consensus.retention_millis") long retentionMillis,
+    @Setting("consensus.segment_bytes") int segmentBytes,
+    @Setting("consensus.cache_bytes") long cacheBytes,
+    @Setting("consensus.max_batch_bytes") int maxBatchBytes,
+    @Setting("consensus.max_unacknowledged_bytes") long maxUnacknowledgedBytes,
+    @Setting("consensus.max_pending_entries") int maxPendingEntries,
+    @Setting("consensus.marker_interval_entries") int markerIntervalEntries,
+    @Setting("consensus.checkpoint_chunk_bytes") int checkpointChunkBytes,
+    @Setting("consensus.checkpoint_bytes_per_second") long checkpointBytesPerSecond) {
 
   public static final ConsensusSettings DEFAULTS =
       new ConsensusSettings(
@@ -46,16 +48,17 @@ public record ConsensusSettings(
           200L << 20);
 
   public ConsensusSettings {
-    checkRange("leaderTimeoutMillis", leaderTimeoutMillis, 100, 600_000);
-    checkRange("retentionBytes", retentionBytes, 0, Long.MAX_VALUE);
-    checkRange("retentionMillis", retentionMillis, 0, Long.MAX_VALUE);
-    checkRange("segmentBytes", segmentBytes, 1 << 10, 1 << 30);
-    checkRange("cacheBytes", cacheBytes, 0, Long.MAX_VALUE);
-    checkRange("maxBatchBytes", maxBatchBytes, 1, 32 << 20);
-    checkRange("maxUnacknowledgedBytes", maxUnacknowledgedBytes, 1, Long.MAX_VALUE);
-    checkRange("maxPendingEntries", maxPendingEntries, 4, 1 << 20);
-    checkRange("markerIntervalEntries", markerIntervalEntries, 4, 1 << 20);
-    checkRange("checkpointChunkBytes", checkpointChunkBytes, 1, 32 << 20);
-    checkRange("checkpointBytesPerSecond", checkpointBytesPerSecond, 1, Long.MAX_VALUE);
+    checkRange("consensus.leader_timeout_millis", leaderTimeoutMillis, 100, 600_000);
+    checkRange("consensus.retention_bytes", retentionBytes, 0, Long.MAX_VALUE);
+    checkRange("consensus.retention_millis", retentionMillis, 0, Long.MAX_VALUE);
+    checkRange("consensus.segment_bytes", segmentBytes, 1 << 10, 1 << 30);
+    checkRange("consensus.cache_bytes", cacheBytes, 0, Long.MAX_VALUE);
+    checkRange("consensus.max_batch_bytes", maxBatchBytes, 1, 32 << 20);
+    checkRange("consensus.max_unacknowledged_bytes", maxUnacknowledgedBytes, 1, Long.MAX_VALUE);
+    checkRange("consensus.max_pending_entries", maxPendingEntries, 4, 1 << 20);
+    checkRange("consensus.marker_interval_entries", markerIntervalEntries, 4, 1 << 20);
+    checkRange("consensus.checkpoint_chunk_bytes", checkpointChunkBytes, 1, 32 << 20);
+    checkRange(
+        "consensus.checkpoint_bytes_per_second", checkpointBytesPerSecond, 1, Long.MAX_VALUE);
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.ErrorCode;
+import io.oxbow.runtime.Setting;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.storage.DirectoryLabel;
@@ -17,10 +18,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -99,6 +102,34 @@ final class NodeMainTest extends FleetTestBase {
     assertThat(Roles.bindSettings(new SettingsBinder(commitKeys)).commitSettings())
         .usingRecursiveComparison()
         .isEqualTo(defaults.commitSettings());
+  }
+
+  @Test
+  void declaresAndDocumentsEverySetting() throws IOException {
+    Set<String> documentedKeys =
+        SETTING_ROW
+            .matcher(Files.readString(Path.of("../../docs/configuration.md")))
+            .results()
+            .map(row -> row.group(1))
+            .collect(Collectors.toSet());
+
+    assertThat(Stream.of(ServerSettings.class, Roles.class).flatMap(NodeMainTest::listDeclaredKeys))
+        .hasSameElementsAs(documentedKeys);
+  }
+
+  private static Stream<String> listDeclaredKeys(Class<?> settingsType) {
+    return Stream.of(settingsType.getRecordComponents())
+        .flatMap(
+            component -> {
+              if (component.getType().isRecord()) {
+                return listDeclaredKeys(component.getType());
+              }
+              Setting setting = component.getAnnotation(Setting.class);
+              assertThat(setting)
+                  .as("@Setting of %s.%s", settingsType.getSimpleName(), component.getName())
+                  .isNotNull();
+              return Stream.of(setting.value());
+            });
   }
 
   private void assertRefusesToStart(String explanation) throws Exception {

@@ -6,6 +6,7 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
 import io.oxbow.replay.ReplaySettings;
 import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.snapshot.SnapshotSettings;
+import io.oxbow.runtime.Setting;
 import io.oxbow.storage.Disk;
 
 /**
@@ -40,26 +41,26 @@ import io.oxbow.storage.Disk;
  *     committed state although it is not an authorized restore; empty for none
  */
 public record SiteSettings(
-    long logRetentionBytes,
-    long logRetentionMillis,
-    long logCatchUpBytes,
-    long retentionTombstoneMillis,
-    long siteTailQuotaBytes,
-    long siteRetainedWriteBytes,
-    long siteDiskReserveBytes,
-    long siteFailureTimeoutMillis,
-    long siteSessionWaitMillis,
-    long siteAcknowledgeTimeoutMillis,
-    long siteHedgeDelayMillis,
-    int siteMaxPendingReplies,
-    int siteBlockBytes,
-    int sitePeerWindowBytes,
-    int siteRebaseBytes,
-    int siteRebaseWrites,
-    int siteReplaySteps,
-    long siteMaxRebaseDelayMillis,
-    int siteIdleSessions,
-    String siteFollowHistoryId,
+    @Setting("log.retention_bytes") long logRetentionBytes,
+    @Setting("log.retention_millis") long logRetentionMillis,
+    @Setting("log.catch_up_bytes") long logCatchUpBytes,
+    @Setting("retention.tombstone_millis") long retentionTombstoneMillis,
+    @Setting("site.tail_quota_bytes") long siteTailQuotaBytes,
+    @Setting("site.retained_write_bytes") long siteRetainedWriteBytes,
+    @Setting("site.disk_reserve_bytes") long siteDiskReserveBytes,
+    @Setting("site.failure_timeout_millis") long siteFailureTimeoutMillis,
+    @Setting("site.session_wait_millis") long siteSessionWaitMillis,
+    @Setting("site.acknowledge_timeout_millis") long siteAcknowledgeTimeoutMillis,
+    @Setting("site.hedge_delay_millis") long siteHedgeDelayMillis,
+    @Setting("site.max_pending_replies") int siteMaxPendingReplies,
+    @Setting("site.block_bytes") int siteBlockBytes,
+    @Setting("site.peer_window_bytes") int sitePeerWindowBytes,
+    @Setting("site.rebase_bytes") int siteRebaseBytes,
+    @Setting("site.rebase_writes") int siteRebaseWrites,
+    @Setting("site.replay_steps") int siteReplaySteps,
+    @Setting("site.max_rebase_delay_millis") long siteMaxRebaseDelayMillis,
+    @Setting("site.idle_sessions") int siteIdleSessions,
+    @Setting("site.follow_history_id") String siteFollowHistoryId,
     SnapshotSettings snapshot,
     ReplaySettings replay,
     DigestSettings digest) {

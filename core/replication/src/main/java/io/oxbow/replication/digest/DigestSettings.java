@@ -2,6 +2,8 @@ package io.oxbow.replication.digest;
 
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
+import io.oxbow.runtime.Setting;
+
 /**
  * The pace of the comparison between replicas.
  *
@@ -9,7 +11,9 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  *     node's records would then take over a week
  * @param rangeBytes the records that one comparison reads on each side
  */
-public record DigestSettings(long intervalMillis, int rangeBytes) {
+public record DigestSettings(
+    @Setting("digest.interval_millis") long intervalMillis,
+    @Setting("digest.range_bytes") int rangeBytes) {
   public static final DigestSettings DEFAULTS = new DigestSettings(30_000, 512 << 10);
 
   private static final long PASS_MILLIS = 7 * 86_400_000L;

@@ -3,6 +3,8 @@ package io.oxbow.replication.snapshot;
 import static io.oxbow.runtime.SettingRanges.checkPositive;
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
+import io.oxbow.runtime.Setting;
+
 /**
  * The limits of snapshot transfer.
  *
@@ -16,28 +18,28 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  * @param stagingSyncBytes the most received bytes that a crash makes a receiver fetch again
  */
 public record SnapshotSettings(
-    int chunkBytes,
-    int chunkScanBytes,
-    long scanBytesPerSecond,
-    int concurrentScans,
-    long viewTimeoutMillis,
-    long idleTimeoutMillis,
-    int maxWindowBytes,
-    int stagingSyncBytes) {
+    @Setting("snapshot.chunk_bytes") int chunkBytes,
+    @Setting("snapshot.chunk_scan_bytes") int chunkScanBytes,
+    @Setting("snapshot.scan_bytes_per_second") long scanBytesPerSecond,
+    @Setting("snapshot.concurrent_scans") int concurrentScans,
+    @Setting("snapshot.view_timeout_millis") long viewTimeoutMillis,
+    @Setting("snapshot.idle_timeout_millis") long idleTimeoutMillis,
+    @Setting("snapshot.max_window_bytes") int maxWindowBytes,
+    @Setting("snapshot.staging_sync_bytes") int stagingSyncBytes) {
   private static final int MAX_CHUNK_BYTES = 16 << 20;
 
   public static final SnapshotSettings DEFAULTS =
       new SnapshotSettings(128 << 10, 1 << 20, 200 << 20, 2, 5000, 30_000, 4 << 20, 256 << 10);
 
   public SnapshotSettings {
-    checkRange("chunkBytes", chunkBytes, 1, MAX_CHUNK_BYTES);
-    checkPositive("chunkScanBytes", chunkScanBytes);
-    checkPositive("scanBytesPerSecond", scanBytesPerSecond);
-    checkPositive("concurrentScans", concurrentScans);
-    checkPositive("viewTimeoutMillis", viewTimeoutMillis);
-    checkPositive("idleTimeoutMillis", idleTimeoutMillis);
-    checkPositive("maxWindowBytes", maxWindowBytes);
-    checkPositive("stagingSyncBytes", stagingSyncBytes);
+    checkRange("snapshot.chunk_bytes", chunkBytes, 1, MAX_CHUNK_BYTES);
+    checkPositive("snapshot.chunk_scan_bytes", chunkScanBytes);
+    checkPositive("snapshot.scan_bytes_per_second", scanBytesPerSecond);
+    checkPositive("snapshot.concurrent_scans", concurrentScans);
+    checkPositive("snapshot.view_timeout_millis", viewTimeoutMillis);
+    checkPositive("snapshot.idle_timeout_millis", idleTimeoutMillis);
+    checkPositive("snapshot.max_window_bytes", maxWindowBytes);
+    checkPositive("snapshot.staging_sync_bytes", stagingSyncBytes);
   }
 
   /** Returns these settings with every size scaled to {@code chunkBytes}. */

@@ -2,6 +2,8 @@ package io.oxbow.commit.settings;
 
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
+import io.oxbow.runtime.Setting;
+
 /**
  * The limits of admission control. Bytes are those of blocks after decompression.
  *
@@ -21,30 +23,30 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  * @param targetLatencyMillis the delay that backlog may add to the execution of a live write
  */
 public record AdmissionSettings(
-    boolean enabled,
-    int liveWindowBytes,
-    int liveMaxUnsentWrites,
-    int backlogWindowBytes,
-    long backlogTotalBytes,
-    int commandBytes,
-    long commandMemoryBytes,
-    long minPipelineBytes,
-    long maxPipelineBytes,
-    int targetLatencyMillis) {
+    @Setting("admission.enabled") boolean enabled,
+    @Setting("admission.live_window_bytes") int liveWindowBytes,
+    @Setting("admission.live_max_unsent_writes") int liveMaxUnsentWrites,
+    @Setting("admission.backlog_window_bytes") int backlogWindowBytes,
+    @Setting("admission.backlog_total_bytes") long backlogTotalBytes,
+    @Setting("admission.command_bytes") int commandBytes,
+    @Setting("admission.command_memory_bytes") long commandMemoryBytes,
+    @Setting("admission.min_pipeline_bytes") long minPipelineBytes,
+    @Setting("admission.max_pipeline_bytes") long maxPipelineBytes,
+    @Setting("admission.target_latency_millis") int targetLatencyMillis) {
 
   public static final AdmissionSettings DEFAULTS =
       new AdmissionSettings(
           true, 256 << 10, 2_000, 2 << 20, 96 << 20, 128 << 10, 64 << 20, 512 << 10, 16 << 20, 20);
 
   public AdmissionSettings {
-    checkRange("liveWindowBytes", liveWindowBytes, 1, 64 << 20);
-    checkRange("liveMaxUnsentWrites", liveMaxUnsentWrites, 0, Integer.MAX_VALUE);
-    checkRange("backlogWindowBytes", backlogWindowBytes, liveWindowBytes, 1 << 30);
-    checkRange("backlogTotalBytes", backlogTotalBytes, 1, Long.MAX_VALUE);
-    checkRange("commandBytes", commandBytes, 1, 4 << 20);
-    checkRange("commandMemoryBytes", commandMemoryBytes, 1, 512 << 20);
-    checkRange("minPipelineBytes", minPipelineBytes, 1, 1L << 32);
-    checkRange("maxPipelineBytes", maxPipelineBytes, minPipelineBytes, 1L << 32);
-    checkRange("targetLatencyMillis", targetLatencyMillis, 1, 600_000);
+    checkRange("admission.live_window_bytes", liveWindowBytes, 1, 64 << 20);
+    checkRange("admission.live_max_unsent_writes", liveMaxUnsentWrites, 0, Integer.MAX_VALUE);
+    checkRange("admission.backlog_window_bytes", backlogWindowBytes, liveWindowBytes, 1 << 30);
+    checkRange("admission.backlog_total_bytes", backlogTotalBytes, 1, Long.MAX_VALUE);
+    checkRange("admission.command_bytes", commandBytes, 1, 4 << 20);
+    checkRange("admission.command_memory_bytes", commandMemoryBytes, 1, 512 << 20);
+    checkRange("admission.min_pipeline_bytes", minPipelineBytes, 1, 1L << 32);
+    checkRange("admission.max_pipeline_bytes", maxPipelineBytes, minPipelineBytes, 1L << 32);
+    checkRange("admission.target_latency_millis", targetLatencyMillis, 1, 600_000);
   }
 }

@@ -3,6 +3,7 @@ package io.oxbow.commit.settings;
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
 import io.oxbow.runtime.Link;
+import io.oxbow.runtime.Setting;
 
 /**
  * The pacing and flow control of the commit feed.
@@ -16,24 +17,24 @@ import io.oxbow.runtime.Link;
  * @param readerThreadCount threads that read the log, snapshots and records from disk
  */
 public record FeedSettings(
-    int frameBytes,
-    int maxFrameBytes,
-    int windowBytes,
-    int pacingMillis,
-    int idleMillis,
-    int recentMillis,
-    int readerThreadCount) {
+    @Setting("feed.frame_bytes") int frameBytes,
+    @Setting("feed.max_frame_bytes") int maxFrameBytes,
+    @Setting("feed.window_bytes") int windowBytes,
+    @Setting("feed.pacing_millis") int pacingMillis,
+    @Setting("feed.idle_millis") int idleMillis,
+    @Setting("feed.recent_millis") int recentMillis,
+    @Setting("feed.reader_thread_count") int readerThreadCount) {
 
   public static final FeedSettings DEFAULTS =
       new FeedSettings(256 << 10, 32 << 20, 512 << 10, 50, 1_000, 1_500, 4);
 
   public FeedSettings {
-    checkRange("frameBytes", frameBytes, 1, 16 << 20);
-    checkRange("maxFrameBytes", maxFrameBytes, frameBytes, Link.MAX_MESSAGE_BYTES / 2);
-    checkRange("windowBytes", windowBytes, 1, 256 << 20);
-    checkRange("pacingMillis", pacingMillis, 1, 60_000);
-    checkRange("idleMillis", idleMillis, pacingMillis, 60_000);
-    checkRange("recentMillis", recentMillis, 0, 60_000);
-    checkRange("readerThreadCount", readerThreadCount, 1, 256);
+    checkRange("feed.frame_bytes", frameBytes, 1, 16 << 20);
+    checkRange("feed.max_frame_bytes", maxFrameBytes, frameBytes, Link.MAX_MESSAGE_BYTES / 2);
+    checkRange("feed.window_bytes", windowBytes, 1, 256 << 20);
+    checkRange("feed.pacing_millis", pacingMillis, 1, 60_000);
+    checkRange("feed.idle_millis", idleMillis, pacingMillis, 60_000);
+    checkRange("feed.recent_millis", recentMillis, 0, 60_000);
+    checkRange("feed.reader_thread_count", readerThreadCount, 1, 256);
   }
 }

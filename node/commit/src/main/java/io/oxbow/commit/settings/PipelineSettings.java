@@ -2,6 +2,8 @@ package io.oxbow.commit.settings;
 
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
+import io.oxbow.runtime.Setting;
+
 /**
  * The resources of execution and flushing.
  *
@@ -32,23 +34,23 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  *     on a difference
  */
 public record PipelineSettings(
-    int workerThreadCount,
-    int fetchThreadCount,
-    int flushThreadCount,
-    long cacheBytes,
-    long storeMemoryBytes,
-    long generationBytes,
-    long generationPartitionBytes,
-    int generationMillis,
-    long ingestBytes,
-    int durableMillis,
-    long maxCompactionDebtBytes,
-    int compactionDeferralMillis,
-    int minEpochMillis,
-    int maxEpochMillis,
-    int smallSectionBytes,
-    int preparedBlockBytes,
-    int hintAuditInterval) {
+    @Setting("pipeline.worker_thread_count") int workerThreadCount,
+    @Setting("pipeline.fetch_thread_count") int fetchThreadCount,
+    @Setting("pipeline.flush_thread_count") int flushThreadCount,
+    @Setting("pipeline.cache_bytes") long cacheBytes,
+    @Setting("pipeline.store_memory_bytes") long storeMemoryBytes,
+    @Setting("pipeline.generation_bytes") long generationBytes,
+    @Setting("pipeline.generation_partition_bytes") long generationPartitionBytes,
+    @Setting("pipeline.generation_millis") int generationMillis,
+    @Setting("pipeline.ingest_bytes") long ingestBytes,
+    @Setting("pipeline.durable_millis") int durableMillis,
+    @Setting("pipeline.max_compaction_debt_bytes") long maxCompactionDebtBytes,
+    @Setting("pipeline.compaction_deferral_millis") int compactionDeferralMillis,
+    @Setting("pipeline.min_epoch_millis") int minEpochMillis,
+    @Setting("pipeline.max_epoch_millis") int maxEpochMillis,
+    @Setting("pipeline.small_section_bytes") int smallSectionBytes,
+    @Setting("pipeline.prepared_block_bytes") int preparedBlockBytes,
+    @Setting("pipeline.hint_audit_interval") int hintAuditInterval) {
 
   private static final long MIN_HINT_STORE_BYTES = 256 << 10;
 
@@ -58,23 +60,24 @@ public record PipelineSettings(
           30_000, 2, 10, 2 << 10, 4 << 10, 256);
 
   public PipelineSettings {
-    checkRange("workerThreadCount", workerThreadCount, 1, 1024);
-    checkRange("fetchThreadCount", fetchThreadCount, 1, 1024);
-    checkRange("flushThreadCount", flushThreadCount, 1, 256);
-    checkRange("cacheBytes", cacheBytes, 1 << 10, 1L << 38);
-    checkRange("storeMemoryBytes", storeMemoryBytes, 0, Long.MAX_VALUE);
-    checkRange("generationBytes", generationBytes, 1, 1 << 30);
-    checkRange("generationPartitionBytes", generationPartitionBytes, 1, 32 << 20);
-    checkRange("generationMillis", generationMillis, 1, 3_600_000);
-    checkRange("ingestBytes", ingestBytes, 1, Long.MAX_VALUE);
-    checkRange("durableMillis", durableMillis, 1, Integer.MAX_VALUE);
-    checkRange("maxCompactionDebtBytes", maxCompactionDebtBytes, 1, Long.MAX_VALUE);
-    checkRange("compactionDeferralMillis", compactionDeferralMillis, 0, Integer.MAX_VALUE);
-    checkRange("minEpochMillis", minEpochMillis, 0, 10_000);
-    checkRange("maxEpochMillis", maxEpochMillis, minEpochMillis, 10_000);
-    checkRange("smallSectionBytes", smallSectionBytes, 0, Integer.MAX_VALUE);
-    checkRange("preparedBlockBytes", preparedBlockBytes, 1, Integer.MAX_VALUE);
-    checkRange("hintAuditInterval", hintAuditInterval, 1, Integer.MAX_VALUE);
+    checkRange("pipeline.worker_thread_count", workerThreadCount, 1, 1024);
+    checkRange("pipeline.fetch_thread_count", fetchThreadCount, 1, 1024);
+    checkRange("pipeline.flush_thread_count", flushThreadCount, 1, 256);
+    checkRange("pipeline.cache_bytes", cacheBytes, 1 << 10, 1L << 38);
+    checkRange("pipeline.store_memory_bytes", storeMemoryBytes, 0, Long.MAX_VALUE);
+    checkRange("pipeline.generation_bytes", generationBytes, 1, 1 << 30);
+    checkRange("pipeline.generation_partition_bytes", generationPartitionBytes, 1, 32 << 20);
+    checkRange("pipeline.generation_millis", generationMillis, 1, 3_600_000);
+    checkRange("pipeline.ingest_bytes", ingestBytes, 1, Long.MAX_VALUE);
+    checkRange("pipeline.durable_millis", durableMillis, 1, Integer.MAX_VALUE);
+    checkRange("pipeline.max_compaction_debt_bytes", maxCompactionDebtBytes, 1, Long.MAX_VALUE);
+    checkRange(
+        "pipeline.compaction_deferral_millis", compactionDeferralMillis, 0, Integer.MAX_VALUE);
+    checkRange("pipeline.min_epoch_millis", minEpochMillis, 0, 10_000);
+    checkRange("pipeline.max_epoch_millis", maxEpochMillis, minEpochMillis, 10_000);
+    checkRange("pipeline.small_section_bytes", smallSectionBytes, 0, Integer.MAX_VALUE);
+    checkRange("pipeline.prepared_block_bytes", preparedBlockBytes, 1, Integer.MAX_VALUE);
+    checkRange("pipeline.hint_audit_interval", hintAuditInterval, 1, Integer.MAX_VALUE);
   }
 
   public PipelineSettings withCacheBytes(long cacheBytes) {

@@ -2,6 +2,8 @@ package io.oxbow.commit.settings;
 
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
+import io.oxbow.runtime.Setting;
+
 /**
  * The limits of client requests at a commit node.
  *
@@ -12,20 +14,20 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  * @param maxPendingWriteBytes writes that await their verdicts; more are refused
  */
 public record RequestSettings(
-    int tokenWaitMillis,
-    int leaderWaitMillis,
-    int writeTimeoutMillis,
-    int maxPendingReads,
-    long maxPendingWriteBytes) {
+    @Setting("requests.token_wait_millis") int tokenWaitMillis,
+    @Setting("requests.leader_wait_millis") int leaderWaitMillis,
+    @Setting("requests.write_timeout_millis") int writeTimeoutMillis,
+    @Setting("requests.max_pending_reads") int maxPendingReads,
+    @Setting("requests.max_pending_write_bytes") long maxPendingWriteBytes) {
 
   public static final RequestSettings DEFAULTS =
       new RequestSettings(1_000, 3_000, 10_000, 10_000, 32 << 20);
 
   public RequestSettings {
-    checkRange("tokenWaitMillis", tokenWaitMillis, 0, 600_000);
-    checkRange("leaderWaitMillis", leaderWaitMillis, 0, 600_000);
-    checkRange("writeTimeoutMillis", writeTimeoutMillis, leaderWaitMillis, 600_000);
-    checkRange("maxPendingReads", maxPendingReads, 1, Integer.MAX_VALUE);
-    checkRange("maxPendingWriteBytes", maxPendingWriteBytes, 1, Long.MAX_VALUE);
+    checkRange("requests.token_wait_millis", tokenWaitMillis, 0, 600_000);
+    checkRange("requests.leader_wait_millis", leaderWaitMillis, 0, 600_000);
+    checkRange("requests.write_timeout_millis", writeTimeoutMillis, leaderWaitMillis, 600_000);
+    checkRange("requests.max_pending_reads", maxPendingReads, 1, Integer.MAX_VALUE);
+    checkRange("requests.max_pending_write_bytes", maxPendingWriteBytes, 1, Long.MAX_VALUE);
   }
 }

@@ -2,6 +2,8 @@ package io.oxbow.commit.settings;
 
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
+import io.oxbow.runtime.Setting;
+
 /**
  * How long verdicts, resolved exceptions and tombstones are kept. A verdict never expires before
  * its site has it.
@@ -14,12 +16,12 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  * @param sweepRecordCount the records that one step examines
  */
 public record RetentionSettings(
-    long acknowledgedVerdictMillis,
-    long verdictMillis,
-    long resolvedExceptionMillis,
-    long tombstoneMillis,
-    int sweepMillis,
-    int sweepRecordCount) {
+    @Setting("retention.acknowledged_verdict_millis") long acknowledgedVerdictMillis,
+    @Setting("retention.verdict_millis") long verdictMillis,
+    @Setting("retention.resolved_exception_millis") long resolvedExceptionMillis,
+    @Setting("retention.tombstone_millis") long tombstoneMillis,
+    @Setting("retention.sweep_millis") int sweepMillis,
+    @Setting("retention.sweep_record_count") int sweepRecordCount) {
 
   private static final long DAY_MILLIS = 86_400_000;
   private static final int BUSY_SWEEP_FACTOR = 100;
@@ -29,12 +31,14 @@ public record RetentionSettings(
           7 * DAY_MILLIS, 90 * DAY_MILLIS, 30 * DAY_MILLIS, 14 * DAY_MILLIS, 1_000, 2_000);
 
   public RetentionSettings {
-    checkRange("acknowledgedVerdictMillis", acknowledgedVerdictMillis, 0, Long.MAX_VALUE);
-    checkRange("verdictMillis", verdictMillis, acknowledgedVerdictMillis, Long.MAX_VALUE);
-    checkRange("resolvedExceptionMillis", resolvedExceptionMillis, 0, Long.MAX_VALUE);
-    checkRange("tombstoneMillis", tombstoneMillis, 0, Long.MAX_VALUE);
-    checkRange("sweepMillis", sweepMillis, 1, Integer.MAX_VALUE);
-    checkRange("sweepRecordCount", sweepRecordCount, 2, 20_000);
+    checkRange(
+        "retention.acknowledged_verdict_millis", acknowledgedVerdictMillis, 0, Long.MAX_VALUE);
+    checkRange(
+        "retention.verdict_millis", verdictMillis, acknowledgedVerdictMillis, Long.MAX_VALUE);
+    checkRange("retention.resolved_exception_millis", resolvedExceptionMillis, 0, Long.MAX_VALUE);
+    checkRange("retention.tombstone_millis", tombstoneMillis, 0, Long.MAX_VALUE);
+    checkRange("retention.sweep_millis", sweepMillis, 1, Integer.MAX_VALUE);
+    checkRange("retention.sweep_record_count", sweepRecordCount, 2, 20_000);
   }
 
   /** Returns the pause before a sweep's next step, which is short while it finds work. */

@@ -2,6 +2,8 @@ package io.oxbow.commit.settings;
 
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
+import io.oxbow.runtime.Setting;
+
 /**
  * The write log. Its retention does not affect that of verdicts, which move to the store before
  * their part of the log is truncated.
@@ -16,7 +18,10 @@ import static io.oxbow.runtime.SettingRanges.checkRange;
  *     the members. Set it in production (journal/write-log.md)
  */
 public record WriteLogSettings(
-    long retentionBytes, long retentionMillis, int minRunBytes, String archiveDirectory) {
+    @Setting("write_log.retention_bytes") long retentionBytes,
+    @Setting("write_log.retention_millis") long retentionMillis,
+    @Setting("write_log.min_run_bytes") int minRunBytes,
+    @Setting("write_log.archive_directory") String archiveDirectory) {
   public static final WriteLogSettings DEFAULTS =
       new WriteLogSettings(64L << 30, 14 * 86_400_000L, 512);
 
@@ -26,8 +31,8 @@ public record WriteLogSettings(
   }
 
   public WriteLogSettings {
-    checkRange("retentionBytes", retentionBytes, 0, Long.MAX_VALUE);
-    checkRange("retentionMillis", retentionMillis, 0, Long.MAX_VALUE);
-    checkRange("minRunBytes", minRunBytes, 0, Integer.MAX_VALUE);
+    checkRange("write_log.retention_bytes", retentionBytes, 0, Long.MAX_VALUE);
+    checkRange("write_log.retention_millis", retentionMillis, 0, Long.MAX_VALUE);
+    checkRange("write_log.min_run_bytes", minRunBytes, 0, Integer.MAX_VALUE);
   }
 }

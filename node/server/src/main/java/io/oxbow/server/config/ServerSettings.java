@@ -2,6 +2,7 @@ package io.oxbow.server.config;
 
 import static io.oxbow.runtime.SettingRanges.checkPositive;
 
+import io.oxbow.runtime.Setting;
 import io.oxbow.service.CommittedReads;
 
 /**
@@ -9,7 +10,8 @@ import io.oxbow.service.CommittedReads;
  *
  * @param debugLog whether the log includes debug records
  */
-public record ServerSettings(Http http, Transport transport, boolean debugLog) {
+public record ServerSettings(
+    Http http, Transport transport, @Setting("debug_log") boolean debugLog) {
   public static final ServerSettings DEFAULTS =
       new ServerSettings(
           new Http(
@@ -36,16 +38,16 @@ public record ServerSettings(Http http, Transport transport, boolean debugLog) {
    * @param corsOrigin the origin whose pages may call the API, or {@code *}
    */
   public record Http(
-      int maxBodyBytes,
-      int maxHeaderBytes,
-      long maxBufferedBytes,
-      long maxResponseBytes,
-      int maxConnections,
-      int maxInFlightRequests,
-      int principalRequestsPerSecond,
-      long idleTimeoutMillis,
-      long bodyTimeoutMillis,
-      String corsOrigin) {
+      @Setting("http.max_body_bytes") int maxBodyBytes,
+      @Setting("http.max_header_bytes") int maxHeaderBytes,
+      @Setting("http.max_buffered_bytes") long maxBufferedBytes,
+      @Setting("http.max_response_bytes") long maxResponseBytes,
+      @Setting("http.max_connections") int maxConnections,
+      @Setting("http.max_in_flight_requests") int maxInFlightRequests,
+      @Setting("http.principal_requests_per_second") int principalRequestsPerSecond,
+      @Setting("http.idle_timeout_millis") long idleTimeoutMillis,
+      @Setting("http.body_timeout_millis") long bodyTimeoutMillis,
+      @Setting("http.cors_origin") String corsOrigin) {
     public Http {
       checkPositive("http.max_body_bytes", maxBodyBytes);
       checkPositive("http.max_header_bytes", maxHeaderBytes);
@@ -74,7 +76,9 @@ public record ServerSettings(Http http, Transport transport, boolean debugLog) {
    * @param maxUndeliveredBytes how far a link reads ahead of a listener on another thread
    */
   public record Transport(
-      int commitThreadCount, int maxUndeliveredBytes, int handshakeTimeoutMillis) {
+      @Setting("transport.commit_thread_count") int commitThreadCount,
+      @Setting("transport.max_undelivered_bytes") int maxUndeliveredBytes,
+      @Setting("transport.handshake_timeout_millis") int handshakeTimeoutMillis) {
     public Transport {
       checkPositive("transport.commit_thread_count", commitThreadCount);
       checkPositive("transport.max_undelivered_bytes", maxUndeliveredBytes);

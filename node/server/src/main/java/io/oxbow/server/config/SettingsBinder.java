@@ -1,5 +1,6 @@
 package io.oxbow.server.config;
 
+import io.oxbow.runtime.Setting;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.util.Locale;
@@ -8,8 +9,9 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Applies dotted settings to settings records. The key {@code log.retention_bytes} names the
- * component {@code logRetentionBytes}, or {@code retentionBytes} of the nested record {@code log}.
+ * Applies a node file's settings to settings records and their nested records. A component takes
+ * the key that its {@link Setting} annotation declares. Keys are compared without regard to case,
+ * dots and underscores.
  */
 public final class SettingsBinder {
   private final Map<String, String> settings;
@@ -23,7 +25,7 @@ public final class SettingsBinder {
   /** Returns {@code defaults} with the settings that name one of its components applied. */
   public <T extends Record> T bind(Class<T> type, T defaults) {
     try {
-      return type.cast(bindRecord(defaults, ""));
+      return type.cast(bindRecord(defaults));
     } catch (InvocationTargetException e) {
       throw new ConfigurationException("settings: " + e.getTargetException().getMessage(), e);
     } catch (ReflectiveOperationException e) {
@@ -38,24 +40,27 @@ public final class SettingsBinder {
     }
   }
 
-  private Record bindRecord(Record defaults, String prefix) throws ReflectiveOperationException {
+  private Record bindRecord(Record defaults) throws ReflectiveOperationException {
     RecordComponent[] components = defaults.getClass().getRecordComponents();
     Class<?>[] types = new Class<?>[components.length];
     Object[] values = new Object[components.length];
     for (int index = 0; index < components.length; index++) {
-      String path = prefix + normalizeKey(components[index].getName());
+      Setting setting = components[index].getAnnotation(Setting.class);
       Object value = components[index].getAccessor().invoke(defaults);
       types[index] = components[index].getType();
-      values[index] =
-          value instanceof Record nested ? bindRecord(nested, path) : bindValue(value, path);
+      if (value instanceof Record nested) {
+        values[index] = bindRecord(nested);
+      } else {
+        values[index] = setting == null ? value : bindValue(value, setting.value());
+      }
     }
     return defaults.getClass().getDeclaredConstructor(types).newInstance(values);
   }
 
-  private Object bindValue(Object defaultValue, String path) {
+  private Object bindValue(Object defaultValue, String declaredKey) {
     Object value = defaultValue;
     for (Map.Entry<String, String> setting : settings.entrySet()) {
-      if (normalizeKey(setting.getKey()).equals(path)) {
+      if (normalizeKey(setting.getKey()).equals(normalizeKey(declaredKey))) {
         unboundKeys.remove(setting.getKey());
         value = parseValue(setting.getKey(), String.valueOf(setting.getValue()), defaultValue);
       }

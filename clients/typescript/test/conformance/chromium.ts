@@ -6,7 +6,10 @@ import { chromium, type BrowserContext } from "playwright-core";
 import { startPageServer } from "../../example/page-server.js";
 
 /** Starts the headless browser that `OXBOW_CHROMIUM` names, with its profile in `directory`. */
-export function launchChromium(directory: string): Promise<BrowserContext> {
+export function launchChromium(
+  directory: string,
+  extraArguments: string[] = [],
+): Promise<BrowserContext> {
   return chromium.launchPersistentContext(directory, {
     executablePath: process.env.OXBOW_CHROMIUM,
     args: [
@@ -15,6 +18,7 @@ export function launchChromium(directory: string): Promise<BrowserContext> {
       "--disable-background-networking",
       "--disable-component-update",
       "--disable-sync",
+      ...extraArguments,
     ],
     viewport: { width: 400, height: 700 },
   });

@@ -49,6 +49,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
+import io.oxbow.systemtests.conformance.DashboardChecks;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Access control as its users meet it: by commands and clients, on a cluster with TLS. */
@@ -79,6 +80,12 @@ class AccessControlTest {
   static void stopCluster() {
     fleet.cluster().getHttpClient().shutdownNow();
     cluster.close();
+  }
+
+  @Test
+  @Order(1)
+  void dashboardWorksOverTls() throws Exception {
+    DashboardChecks.runScript("check-fleet-tls.js", cluster);
   }
 
   @Test

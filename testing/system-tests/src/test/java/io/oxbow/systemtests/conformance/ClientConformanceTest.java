@@ -282,6 +282,22 @@ class ClientConformanceTest extends ClientScenarios {
     runBrowserCheck("check-browser.js");
   }
 
+  @Test
+  void fleetViewShowsEachFault() throws Exception {
+    try {
+      DashboardChecks.runScript("check-fleet-view.js", cluster);
+    } finally {
+      cluster.resume("hq");
+      for (ClusterNode member : cluster.getNodes("hq")) {
+        cluster.heal(member.name());
+        if (!cluster.getProcessIds().containsKey(member.name())) {
+          cluster.restart(member.name());
+        }
+      }
+      cluster.clearLinkFaults(ClientFixture.OTHER_SITE);
+    }
+  }
+
   private static void runBrowserCheck(String script) throws Exception {
     assumeTrue(ClientRuntime.findChromium().isPresent(), "Chromium is not installed");
     cluster.cut(SITE);

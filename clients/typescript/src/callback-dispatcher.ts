@@ -2,7 +2,7 @@ import { Backoff, Notifier } from "./concurrency.js";
 import { OutcomeUnknownError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
 import type { Outcome, PendingWrite } from "./pending-write.js";
-import type { SessionListener } from "./session.js";
+import type { SessionListener } from "./session-listener.js";
 import type { WriteQueue } from "./write-queue.js";
 
 const MIN_RETRY_MILLIS = 100;

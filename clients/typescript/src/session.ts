@@ -5,34 +5,14 @@ import { OxbowError, UnavailableError } from "./errors.js";
 import type { NodePool } from "./node-pool.js";
 import type { Outbox } from "./outbox.js";
 import type { SubmittedWrite } from "./pending-write.js";
-import type { Problem, ProcedureCall, WriteBody, WriteReply } from "./protocol.js";
+import type { Problem, ProcedureCall, WriteBody } from "./protocol.js";
+import type { SessionListener } from "./session-listener.js";
 import type { WriteQueue } from "./write-queue.js";
 import { WriteWindow } from "./write-window.js";
 
-const PRINCIPAL_CHECK_INTERVAL_MILLIS = 1000;
+export type { SessionListener };
 
-/**
- * Receives the events of a session, one at a time; a returned promise is awaited.
- *
- * Each write ends with `onVerdict`, `onRefusal` or `onOutcomeUnknown`. It leaves the outbox only after
- * that call has completed, so the call can be repeated after a restart, but is never missed. If the
- * call throws, `onError` gets the exception and the call is repeated; later outcomes wait for it.
- */
-export interface SessionListener {
-  /** The write was committed or rejected. Only a blocked write's verdict is out of sequence order. */
-  onVerdict(write: WriteBody, verdict: WriteReply): unknown;
-  /** The write was invalid or forbidden, and had no effect. */
-  onRefusal?(write: WriteBody, problem: Problem): unknown;
-  /**
-   * The write may have taken effect: its verdict has expired, or it was abandoned. Without this
-   * method, `onError` gets an `OutcomeUnknownError`.
-   */
-  onOutcomeUnknown?(write: WriteBody, problem: Problem): unknown;
-  /** A pending write's outcome or result now differs from what was last reported. */
-  onPredictionChanged?(write: WriteBody, prediction: WriteReply): unknown;
-  /** Sending or a callback failed, for example on an expired token. The writes are kept. */
-  onError?(error: Error): unknown;
-}
+const PRINCIPAL_CHECK_INTERVAL_MILLIS = 1000;
 
 /** A write of any principal in the outbox. */
 export interface OutboxEntry {

@@ -8,7 +8,6 @@ import {
   type QueueState,
   type Refusal,
 } from "./outbox-state.js";
-import type { Outbox } from "./outbox.js";
 import { PendingWrite, joinObjects } from "./pending-write.js";
 import type { Problem } from "./protocol.js";
 
@@ -26,6 +25,18 @@ export interface FormattedCall {
   requires: number[] | undefined;
 }
 
+/** What a queue needs of the outbox that holds it. */
+export interface QueueStorage {
+  readonly name: string;
+  readonly nextKey: number;
+  runExclusively<T>(task: () => Promise<T>): Promise<T>;
+  commitChange(
+    changed: QueueState,
+    added?: readonly PendingWrite[],
+    removed?: readonly PendingWrite[],
+  ): Promise<void>;
+}
+
 /**
  * One principal's durable writes.
  *
@@ -40,7 +51,7 @@ export class WriteQueue {
   #ownsLastSession = false;
 
   constructor(
-    private readonly outbox: Outbox,
+    private readonly outbox: QueueStorage,
     public state: QueueState,
   ) {
     this.principal = state.principal;

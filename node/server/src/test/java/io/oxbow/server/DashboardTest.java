@@ -9,10 +9,23 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.io.File;
+import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.xpath.XPathFactory;
+import org.w3c.dom.Document;
 import org.junit.jupiter.api.Test;
 
 final class DashboardTest extends FleetTestBase {
   private static final Pattern REFERENCE = Pattern.compile("(?:src=|href=|from )\"([^\"]+)\"");
+
+  @Test
+  void statusHasTheProjectVersion() throws Exception {
+    startSiteNode();
+    Document pom = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new File("../../pom.xml"));
+    String version = XPathFactory.newInstance().newXPath().evaluate("/project/version", pom);
+
+    assertThat(scanner.get("/v1/status").response().body()).contains("\"software_version\":\"" + version + "\"");
+  }
 
   @Test
   void servesEveryReferencedFileItselfUnderAStrictPolicy() throws Exception {

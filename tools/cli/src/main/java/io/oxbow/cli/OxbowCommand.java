@@ -27,6 +27,7 @@ import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
+import io.oxbow.runtime.Release;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code oxbow} command. A subcommand fails by returning non-zero or by throwing. */
@@ -35,7 +36,7 @@ import picocli.CommandLine.ScopeType;
     description = "A replicated store that stays writable through network partitions.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    version = "Oxbow 0.1.0",
+    version = "Oxbow " + Release.VERSION,
     usageHelpAutoWidth = true)
 public final class OxbowCommand {
   private static final List<Class<?>> SUBCOMMANDS =

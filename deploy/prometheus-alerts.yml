@@ -76,7 +76,7 @@ groups:
       # A repair happens at a start, so the counter is already 1 at the first scrape and never increases.
       - alert: OxbowNodeRepaired
         expr: >
-          {__name__=~"oxbow_(site_repairs|commit_repairs|consensus_damaged_logs)_total"} > 0
+          (oxbow_site_repairs_total > 0 or oxbow_commit_repairs_total > 0 or oxbow_consensus_damaged_logs_total > 0)
           and on (instance) process_uptime_seconds < 86400
         labels: {severity: ticket}
         annotations:

@@ -3,17 +3,17 @@ package io.oxbow.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
+import java.io.File;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.io.File;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.xpath.XPathFactory;
-import org.w3c.dom.Document;
 import org.junit.jupiter.api.Test;
+import org.w3c.dom.Document;
 
 final class DashboardTest extends FleetTestBase {
   private static final Pattern REFERENCE = Pattern.compile("(?:src=|href=|from )\"([^\"]+)\"");
@@ -21,10 +21,12 @@ final class DashboardTest extends FleetTestBase {
   @Test
   void statusHasTheProjectVersion() throws Exception {
     startSiteNode();
-    Document pom = DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new File("../../pom.xml"));
+    Document pom =
+        DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new File("../../pom.xml"));
     String version = XPathFactory.newInstance().newXPath().evaluate("/project/version", pom);
 
-    assertThat(scanner.get("/v1/status").response().body()).contains("\"software_version\":\"" + version + "\"");
+    assertThat(scanner.get("/v1/status").response().body())
+        .contains("\"software_version\":\"" + version + "\"");
   }
 
   @Test

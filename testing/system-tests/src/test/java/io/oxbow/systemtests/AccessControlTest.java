@@ -26,6 +26,7 @@ import io.oxbow.cluster.LocalCluster;
 import io.oxbow.server.config.Topology;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.systemtests.SecureFleet.Token;
+import io.oxbow.systemtests.conformance.DashboardChecks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +50,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
-import io.oxbow.systemtests.conformance.DashboardChecks;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Access control as its users meet it: by commands and clients, on a cluster with TLS. */

@@ -22,12 +22,12 @@ import io.oxbow.cli.data.WriteCommand;
 import io.oxbow.cli.local.ClusterCommand;
 import io.oxbow.cli.local.DemoCommand;
 import io.oxbow.cli.local.FaultCommand;
+import io.oxbow.runtime.Release;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
-import io.oxbow.runtime.Release;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code oxbow} command. A subcommand fails by returning non-zero or by throwing. */

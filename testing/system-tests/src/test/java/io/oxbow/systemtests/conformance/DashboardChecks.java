@@ -24,10 +24,14 @@ public final class DashboardChecks {
             .start();
     try (PrintWriter input = new PrintWriter(process.outputWriter(), /* autoFlush= */ true)) {
       input.println(runForJson("cluster status --dir %s", cluster.getDirectory()));
-      process.inputReader().lines().forEach(fault -> {
-        injectFault(cluster, fault.split(" ", -1));
-        input.println();
-      });
+      process
+          .inputReader()
+          .lines()
+          .forEach(
+              fault -> {
+                injectFault(cluster, fault.split(" ", -1));
+                input.println();
+              });
       assertThat(process.waitFor()).as(Files.readString(errorFile)).isZero();
     } finally {
       ClientDriver.killProcessTree(process);
@@ -38,7 +42,8 @@ public final class DashboardChecks {
     switch (words[0]) {
       // The command would start a detached process, which could outlive the test.
       case "restart" -> cluster.restart(words[1]);
-      default -> runForJson("fault " + String.join(" ", words) + " --dir %s", cluster.getDirectory());
+      default ->
+          runForJson("fault " + String.join(" ", words) + " --dir %s", cluster.getDirectory());
     }
   }
 }

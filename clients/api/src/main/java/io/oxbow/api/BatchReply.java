@@ -20,11 +20,21 @@ public record BatchReply(List<Result> results) {
         @JsonProperty("outcome") WriteReply.Outcome outcome,
         @JsonProperty("result") @Nullable JsonNode result,
         @JsonProperty("reason") @Nullable Reason reason,
+        @JsonProperty("conflict_scope") WriteReply.@Nullable ConflictScope conflictScope,
         @JsonProperty("error") @Nullable Problem error) {
       return error != null
           ? new Result(null, error)
           : new Result(
-              new WriteReply(session, sequence, status, csn, durability, outcome, result, reason),
+              new WriteReply(
+                  session,
+                  sequence,
+                  status,
+                  csn,
+                  durability,
+                  outcome,
+                  result,
+                  reason,
+                  conflictScope),
               null);
     }
   }

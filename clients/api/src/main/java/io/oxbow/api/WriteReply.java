@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param csn present once the status is final
  * @param durability present while the status is tentative
  * @param reason present if the outcome is a conflict
+ * @param conflictScope present while the status is tentative
  */
 public record WriteReply(
     String session,
@@ -18,7 +19,16 @@ public record WriteReply(
     @Nullable Durability durability,
     Outcome outcome,
     @Nullable JsonNode result,
-    @Nullable Reason reason) {
+    @Nullable Reason reason,
+    @Nullable ConflictScope conflictScope) {
+  /** Who can make the verdict differ from the prediction. */
+  public enum ConflictScope {
+    /** Only this site, or an operator: the write depends only on partitions that the site owns. */
+    SITE,
+    /** Any site that may write what the write depends on. */
+    FLEET
+  }
+
   public enum Status {
     TENTATIVE,
     COMMITTED,

@@ -61,6 +61,11 @@ abstract class BuiltInProcedure {
     return false;
   }
 
+  /** Returns a call that runs instead of {@link #execute}, or null. */
+  @Nullable NestedCall findNestedCall(Catalog catalog, Write write, RecordReader reader) {
+    return null;
+  }
+
   /** Runs a write whose arguments have passed the signature and {@link #checkArguments}. */
   abstract Execution execute(Catalog catalog, Write write, RecordReader reader);
 
@@ -80,6 +85,7 @@ abstract class BuiltInProcedure {
               new RecoverHistory(),
               new RecordProcedures.Noop(),
               new PutRecords(),
+              new OverrideOwner(),
               new DeviceBlocks.SetBlock("block_device", true),
               new DeviceBlocks.SetBlock("unblock_device", false),
               new ExceptionProcedures.Clear(),

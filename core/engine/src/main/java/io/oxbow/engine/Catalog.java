@@ -1,5 +1,6 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.procedure.Footprint;
 import io.oxbow.engine.value.ValueNode;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -56,6 +57,7 @@ public final class Catalog {
 
   private final Builder records;
   private final List<SiteRecord> sites;
+  private final Owners owners;
   private final NameIndex<SiteRecord> sitesByName;
   private final NameIndex<NavigableMap<Integer, ProcedureRecord>> procedureVersions;
   private final List<ProcedureRecord> latestProcedures;
@@ -73,6 +75,7 @@ public final class Catalog {
   private Catalog(Builder records) {
     this.records = records;
     sites = List.copyOf(records.sites.values());
+    owners = new Owners(sites);
     sitesByName = new NameIndex<>(records.sites);
     Map<String, NavigableMap<Integer, ProcedureRecord>> versions = new TreeMap<>();
     for (ProcedureRecord procedure : records.procedures.values()) {
@@ -198,6 +201,10 @@ public final class Catalog {
     return records.topology.revision();
   }
 
+  public Owners getOwners() {
+    return owners;
+  }
+
   public Restores getRestores() {
     return records.restores;
   }
@@ -283,6 +290,17 @@ public final class Catalog {
     NavigableMap<Integer, ProcedureRecord> versions =
         procedureVersions.get(write.getBuffer(), write.procedureStart, write.procedureEnd);
     return versions == null ? null : versions.get(write.getProcedureVersion());
+  }
+
+  /**
+   * Returns the footprint of the procedure that {@code write} calls, or null if that does not
+   * describe the write: for an inline or built-in one, and wherever record rules run.
+   */
+  public @Nullable Footprint findFootprint(Write write) {
+    ProcedureRecord record = getProcedure(write);
+    return record == null || getProcedure(record.name(), record.version() + 1) != null
+        ? null
+        : record.procedure().getFootprint();
   }
 
   /** Returns whether nodes accept new writes for a registered version of a procedure. */

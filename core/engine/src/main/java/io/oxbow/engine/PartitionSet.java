@@ -7,6 +7,8 @@ import java.util.TreeMap;
 
 /** An immutable set of partition names that tests a {@link RecordKey} without allocation. */
 public final class PartitionSet {
+  public static final PartitionSet EMPTY = new PartitionSet(List.of());
+
   private final List<String> names;
   private final NameIndex<Boolean> index;
 
@@ -20,6 +22,10 @@ public final class PartitionSet {
   /** Returns the names in ascending order. */
   public List<String> getNames() {
     return names;
+  }
+
+  public boolean isEmpty() {
+    return names.isEmpty();
   }
 
   public boolean contains(String partition) {

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 /**
  * A site's entry in the {@link Catalog}. All sites of a replica set have equal subscriptions.
  *
+ * @param ownedPartitions the writable partitions that only its replica set may write
  * @param nodes the names of its nodes, sorted; empty if the site was registered without them
  */
 public record SiteRecord(
@@ -17,6 +18,7 @@ public record SiteRecord(
     String replicaSet,
     PartitionSet subscriptions,
     PartitionSet writablePartitions,
+    PartitionSet ownedPartitions,
     List<String> nodes,
     SiteHistory history) {
 
@@ -32,6 +34,7 @@ public record SiteRecord(
         replicaSet,
         subscriptions,
         writablePartitions,
+        PartitionSet.EMPTY,
         List.of(),
         new SiteHistory(0, version, Map.of(), Map.of(), List.of()));
   }
@@ -62,16 +65,19 @@ public record SiteRecord(
         replicaSet,
         restorePartitions(subscriptions, history.removedSubscriptions(), csn),
         restorePartitions(writablePartitions, history.removedWritablePartitions(), csn),
+        ownedPartitions,
         nodes,
         history);
   }
 
   SiteRecord withSubscriptions(PartitionSet newSubscriptions) {
-    return new SiteRecord(name, replicaSet, newSubscriptions, writablePartitions, nodes, history);
+    return new SiteRecord(
+        name, replicaSet, newSubscriptions, writablePartitions, ownedPartitions, nodes, history);
   }
 
   SiteRecord withNodes(List<String> newNodes) {
-    return new SiteRecord(name, replicaSet, subscriptions, writablePartitions, newNodes, history);
+    return new SiteRecord(
+        name, replicaSet, subscriptions, writablePartitions, ownedPartitions, newNodes, history);
   }
 
   /** Returns the value of the catalog record of this entry with {@code newHistory}. */
@@ -92,6 +98,7 @@ public record SiteRecord(
         fields.getField("replica_set").withDefault(name).getString(),
         new PartitionSet(decodeNames(fields.getField("subscriptions"))),
         new PartitionSet(decodeNames(fields.getField("writable_partitions"))),
+        new PartitionSet(decodeNames(fields.getField("owned_partitions"))),
         decodeNames(fields.getField("nodes")),
         SiteHistory.decode(fields, version));
   }
@@ -106,6 +113,9 @@ public record SiteRecord(
     fields.put("replica_set", replicaSet);
     fields.put("subscriptions", subscriptions.getNames());
     fields.put("writable_partitions", writablePartitions.getNames());
+    if (!ownedPartitions.isEmpty()) {
+      fields.put("owned_partitions", ownedPartitions.getNames());
+    }
     if (!nodes.isEmpty()) {
       fields.put("nodes", nodes);
     }

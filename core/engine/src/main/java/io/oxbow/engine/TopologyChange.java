@@ -14,6 +14,8 @@ public record TopologyChange(Kind kind, String subject, String value) {
     REMOVE_SUBSCRIPTION("%s: unsubscribe from %s"),
     ADD_WRITE_RIGHT("%s: grant the right to write %s"),
     REMOVE_WRITE_RIGHT("%s: remove the right to write %s"),
+    ADD_OWNERSHIP("%s: own %s"),
+    REMOVE_OWNERSHIP("%s: no longer own %s"),
     ADD_NODE("%s: add node %s"),
     REMOVE_NODE("%s: remove node %s"),
     SET_HOST("%s: run on host %s"),

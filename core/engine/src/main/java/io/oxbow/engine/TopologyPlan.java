@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TopologyPlan {
   private static final String SITE_RETIRED = "site_retired";
-  private static final PartitionSet NO_PARTITIONS = new PartitionSet(List.of());
 
   private final Catalog catalog;
   private final List<TopologyChange> changes = new ArrayList<>();
@@ -97,6 +96,35 @@ public final class TopologyPlan {
     }
     if (conflict == null) {
       sitesBySet.forEach(this::putReplicaSet);
+      checkOwners(sites);
+    }
+  }
+
+  /** An owner must be able to write its partition, and no site of another replica set may. */
+  private void checkOwners(Map<String, SiteRecord> changedSites) {
+    Map<String, SiteRecord> sites = new TreeMap<>(changedSites);
+    catalog.getSites().forEach(site -> sites.putIfAbsent(site.name(), site));
+    Owners owners = new Owners(sites.values());
+    for (SiteRecord site : sites.values()) {
+      for (String partition : site.ownedPartitions().getNames()) {
+        if (!site.writablePartitions().contains(partition)) {
+          addConflict(
+              "owner_cannot_write",
+              "site '%s' has '%s' in owned_partitions, but not in writable_partitions"
+                  .formatted(site.name(), partition),
+              Map.of("site", site.name(), "partition", partition));
+        }
+      }
+      for (String partition : site.writablePartitions().getNames()) {
+        String owner = owners.findOwner(partition);
+        if (owner != null && !owner.equals(site.replicaSet())) {
+          addConflict(
+              "partition_owned",
+              "site '%s' has '%s' in writable_partitions, but replica set '%s' owns it"
+                  .formatted(site.name(), partition, owner),
+              Map.of("site", site.name(), "partition", partition, "owner", owner));
+        }
+      }
     }
   }
 
@@ -178,7 +206,13 @@ public final class TopologyPlan {
       SiteHistory history = new SiteHistory(Catalog.OWN_CSN, 0, Map.of(), Map.of(), List.of());
       before =
           new SiteRecord(
-              name, requested.replicaSet(), NO_PARTITIONS, NO_PARTITIONS, List.of(), history);
+              name,
+              requested.replicaSet(),
+              PartitionSet.EMPTY,
+              PartitionSet.EMPTY,
+              PartitionSet.EMPTY,
+              List.of(),
+              history);
       addChange(new TopologyChange(Kind.ADD_SITE, name, requested.replicaSet()), false);
     }
     SiteRecord after =
@@ -194,6 +228,11 @@ public final class TopologyPlan {
         before.writablePartitions().getNames(),
         after.writablePartitions().getNames(),
         history.removedWritablePartitions().keySet());
+    compareNames(
+        new NameList(name, Kind.ADD_OWNERSHIP, Kind.REMOVE_OWNERSHIP),
+        before.ownedPartitions().getNames(),
+        after.ownedPartitions().getNames(),
+        List.of());
     compareNames(
         new NameList(name, Kind.ADD_NODE, Kind.REMOVE_NODE),
         before.nodes(),

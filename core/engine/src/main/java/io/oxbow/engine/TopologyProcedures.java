@@ -15,6 +15,7 @@ final class TopologyProcedures {
       {"site": %1$s, "replica_set": {"type": "partition", "access": "none", "optional": true},
        "subscriptions": {"type": "list", "max": 4096, "items": %1$s},
        "writable_partitions": {"type": "list", "max": 4096, "items": %1$s},
+       "owned_partitions": {"type": "list", "max": 4096, "items": %1$s, "optional": true},
        "nodes": {"type": "list", "max": 64, "items": "name", "optional": true}}
       """
           .formatted("{\"type\": \"partition\", \"access\": \"none\"}");

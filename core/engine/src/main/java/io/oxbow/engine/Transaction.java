@@ -10,7 +10,9 @@ import io.oxbow.engine.procedure.PartitionNames;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.RecordHead;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,10 @@ final class Transaction implements RecordAccess {
     int key;
     int value;
     boolean isWritten;
+
+    /** Whether only the first execution of a write reads the record, for an observation. */
+    boolean isOnlyObserved;
+
     RecordKey recordKey = PLACEHOLDER_KEY;
   }
 
@@ -40,16 +46,21 @@ final class Transaction implements RecordAccess {
   private static final RecordKey PLACEHOLDER_KEY = RecordKey.of("", "");
 
   private final Frame frame;
+  private final WriteContext context;
   private final RangeReads rangeReads;
   private Entry[] entries = {};
   private int entryCount;
   private int writtenCount;
   private int rangeReadCount;
+  private final List<RecordKey> rangePartitions = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
   private RecordReader reader = _ -> null;
 
-  /** Null at headquarters, which may use every partition. */
+  /** Null at headquarters, which may read every partition. */
   private @Nullable SiteRecord site;
+
+  /** The partitions that headquarters may not write. */
+  private PartitionSet ownedPartitions = PartitionSet.EMPTY;
 
   /** The references that last passed each check. Most writes use one partition throughout. */
   private int writablePartition;
@@ -57,6 +68,7 @@ final class Transaction implements RecordAccess {
   private int heldPartition;
 
   Transaction(WriteContext context) {
+    this.context = context;
     frame = new Frame(this, context);
     rangeReads = new RangeReads(frame, this);
   }
@@ -68,8 +80,14 @@ final class Transaction implements RecordAccess {
   void reset(
       Catalog currentCatalog, @Nullable SiteRecord acceptingSite, RecordReader recordReader) {
     catalog = currentCatalog;
+    ownedPartitions = catalog.getOwners().getAllPartitions();
     site = acceptingSite;
     restart(recordReader);
+  }
+
+  /** Lets this execution write partitions that have an owner. */
+  void overrideOwners() {
+    ownedPartitions = PartitionSet.EMPTY;
   }
 
   /** Starts another execution with the same rights. */
@@ -78,6 +96,7 @@ final class Transaction implements RecordAccess {
     entryCount = 0;
     writtenCount = 0;
     rangeReadCount = 0;
+    rangePartitions.clear();
     writablePartition = NO_PARTITION;
     heldPartition = NO_PARTITION;
   }
@@ -99,14 +118,16 @@ final class Transaction implements RecordAccess {
   @Override
   public boolean canRead(int partition) {
     return canWrite(partition)
-        || (site != null && containsPartition(site.subscriptions(), partition));
+        || site == null
+        || containsPartition(site.subscriptions(), partition);
   }
 
   @Override
   public boolean canWrite(int partition) {
     if (partition != writablePartition
-        && site != null
-        && !containsPartition(site.writablePartitions(), partition)) {
+        && (site == null
+            ? containsPartition(ownedPartitions, partition)
+            : !containsPartition(site.writablePartitions(), partition))) {
       return false;
     }
     writablePartition = partition;
@@ -122,6 +143,7 @@ final class Transaction implements RecordAccess {
       byte[] value = reader.read(entry.recordKey);
       entry.value = value == null ? Frame.NULL : frame.appendRecord(value);
     }
+    entry.isOnlyObserved &= context.isObserving();
     return entry.value;
   }
 
@@ -142,8 +164,12 @@ final class Transaction implements RecordAccess {
     if (++rangeReadCount > ExecutionLimits.MAX_RANGE_READS) {
       throw AbortException.createLimitExceeded("range read count", ExecutionLimits.MAX_RANGE_READS);
     }
-    if (!reader.holdsPartition(RecordKey.of(frame.getString(partition), ""))) {
+    RecordKey partitionKey = RecordKey.of(frame.getString(partition), "");
+    if (!reader.holdsPartition(partitionKey)) {
       throw new DeferredException();
+    }
+    if (!context.isObserving()) {
+      rangePartitions.add(partitionKey);
     }
     // The reader and the index entries show the state before the write.
     for (int index = 0; index < entryCount; index++) {
@@ -165,7 +191,21 @@ final class Transaction implements RecordAccess {
     }
     writtenCount += entry.isWritten ? 0 : 1;
     entry.isWritten = true;
+    entry.isOnlyObserved = false;
     entry.value = value;
+  }
+
+  /** See {@link WriteExecutor#takeUsedKeys}. */
+  List<RecordKey> takeUsedKeys() {
+    List<RecordKey> keys = new ArrayList<>(rangePartitions);
+    rangePartitions.clear();
+    for (int index = 0; index < entryCount; index++) {
+      if (!entries[index].isOnlyObserved) {
+        keys.add(entries[index].recordKey);
+      }
+    }
+    entryCount = 0;
+    return keys;
   }
 
   /** Copies the effects out of the frame, in the order in which their records were first used. */
@@ -301,6 +341,7 @@ final class Transaction implements RecordAccess {
     entry.partition = partition;
     entry.key = key;
     entry.isWritten = false;
+    entry.isOnlyObserved = true;
     entry.recordKey = recordKey;
     return entry;
   }

@@ -365,6 +365,11 @@ public final class Write {
     return procedureStart == procedureEnd;
   }
 
+  /** Returns false for a built-in procedure that writes only internal partitions at a site. */
+  public boolean mayChangeRecords() {
+    return procedureVersion != 0 || isInline() || BuiltInProcedure.find(this) instanceof PutRecords;
+  }
+
   /** Returns the procedure's name, which is empty for an inline write. */
   public String getProcedure() {
     return decodeString(procedureStart, procedureEnd);

@@ -37,6 +37,7 @@ final class WriteContext implements WriteAccess {
   private @Nullable Write write;
   private int nextObservation;
   private boolean isObserved;
+  private boolean isObserving;
 
   WriteContext(boolean isValidation) {
     this.isValidation = isValidation;
@@ -47,6 +48,7 @@ final class WriteContext implements WriteAccess {
     write = currentWrite;
     nextObservation = currentWrite.observedStart;
     isObserved = true;
+    isObserving = false;
     newObservations.truncate(0);
     causes.clear();
     causeCounts.clear();
@@ -107,12 +109,15 @@ final class WriteContext implements WriteAccess {
       nextObservation = Encoding.getEnd(buffer, start);
       return frame.appendEncoded(buffer, start, nextObservation);
     }
-    int observed = value.evaluate(frame);
     // Only a write's first execution lacks a prediction. At a commit node, that is the verdict's.
     if (current.getPredictedOutcome() != null) {
+      int unobserved = value.evaluate(frame);
       isObserved = false;
-      return observed;
+      return unobserved;
     }
+    isObserving = true;
+    int observed = value.evaluate(frame);
+    isObserving = false;
     int end = frame.getEnd(observed);
     if (newObservations.getLength() + end - observed > ExecutionLimits.MAX_RESULT_BYTES) {
       throw AbortException.createLimitExceeded(
@@ -121,6 +126,11 @@ final class WriteContext implements WriteAccess {
     newObservations.writeRaw(
         Transaction.copyValue(frame, observed, "observation", ExecutionLimits.MAX_RESULT_BYTES));
     return observed;
+  }
+
+  /** Returns whether an observation is being evaluated that later executions will not repeat. */
+  boolean isObserving() {
+    return isObserving;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,15 @@ public final class WriteExecutor {
     return cutoff == null
         ? executeWithRights(catalog, write, site, reader)
         : executeAfterChange(catalog, write, site, reader, cutoff);
+  }
+
+  /**
+   * Returns the records that the last execution of a stored or inline procedure used, except for an
+   * observation alone. An empty key stands for a range read in its partition. Until the next
+   * execution, further calls return none.
+   */
+  public List<RecordKey> takeUsedKeys() {
+    return transaction.takeUsedKeys();
   }
 
   private Execution executeAfterChange(
@@ -162,8 +172,7 @@ public final class WriteExecutor {
     }
     if (write.getProcedureVersion() == 0) {
       rows.enableJoins();
-      return RecordRules.applyRules(
-          catalog, write, executeBuiltIn(catalog, write, reader), transaction, reader);
+      return executeBuiltIn(catalog, write, reader);
     }
     ProcedureRecord record = catalog.getProcedure(write);
     if (record == null) {
@@ -196,11 +205,29 @@ public final class WriteExecutor {
     if (!isCommitGroup && !procedure.canExecuteAtSite(write, reader)) {
       return Execution.DEFERRED;
     }
+    NestedCall call = procedure.findNestedCall(catalog, write, reader);
+    if (call != null) {
+      return runNestedCall(catalog, call, reader);
+    }
+    Execution execution;
     try {
-      return procedure.execute(catalog, write, reader);
+      execution = procedure.execute(catalog, write, reader);
     } catch (MalformedDataException e) {
       throw procedure.changesCatalog() ? createMalformedError(e) : e;
     }
+    return RecordRules.applyRules(catalog, write, execution, transaction, reader);
+  }
+
+  private Execution runNestedCall(Catalog catalog, NestedCall call, RecordReader reader) {
+    context.reset(catalog, call.write());
+    transaction.reset(catalog, catalog.getAcceptingSite(call.write()), reader);
+    if (call.overridesOwners()) {
+      transaction.overrideOwners();
+    }
+    Execution execution = context.completeExecution(tryDispatch(catalog, call.write(), reader));
+    // The enclosing write must not get the call's causes a second time.
+    context.reset(catalog, call.write());
+    return call.completion().apply(execution);
   }
 
   // MalformedDataException is caught only around code that cannot call the reader, because from

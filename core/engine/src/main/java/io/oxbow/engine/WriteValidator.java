@@ -86,7 +86,11 @@ public final class WriteValidator {
     if (builtIn != null && request.version() == WriteRequest.LATEST_VERSION) {
       checkRole(caller, builtIn.getRequiredRole());
       Write write = Write.create(compile(clamped), caller, site, acceptTimeMillis);
-      checkArguments(catalog, write, builtIn.getSignature(), builtIn);
+      checkArguments(catalog, write, builtIn.getSignature(), builtIn, false);
+      NestedCall call = builtIn.findNestedCall(catalog, write, _ -> null);
+      if (call != null) {
+        checkNestedCall(catalog, call);
+      }
       return write;
     }
     ProcedureRecord record = findProcedure(catalog, name, request.version());
@@ -103,7 +107,7 @@ public final class WriteValidator {
     checkRole(caller, record.getRequiredRole());
     Write write =
         Write.create(clamped.withVersion(record.version()), caller, site, acceptTimeMillis);
-    checkArguments(catalog, write, record.procedure(), null);
+    checkArguments(catalog, write, record.procedure(), null, false);
     return write;
   }
 
@@ -125,11 +129,26 @@ public final class WriteValidator {
         CutoffRule.describeClosedVersion(name, version));
   }
 
+  private void checkNestedCall(Catalog catalog, NestedCall call) throws WriteRefusedException {
+    ProcedureRecord record = catalog.getProcedure(call.write());
+    BuiltInProcedure builtIn = record == null ? BuiltInProcedure.find(call.write()) : null;
+    Procedure signature =
+        record == null ? Objects.requireNonNull(builtIn).getSignature() : record.procedure();
+    checkArguments(catalog, call.write(), signature, builtIn, call.overridesOwners());
+  }
+
   private void checkArguments(
-      Catalog catalog, Write write, Procedure procedure, @Nullable BuiltInProcedure builtIn)
+      Catalog catalog,
+      Write write,
+      Procedure procedure,
+      @Nullable BuiltInProcedure builtIn,
+      boolean overridesOwners)
       throws WriteRefusedException {
     context.reset(catalog, write);
     transaction.reset(catalog, catalog.getAcceptingSite(write), _ -> null);
+    if (overridesOwners) {
+      transaction.overrideOwners();
+    }
     try {
       procedure.bindArguments(
           transaction.getFrame(), write.getBuffer(), write.argsStart, write.argsEnd);

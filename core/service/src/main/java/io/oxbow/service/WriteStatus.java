@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param csn the verdict's CSN, or 0 while the write is tentative
  * @param detail an encoded value: the reason if the outcome is a conflict, else the result
  * @param singleDisk whether only one disk is known to hold the tentative write
+ * @param hasSiteScope whether the prediction depends only on partitions that its site owns
  */
 public record WriteStatus(
     String session,
@@ -18,8 +19,21 @@ public record WriteStatus(
     Outcome outcome,
     byte @Nullable [] detail,
     long contentHash,
-    boolean singleDisk)
+    boolean singleDisk,
+    boolean hasSiteScope)
     implements WriteResult {
+  /** Creates a verdict, or a prediction of fleet scope. */
+  public WriteStatus(
+      String session,
+      long sequence,
+      long csn,
+      Outcome outcome,
+      byte @Nullable [] detail,
+      long contentHash,
+      boolean singleDisk) {
+    this(session, sequence, csn, outcome, detail, contentHash, singleDisk, false);
+  }
+
   public static WriteStatus fromVerdict(String session, Verdict verdict) {
     return new WriteStatus(
         session,
@@ -34,7 +48,8 @@ public record WriteStatus(
   public WriteStatus withSingleDisk(boolean value) {
     return value == singleDisk
         ? this
-        : new WriteStatus(session, sequence, csn, outcome, detail, contentHash, value);
+        : new WriteStatus(
+            session, sequence, csn, outcome, detail, contentHash, value, hasSiteScope);
   }
 
   public boolean isTentative() {

@@ -11,6 +11,7 @@ public enum Check {
   IDENTICAL_PREFIX("IdenticalPrefix"),
   SESSION_GUARANTEES("SessionGuarantees"),
   CONSISTENT_VIEW("ConsistentView"),
+  OWNED_OUTCOME_STANDS("OwnedOutcomeStands"),
   CONVERGENCE("Convergence");
 
   private final String displayName;

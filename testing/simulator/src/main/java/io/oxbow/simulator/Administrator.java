@@ -13,6 +13,7 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,8 @@ final class Administrator {
   private long lastSequence = FreightPack.getRegistrationRequests().size();
   private final Map<Long, WriteStatus> auditedVerdicts = new HashMap<>();
   private long lastCsn;
+  private boolean hasDepots;
+  private boolean hasOwners;
 
   /** Starts to register the freight procedures. */
   Administrator(SimulatedCluster cluster) {
@@ -67,6 +70,10 @@ final class Administrator {
   /** Applies a topology in which {@code replicaSet} also holds and writes {@code partitions}. */
   void setExtraPartitions(String replicaSet, List<String> partitions, LongConsumer onCommitted) {
     extraPartitionsBySet.put(replicaSet, partitions);
+    applyTopology(onCommitted);
+  }
+
+  private void applyTopology(LongConsumer onCommitted) {
     // The catalog's revision never exceeds the sequence, so the topology is not stale.
     submitCall(
         "apply_topology",
@@ -80,6 +87,17 @@ final class Administrator {
         onCommitted);
   }
 
+  /** Gives each site that is put from now on the partitions of {@link OwnedWriter}. */
+  void addDepots() {
+    hasDepots = true;
+  }
+
+  /** Makes each replica set the owner of its depot. */
+  void assignOwners(LongConsumer onCommitted) {
+    hasOwners = true;
+    applyTopology(onCommitted);
+  }
+
   /** Queues a call. {@code onCommitted} gets its CSN. */
   void submitCall(String procedure, Map<String, ?> arguments, LongConsumer onCommitted) {
     outbox.add(WriteRequest.createCall(SESSION, ++lastSequence, procedure, arguments));
@@ -91,10 +109,18 @@ final class Administrator {
 
   private Map<String, Object> describeSite(String site) {
     String replicaSet = cluster.getReplicaSet(site);
-    return cluster.describeSite(
-        site,
-        holdsOptionalPartitionBySet.getOrDefault(replicaSet, false),
-        extraPartitionsBySet.getOrDefault(replicaSet, List.of()));
+    List<String> partitions =
+        new ArrayList<>(extraPartitionsBySet.getOrDefault(replicaSet, List.of()));
+    String depot = OwnedWriter.getDepotPartition(replicaSet);
+    if (hasDepots) {
+      partitions.addAll(List.of(depot, OwnedWriter.POOL_PARTITION));
+    }
+    Map<String, Object> arguments =
+        new HashMap<>(
+            cluster.describeSite(
+                site, holdsOptionalPartitionBySet.getOrDefault(replicaSet, false), partitions));
+    arguments.put("owned_partitions", hasOwners ? List.of(depot) : List.of());
+    return arguments;
   }
 
   private void sendOutbox() {

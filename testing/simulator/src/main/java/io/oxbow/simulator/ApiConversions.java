@@ -61,6 +61,8 @@ final class ApiConversions {
         isConflict ? WriteReply.Status.REJECTED : WriteReply.Status.COMMITTED;
     WriteReply.Durability durability =
         status.singleDisk() ? WriteReply.Durability.SINGLE_DISK : WriteReply.Durability.REPLICATED;
+    WriteReply.ConflictScope scope =
+        status.hasSiteScope() ? WriteReply.ConflictScope.SITE : WriteReply.ConflictScope.FLEET;
     return new WriteReply(
         status.session(),
         status.sequence(),
@@ -69,7 +71,8 @@ final class ApiConversions {
         status.isTentative() ? durability : null,
         WriteReply.Outcome.valueOf(status.outcome().name()),
         isConflict ? null : detail,
-        isConflict ? ApiJson.MAPPER.convertValue(detail, Reason.class) : null);
+        isConflict ? ApiJson.MAPPER.convertValue(detail, Reason.class) : null,
+        status.isTentative() ? scope : null);
   }
 
   static BatchReply toBatchReply(List<WriteResult> results) {

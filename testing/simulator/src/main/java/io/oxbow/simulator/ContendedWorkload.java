@@ -211,7 +211,7 @@ final class ContendedWorkload {
     return 1 + random.nextLong(maximum);
   }
 
-  private static Operation create(String procedure, String partition, Object... namesAndValues) {
+  static Operation create(String procedure, String partition, Object... namesAndValues) {
     Map<String, Object> arguments = new HashMap<>();
     arguments.put("partition", partition);
     for (int index = 0; index < namesAndValues.length; index += 2) {

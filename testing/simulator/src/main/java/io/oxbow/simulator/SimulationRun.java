@@ -153,6 +153,9 @@ public final class SimulationRun {
     trace.accept(retention.toString());
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
     Administrator administrator = new Administrator(cluster);
+    if (!hasRestores) {
+      administrator.addDepots();
+    }
     SimulatedCluster.SITES.forEach(site -> administrator.putSite(site, false));
     simulation.getNodes().forEach(node -> cluster.startNode(node.getName()));
     if (!waitUntil(() -> administrator.isIdle() && hasConverged(administrator.getLastCsn()))) {
@@ -237,6 +240,9 @@ public final class SimulationRun {
     participants.add(new LargeRecordEditor(run, administrator));
     participants.add(new IndexAudit(run, administrator));
     participants.add(new QueueConsumer(run, administrator));
+    if (simulation.getSeed() % 5 != 0) {
+      participants.addAll(OwnedWriter.startWriters(run, administrator));
+    }
     return participants;
   }
 

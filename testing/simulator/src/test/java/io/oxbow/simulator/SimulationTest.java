@@ -73,6 +73,8 @@ class SimulationTest {
             "refused_operations",
             "detected_damage",
             "topology_changes",
+            "site_scope_verdicts",
+            "changed_fleet_scope_verdicts",
             "version_closings",
             "revocations",
             "writes_run_after_cutoff",

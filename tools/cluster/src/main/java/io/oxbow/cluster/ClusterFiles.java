@@ -70,8 +70,7 @@ record ClusterFiles(Path directory) {
   }
 
   private void createCluster(ClusterOptions options) throws IOException {
-    List<Topology.Site> sites =
-        LocalTopology.createSites(options.getSiteCount(), options.getPeerGroups());
+    List<Topology.Site> sites = LocalTopology.createSites(options);
     int basePort = chooseBasePort(options, ClusterOptions.DEFAULT_BASE_PORT);
     Topology topology = LocalTopology.createTopology("local-" + UUID.randomUUID(), sites, basePort);
     ClusterManifest manifest =
@@ -154,9 +153,7 @@ record ClusterFiles(Path directory) {
   }
 
   private static boolean hasPeerGroups(Topology stored, ClusterOptions options) {
-    return stored
-        .sites()
-        .equals(LocalTopology.createSites(options.getSiteCount(), options.getPeerGroups()));
+    return stored.sites().equals(LocalTopology.createSites(options));
   }
 
   private static int chooseBasePort(ClusterOptions options, int defaultPort) {

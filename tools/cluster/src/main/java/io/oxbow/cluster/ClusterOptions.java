@@ -35,6 +35,7 @@ public final class ClusterOptions {
   private final Map<String, List<String>> jvmOptions = new LinkedHashMap<>();
   private OptionalInt basePort = OptionalInt.empty();
   private boolean secure;
+  private boolean hasOwners;
   private boolean detached;
   private boolean sitesStarted = true;
   private boolean linksProxied = true;
@@ -61,6 +62,16 @@ public final class ClusterOptions {
   public ClusterOptions setSecure(boolean secure) {
     this.secure = secure;
     return this;
+  }
+
+  /** Makes each site the owner of the partition with its name. */
+  public ClusterOptions enableOwners() {
+    hasOwners = true;
+    return this;
+  }
+
+  boolean hasOwners() {
+    return hasOwners;
   }
 
   /** Lets the cluster outlive this process. By default it ends with it, even after SIGKILL. */

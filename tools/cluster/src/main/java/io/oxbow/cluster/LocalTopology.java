@@ -44,7 +44,9 @@ final class LocalTopology {
   }
 
   /** The sites of a peer group hold each other's partitions, but each writes only its own. */
-  static List<Topology.Site> createSites(int siteCount, List<List<String>> peerGroups) {
+  static List<Topology.Site> createSites(ClusterOptions options) {
+    int siteCount = options.getSiteCount();
+    List<List<String>> peerGroups = options.getPeerGroups();
     Map<String, List<String>> partitionsBySite = new LinkedHashMap<>();
     for (int number = 1; number <= siteCount; number++) {
       String name = ClusterNames.getSiteName(number);
@@ -70,7 +72,8 @@ final class LocalTopology {
                   .flatMap(member -> Objects.requireNonNull(partitionsBySite.get(member)).stream())
                   .distinct()
                   .toList();
-          sites.add(new Topology.Site(name, members.getFirst(), subscriptions, writable));
+          List<String> owned = options.hasOwners() ? List.of(name) : List.of();
+          sites.add(new Topology.Site(name, members.getFirst(), subscriptions, writable, owned));
         });
     return sites;
   }

@@ -196,6 +196,7 @@ class DeliveryTest {
             null,
             WriteReply.Outcome.CONFLICT,
             null,
+            null,
             null);
     site.changePrediction(conflict);
     site.changePrediction(conflict);

@@ -236,6 +236,7 @@ final class ScriptedSite implements Transport, Scheduler {
             null,
             WriteReply.Outcome.APPLIED,
             null,
+            null,
             null),
         null);
   }

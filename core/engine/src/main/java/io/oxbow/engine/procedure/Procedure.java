@@ -42,6 +42,7 @@ public final class Procedure {
   private final Statement[] body;
   private final ConstantPool constants;
   private final List<String> fieldNames;
+  private final Footprint footprint;
 
   private Procedure(ValueNode program) {
     program.getField("format").getLong(1, FORMAT_VERSION);
@@ -64,6 +65,7 @@ public final class Procedure {
     body = Statement.linkBlock(program.getField("body"), linker, outputSlot);
     constants = linker.buildConstantPool();
     fieldNames = linker.getFieldNames();
+    footprint = new Footprint(parameters, program.getField("body").value());
   }
 
   /** Links an untrusted program, or throws {@link MalformedDataException}. */
@@ -110,6 +112,10 @@ public final class Procedure {
   /** Returns the constant names of the fields that the procedure reads, sets or removes. */
   public List<String> getFieldNames() {
     return fieldNames;
+  }
+
+  public Footprint getFootprint() {
+    return footprint;
   }
 
   /** Returns null unless this is a record rule, which no client can call. */

@@ -4,6 +4,8 @@ import static io.oxbow.server.config.ConfigurationFiles.requireField;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -71,8 +73,23 @@ public record Topology(
    * and follows the catalog once it has one.
    */
   public record Site(
-      String name, String replicaSet, List<String> subscriptions, List<String> writablePartitions) {
+      String name,
+      String replicaSet,
+      List<String> subscriptions,
+      List<String> writablePartitions,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<String> ownedPartitions) {
+    /** Creates a site that owns no partition. */
+    public Site(
+        String name,
+        String replicaSet,
+        List<String> subscriptions,
+        List<String> writablePartitions) {
+      this(name, replicaSet, subscriptions, writablePartitions, List.of());
+    }
+
     public Site {
+      ownedPartitions = List.copyOf(ownedPartitions);
       checkName(name, "site name");
       checkName(replicaSet, "replica_set of site " + name);
       subscriptions = List.copyOf(requireField(subscriptions, "subscriptions of site " + name));

@@ -32,6 +32,9 @@ final class ResponseJson {
   private static final SerializableString DURABILITY = new SerializedString("durability");
   private static final SerializableString REPLICATED = new SerializedString("replicated");
   private static final SerializableString SINGLE_DISK = new SerializedString("single_disk");
+  private static final SerializableString CONFLICT_SCOPE = new SerializedString("conflict_scope");
+  private static final SerializableString SITE = new SerializedString("site");
+  private static final SerializableString FLEET = new SerializedString("fleet");
   private static final SerializableString OUTCOME = new SerializedString("outcome");
   private static final SerializableString APPLIED = new SerializedString("applied");
   private static final SerializableString MERGED = new SerializedString("merged");
@@ -61,6 +64,10 @@ final class ResponseJson {
     if (status.isTentative() || isAcknowledgement) {
       json.writeFieldName(DURABILITY);
       json.writeString(isSingleDisk(status) ? SINGLE_DISK : REPLICATED);
+    }
+    if (status.isTentative()) {
+      json.writeFieldName(CONFLICT_SCOPE);
+      json.writeString(status.hasSiteScope() ? SITE : FLEET);
     }
     writeOutcomeFields(json, status.outcome(), status.detail());
     json.writeEndObject();

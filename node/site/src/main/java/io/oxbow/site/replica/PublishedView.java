@@ -69,6 +69,11 @@ public final class PublishedView {
     return VirtualRecords.hasDeferredWrite(replica.getView(), session);
   }
 
+  /** Returns whether only this replica set can change the prediction of a write in the view. */
+  public boolean hasSiteScope(Write write) {
+    return replica.hasSiteScope(write);
+  }
+
   /** Returns null if no tentative write changes the record. */
   public @Nullable TentativeValue findTentativeValue(RecordKey key) {
     return replica.getView().get(key);

@@ -155,6 +155,15 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return prediction != null && prediction.outcome() == Outcome.DEFERRED ? csn : 0;
   }
 
+  /** Returns whether only this replica set can change the prediction of a write in the view. */
+  public boolean hasSiteScope(Write write) {
+    Catalog catalog = prefix.getCatalog();
+    return !ConflictScopes.getOwnedPartitions(catalog, write).isEmpty()
+        && runner.hasSameScopeRules(catalog)
+        && view.get(VirtualRecords.createFleetScopeKey(write.getSessionKey(), write.getSequence()))
+            == null;
+  }
+
   /** Returns whether a first snapshot has been published. */
   public boolean hasState() {
     return prefix.getPosition().getHistoryId() != 0;
@@ -410,7 +419,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
               /* isFullReplay= */ !isSameLineage(prefix.getPosition(), target.getPosition())
                   // No read set shows that a write depends on the indexes that it maintains.
                   || !prefix.getCatalog().hasSameIndexes(target.getCatalog())
-                  || insertsAwaitingWrite,
+                  || insertsAwaitingWrite
+                  || !runner.hasSameScopeRules(prefix.getCatalog()),
               committed,
               removals,
               insertions,

@@ -3,6 +3,7 @@ package io.oxbow.site.replica;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.PartitionSet;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
@@ -80,6 +81,23 @@ public final class TentativeRunner implements WriteRunner {
 
   @Override
   public Execution run(Write write, RecordReader reader) {
+    PartitionSet owned = ConflictScopes.getOwnedPartitions(catalog, write);
+    if (owned.isEmpty()) {
+      return runInSession(write, reader);
+    }
+    // The write may not reach the executor, which then has an earlier write's keys.
+    var _ = executor.takeUsedKeys();
+    Execution execution = runInSession(write, reader);
+    return new ConflictScopes(catalog, write, reader, owned)
+        .addEffects(execution, executor.takeUsedKeys());
+  }
+
+  /** Returns whether a view on {@code published} has the scopes that this runner computes. */
+  boolean hasSameScopeRules(Catalog published) {
+    return ConflictScopes.haveSameRules(published, catalog);
+  }
+
+  private Execution runInSession(Write write, RecordReader reader) {
     long awaitedCsn = write.getAwaitedCsn();
     Execution execution;
     if (awaitedCsn != 0 && reader.read(VirtualRecords.createCsnKey(awaitedCsn)) == null) {

@@ -8,6 +8,8 @@ import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code 'a' session}: writes of the session wait. The value is their CSN and their first
  *       sequence.
  *   <li>{@code 'c' csn}: the committed prefix has reached the CSN.
+ *   <li>{@code 'f' session sequence}: the write has {@linkplain ConflictScopes fleet scope}.
+ *   <li>{@code 'k' hash}: the records whose key has this hash are tainted in the owned partitions.
+ *   <li>{@code 'p'}: some record is tainted. The value lists the wholly tainted key prefixes.
  * </ul>
  */
 public final class VirtualRecords {
@@ -30,6 +35,10 @@ public final class VirtualRecords {
   private static final int DEFERRED = 'd';
   private static final int AWAITING = 'a';
   private static final int CSN = 'c';
+  private static final int FLEET_SCOPE = 'f';
+  private static final int TAINTED_KEY = 'k';
+
+  static final RecordKey TAINTED_PREFIXES_KEY = createKey('p', null, 0);
 
   private VirtualRecords() {}
 
@@ -99,8 +108,24 @@ public final class VirtualRecords {
     return createKey(AWAITING, session, 0);
   }
 
+  static RecordKey createFleetScopeKey(SessionKey session, long sequence) {
+    return createKey(FLEET_SCOPE, session, sequence);
+  }
+
+  /** Keys with one hash share their taint, which can only widen a scope. */
+  static RecordKey createTaintKey(String key) {
+    return createKey(TAINTED_KEY, null, Integer.toUnsignedLong(hashKey(key)));
+  }
+
   static RecordKey createCsnKey(long csn) {
     return createKey(CSN, null, csn);
+  }
+
+  /** String.hashCode collides for short ids such as "A10" and "A0O". */
+  private static int hashKey(String key) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(key.getBytes(StandardCharsets.UTF_8));
+    return (int) checksum.getValue();
   }
 
   private static RecordKey createKey(int kind, @Nullable SessionKey session, long number) {

@@ -2,6 +2,7 @@ package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
@@ -329,7 +330,8 @@ public final class WriteAcceptance {
             execution.getOutcome(),
             execution.getDetail(),
             0,
-            false));
+            /* singleDisk= */ false,
+            execution.getOutcome() != Outcome.DEFERRED && published.hasSiteScope(write)));
   }
 
   private Write validateWrite(WriteRequest request, long awaitedCsn) throws WriteRefusedException {

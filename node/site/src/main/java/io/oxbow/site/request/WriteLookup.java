@@ -2,6 +2,7 @@ package io.oxbow.site.request;
 
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Stamp;
+import io.oxbow.engine.Write;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
@@ -52,14 +53,16 @@ public final class WriteLookup {
     if (stamp == null || prediction == null) {
       return null;
     }
+    Write write = published.readWrite(stamp);
     return new WriteStatus(
         session.getKey().getSession(),
         sequence,
         0,
         prediction.outcome(),
         prediction.outcome() == Outcome.CONFLICT ? prediction.reason() : prediction.result(),
-        published.readWrite(stamp).getContentHash(),
+        write.getContentHash(),
         durability.getEntryLevel(stamp.originId(), stamp.timestamp())
-            != Durability.Level.REPLICATED);
+            != Durability.Level.REPLICATED,
+        published.hasSiteScope(write));
   }
 }

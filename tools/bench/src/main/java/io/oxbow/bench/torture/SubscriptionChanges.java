@@ -55,7 +55,11 @@ final class SubscriptionChanges {
               "put_site",
               CatalogAdmin.describeSite(
                   new Topology.Site(
-                      site.name(), site.replicaSet(), subscriptions, site.writablePartitions()),
+                      site.name(),
+                      site.replicaSet(),
+                      subscriptions,
+                      site.writablePartitions(),
+                      site.ownedPartitions()),
                   cluster.getNodes(site.name()).stream().map(ClusterNode::name).toList()));
     } catch (OxbowException | ClusterException e) {
       ProgressLog.printMessage(

@@ -59,6 +59,11 @@ public final class ClusterCommand {
     private boolean secure;
 
     @Option(
+        names = "--owners",
+        description = "Makes each site the owner of the partition with its name.")
+    private boolean hasOwners;
+
+    @Option(
         names = "--set",
         paramLabel = "KEY=VALUE",
         description = "A setting for all nodes. It lasts across restarts; KEY= removes it.")
@@ -91,6 +96,9 @@ public final class ClusterCommand {
               .setSecure(secure);
       if (basePort != null) {
         options.setBasePort(basePort);
+      }
+      if (hasOwners) {
+        options.enableOwners();
       }
       settings.forEach(options::putSetting);
       cpuLists.forEach(options::putCpuList);

@@ -74,11 +74,18 @@ public final class CatalogAdmin {
   /** Returns the arguments of {@code put_site}. */
   public static Map<String, Object> describeSite(Topology.Site site, List<String> nodeNames) {
     return Map.of(
-        "site", site.name(),
-        "replica_set", site.replicaSet(),
-        "subscriptions", site.subscriptions(),
-        "writable_partitions", site.writablePartitions(),
-        "nodes", nodeNames);
+        "site",
+        site.name(),
+        "replica_set",
+        site.replicaSet(),
+        "subscriptions",
+        site.subscriptions(),
+        "writable_partitions",
+        site.writablePartitions(),
+        "owned_partitions",
+        site.ownedPartitions(),
+        "nodes",
+        nodeNames);
   }
 
   /**

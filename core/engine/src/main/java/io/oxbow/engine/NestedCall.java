@@ -1,0 +1,28 @@
+package io.oxbow.engine;
+
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call that a built-in procedure runs as part of its own write.
+ *
+ * @param write the call, with the id of the enclosing write and the rights of its own site
+ * @param overridesOwners whether a call of headquarters may write partitions that have an owner
+ * @param completion turns the call's execution into that of the enclosing write
+ */
+record NestedCall(Write write, boolean overridesOwners, UnaryOperator<Execution> completion) {
+  /** Returns a call of the latest version of {@code procedure}, or null if there is none. */
+  static @Nullable Write createWrite(
+      Catalog catalog, Write enclosing, Caller caller, String procedure, byte[] args) {
+    ProcedureRecord record = catalog.getProcedure(procedure, WriteRequest.LATEST_VERSION);
+    if (record == null && !(BuiltInProcedure.find(procedure) instanceof PutRecords)) {
+      return null;
+    }
+    WriteRequest request =
+        WriteRequest.createCall(
+                enclosing.getSessionKey().getSession(), enclosing.getSequence(), procedure, args)
+            .withVersion(record == null ? 0 : record.version());
+    return Write.create(
+        request, caller, caller.sites().getFirst(), enclosing.getAcceptTimeMillis());
+  }
+}

@@ -1,0 +1,66 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.value.InvalidFieldException;
+import io.oxbow.engine.value.MapValues;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The built-in procedure {@code override_owner}, with which an admin at headquarters runs a call
+ * that writes owned partitions. Each owner gets the write as an exception.
+ */
+final class OverrideOwner extends BuiltInProcedure {
+  OverrideOwner() {
+    super("override_owner", Role.ADMIN, "{\"procedure\": \"name\", \"args\": \"object\"}");
+  }
+
+  @Override
+  void checkArguments(Catalog catalog, Write write) {
+    if (!write.getSite().equals(Catalog.HEADQUARTERS)) {
+      throw InvalidFieldException.createForbidden("procedure", "must be sent to a commit node");
+    }
+  }
+
+  @Override
+  @Nullable NestedCall findNestedCall(Catalog catalog, Write write, RecordReader reader) {
+    String principal = write.getSessionKey().getPrincipal();
+    Write call =
+        NestedCall.createWrite(
+            catalog,
+            write,
+            new Caller(principal, write.getCredentialId(), write.getRole(), Catalog.HEADQUARTERS),
+            decodeArguments(write).getField("procedure").getString(),
+            Objects.requireNonNull(MapValues.splitMap(write.getArgs()).get("args")));
+    return call == null
+        ? null
+        : new NestedCall(
+            call, /* overridesOwners= */ true, each -> addCauses(catalog, principal, each));
+  }
+
+  @Override
+  Execution execute(Catalog catalog, Write write, RecordReader reader) {
+    throw new InvalidFieldException(
+        "args.procedure", "must be a registered procedure or put_records");
+  }
+
+  private static Execution addCauses(Catalog catalog, String principal, Execution execution) {
+    Map<String, ExceptionCause> causesByOwner = new TreeMap<>();
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      String partition = execution.getEffectKey(index).getPartition();
+      String owner = catalog.getOwners().findOwner(partition);
+      if (owner != null && !causesByOwner.containsKey(owner)) {
+        String message =
+            "%s at headquarters changed partition %s, which %s owns"
+                .formatted(principal, partition, owner);
+        causesByOwner.put(
+            owner,
+            ExceptionCause.create("owner_overridden", message, Map.of("partition", partition))
+                .withReplicaSet(owner));
+      }
+    }
+    return execution.withCauses(List.copyOf(causesByOwner.values()));
+  }
+}

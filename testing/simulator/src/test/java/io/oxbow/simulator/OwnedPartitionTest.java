@@ -1,0 +1,146 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.WriteStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OwnedPartitionTest extends FreightFleetTestBase {
+  private static final String OWN = "'partition':'site-001',";
+  private static final String SHARED = "'partition':'global',";
+
+  @BeforeEach
+  void receiveStock() {
+    submitCall("hq-1", "receive_stock", OWN + "'sku':'red','quantity':510");
+  }
+
+  @Test
+  void headquartersNeedsAnOverrideWhichTheOwnerIsToldOf() {
+    setOwnedPartitions(List.of(SITE));
+    String reservation = OWN + "'sku':'red','reservation_id':'hq','quantity':1";
+    assertRefused("hq-1", "reserve_stock", reservation, ErrorCode.FORBIDDEN);
+    assertRefused("hq-1", "put_records", OWN + "'records':{}", ErrorCode.FORBIDDEN);
+    String override = "'procedure':'reserve_stock','args':{" + reservation + "}";
+    assertRefused(NODE_A, "override_owner", override, ErrorCode.FORBIDDEN);
+    assertRefused(
+        "hq-1", "override_owner", "'procedure':'reserve_stock','args':{}", ErrorCode.INVALID);
+    assertThat(submitCall("hq-1", "override_owner", "'procedure':'revoke','args':{}").isRejected())
+        .isTrue();
+    assertThat(submitCall("hq-1", "override_owner", override).outcome()).isEqualTo(Outcome.APPLIED);
+    assertThat(readRecord(SITE, "stock/red")).containsEntry("available", 509L);
+    submitCall(
+        "hq-1",
+        "override_owner",
+        "'procedure':'put_records','args':{" + OWN + "'records':{'stock/red':{'available':3}}}");
+    assertThat(readRecord(SITE, "stock/red"))
+        .containsEntry("available", 3L)
+        .containsKey("count_id");
+    runFor(1000);
+    assertThat(listExceptionCodes()).containsExactly("owner_overridden", "owner_overridden");
+  }
+
+  @Test
+  void headquartersCannotReachAnOwnedPartitionThroughARecord() {
+    String order = SHARED + "'reservation_id':'r'";
+    submitCall("hq-1", "reserve_order", order + ",'lines':[{" + OWN + "'sku':'red','quantity':1}]");
+    setOwnedPartitions(List.of(SITE));
+    assertThat(getCode(submitCall("hq-1", "release_stock", order))).isEqualTo("forbidden");
+  }
+
+  @Test
+  void topologyGivesAnOwnedPartitionNoOtherWriter() {
+    assertThat(getCode(setOwnedPartitions(List.of("other")))).isEqualTo("owner_cannot_write");
+    setOwnedPartitions(List.of(SITE));
+    assertThat(
+            getCode(
+                submitCall(
+                    "hq-1",
+                    "put_site",
+                    "'site':'second','subscriptions':[],'writable_partitions':['site-001']")))
+        .isEqualTo("partition_owned");
+  }
+
+  @Test
+  void onlyAnOwnedPartitionGivesSiteScope() {
+    runFor(1000);
+    assertThat(reserveStock(OWN, "red").hasSiteScope()).isFalse();
+    setOwnedPartitions(List.of(SITE));
+    cutSite();
+    assertThat(reserveStock(SHARED, "red").hasSiteScope()).isFalse();
+    assertThat(reserveStock(OWN, "red").hasSiteScope()).isTrue();
+  }
+
+  @Test
+  void orderThatFailsAtASharedLineTaintsItsOwnedLineUntilItCommits() {
+    setOwnedPartitions(List.of(SITE));
+    cutSite();
+    submitCall("hq-1", "receive_stock", SHARED + "'sku':'blue','quantity':1");
+    String lines =
+        "'lines':[{" + SHARED + "'sku':'blue','quantity':1},{'sku':'red','quantity':510}]";
+    assertThat(getCode(submitCall(NODE_A, "reserve_order", OWN + "'reservation_id':'o'," + lines)))
+        .isEqualTo("insufficient_stock");
+    WriteStatus reservation = reserveStock(OWN, "red");
+    assertThat(reservation.outcome()).isEqualTo(Outcome.APPLIED);
+    assertThat(reservation.hasSiteScope()).isFalse();
+    assertThat(
+            submitCall(NODE_A, "create_pallet", OWN + "'pallet_id':'P','location':'A'")
+                .hasSiteScope())
+        .isTrue();
+    healSite();
+    assertThat(listExceptionCodes()).contains("insufficient_stock");
+    assertThat(reserveStock(OWN, "red").hasSiteScope()).isTrue();
+  }
+
+  @Test
+  void taintCoversOnlyTheKeysThatAWriteCouldChangeAndSpreadsFromThem() {
+    setOwnedPartitions(List.of(SITE));
+    cutSite();
+    submitCall(
+        NODE_A, "transfer_stock", SHARED + "'sku':'blue','quantity':1,'to_partition':'site-001'");
+    assertThat(reserveStock(OWN, "red").hasSiteScope()).isTrue();
+    String reservation = OWN + "'reservation_id':'r'";
+    assertThat(
+            submitCall(NODE_A, "reserve_stock", reservation + ",'sku':'blue','quantity':1")
+                .hasSiteScope())
+        .isFalse();
+    assertThat(submitCall(NODE_A, "pick_stock", reservation).hasSiteScope()).isFalse();
+  }
+
+  @Test
+  void requiredWriteOfFleetScopeWidensTheScope() {
+    setOwnedPartitions(List.of(SITE));
+    cutSite();
+    String stock = "'sku':'green','quantity':1";
+    fleet.submitWrite(
+        NODE_A,
+        WriteRequest.createCall("linked", 1, "receive_stock", encodeArguments(SHARED + stock)),
+        0);
+    WriteRequest dependent =
+        WriteRequest.createCall("linked", 2, "receive_stock", encodeArguments(OWN + stock));
+    assertThat(fleet.submitWrite(NODE_A, dependent.withRequires(List.of(1L)), 0).hasSiteScope())
+        .isFalse();
+  }
+
+  private WriteStatus reserveStock(String partition, String sku) {
+    String id = "r" + fleet.simulation.getNowNanos();
+    return submitCall(
+        NODE_A,
+        "reserve_stock",
+        partition + "'sku':'" + sku + "','quantity':1,'reservation_id':'" + id + "'");
+  }
+
+  private WriteStatus setOwnedPartitions(List<String> partitions) {
+    Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
+    site.put("owned_partitions", partitions);
+    WriteStatus verdict = submitCall("hq-1", "put_site", site);
+    runFor(1000);
+    return verdict;
+  }
+}

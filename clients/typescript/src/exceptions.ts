@@ -1,5 +1,7 @@
 import type { Json } from "./json.js";
-import type { Reason, WriteReply } from "./protocol.js";
+import type { WriteReply } from "./protocol.js";
+
+type Reason = NonNullable<WriteReply["reason"]>;
 
 /** Selects exceptions. Without `site`, it applies to the list of the node's own replica set. */
 export interface ExceptionFilter {

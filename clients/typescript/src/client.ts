@@ -14,8 +14,10 @@ import type { OutboxStore } from "./outbox-store.js";
 import { Outbox } from "./outbox.js";
 import type {
   ChangesReply,
+  DryRunReply,
   HistoryReply,
   LogReply,
+  ProcedureCall,
   RecordReply,
   ScanReply,
   SessionReply,
@@ -209,6 +211,11 @@ export class OxbowClient {
   ): Promise<ChangesReply<Value>> {
     const query = { partition, after, limit, wait_ms: waitMillis };
     return this.#fetchReply(formatTarget(["changes"], query), { serviceTimeMillis: waitMillis });
+  }
+
+  /** Returns what `call` would do on the node's view, and writes nothing. */
+  async dryRunWrite<Result = Json>(call: ProcedureCall<Result>): Promise<DryRunReply<Result>> {
+    return this.#fetchReply(formatTarget(["writes", "dry-run"]), { body: formatJson(call) });
   }
 
   /** Returns a page of the write log. The client's nodes must be commit nodes. */

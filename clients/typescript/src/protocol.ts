@@ -42,7 +42,22 @@ export interface WriteReply<Result = Json> {
   durability?: "replicated" | "single_disk";
   csn?: number;
   result?: Result;
-  reason?: { code: string; message: string; details?: Record<string, Json> };
+  reason?: Reason;
+}
+
+export interface Reason {
+  code: string;
+  message: string;
+  details?: Record<string, Json>;
+}
+
+/** What a write would do on the node's view, whose committed prefix is `csn`. */
+export interface DryRunReply<Result = Json> extends Pick<
+  WriteReply<Result>,
+  "outcome" | "result" | "reason"
+> {
+  changes: { partition: string; key: string; deleted: boolean; value?: Json }[];
+  csn: number;
 }
 
 /** A committed or rejected write. An inline write has no `procedure`, and its body as `args`. */

@@ -54,3 +54,14 @@ test("getChanges sends its cursor and its wait", async (context) => {
   const page = await site.createClient().getChanges("global", { after: 7, waitMillis: 50 });
   assert.equal(page.to_csn, 9);
 });
+
+test("dryRunWrite posts the call without a write id", async (context) => {
+  const call = { procedure: "receive_stock", args: { partition: "global", sku: "A", quantity: 1 } };
+  const client = new MockSite(context).createClient();
+  context.mock.method(globalThis, "fetch", async (url: string, { body }: RequestInit) => {
+    assert.equal(new URL(url).pathname, "/v1/writes/dry-run");
+    assert.deepEqual(JSON.parse(body as string), call);
+    return Response.json({ outcome: "applied", changes: [], csn: 1 });
+  });
+  assert.equal((await client.dryRunWrite(call)).outcome, "applied");
+});

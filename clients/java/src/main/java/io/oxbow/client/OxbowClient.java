@@ -1,9 +1,11 @@
 package io.oxbow.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.ApiJson;
 import io.oxbow.api.BatchReply;
 import io.oxbow.api.ChangesReply;
 import io.oxbow.api.DevicesReply;
+import io.oxbow.api.DryRunReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.ExceptionChangeReply;
 import io.oxbow.api.ExceptionGroupsReply;
@@ -260,6 +262,20 @@ public final class OxbowClient {
   /** Sends any body of {@code POST /v1/writes}, such as an admin's inline write. */
   public WriteReply sendWrite(JsonNode body, Duration verdictWait) {
     return sendBody(body, body.has("session"), verdictWait);
+  }
+
+  /** Returns what {@code call} would do on the node's view, and writes nothing. */
+  public DryRunReply dryRunWrite(ProcedureCall call) {
+    JsonNode body = ApiJson.MAPPER.valueToTree(call.toBody(UUID.randomUUID().toString(), 1, 0));
+    return dryRunWrite(body);
+  }
+
+  /** The same for any body of {@code POST /v1/writes}. */
+  public DryRunReply dryRunWrite(JsonNode body) {
+    return fetchReply(
+        HttpCall.create(DryRunReply.class, "POST", "/v1/writes/dry-run")
+            .withBody(Json.encodeValue(body))
+            .withoutEffect());
   }
 
   /** Sends up to 1,000 writes whose sequences the caller manages, without an outbox. */

@@ -3,6 +3,7 @@ package io.oxbow.service;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.DeviceBlocks;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ExceptionScan;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ public interface NodeService extends ReadService, AutoCloseable {
       List<WriteSubmission> submissions,
       long waitMillis,
       Responder<List<WriteResult>> responder);
+
+  /** Runs a write on the node's newest view, under the guarantees of a read, and keeps nothing. */
+  void dryRunWrite(RequestContext context, WriteRequest request, Responder<DryRun> responder);
 
   /**
    * Calls {@code listener} whenever the predicted outcome of one of the session's writes changes.

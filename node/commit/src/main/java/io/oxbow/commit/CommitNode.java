@@ -26,6 +26,7 @@ import io.oxbow.consensus.RaftGroup;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Environment;
@@ -33,6 +34,7 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.DryRun;
 import io.oxbow.service.HistoryPage;
 import io.oxbow.service.HistoryRequest;
 import io.oxbow.service.LogPage;
@@ -221,6 +223,12 @@ public final class CommitNode implements NodeService {
       long waitMillis,
       Responder<List<WriteResult>> responder) {
     writes.submitWrites(context, submissions, responder);
+  }
+
+  @Override
+  public void dryRunWrite(
+      RequestContext context, WriteRequest request, Responder<DryRun> responder) {
+    writes.dryRunWrite(context, request, responder);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.oxbow.server;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
@@ -13,6 +14,7 @@ import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.DryRun;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
 import io.oxbow.service.NodeService;
@@ -90,6 +92,12 @@ final class FakeService implements NodeService {
               verdicts.add(verdict);
               waiters.retry(verdict.session());
             });
+  }
+
+  @Override
+  public void dryRunWrite(
+      RequestContext context, WriteRequest request, Responder<DryRun> responder) {
+    responder.refuse(new Refusal(ErrorCode.NOT_READY, "the fake service has no executor"));
   }
 
   @Override

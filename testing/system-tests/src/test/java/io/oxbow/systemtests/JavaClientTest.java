@@ -5,7 +5,9 @@ import static io.oxbow.systemtests.Commands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oxbow.api.DryRunReply;
 import io.oxbow.api.Problem;
+import io.oxbow.api.Reason;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.ClientOptions;
@@ -295,6 +297,41 @@ class JavaClientTest implements SessionListener {
       assertThat(reader.lines().filter(line -> line.contains("\"available\":2")).findFirst())
           .isPresent();
     }
+  }
+
+  @Test
+  void dryRunShowsTheEffectsOnEachNodesViewAndWritesNothing() {
+    Freight region = new Freight("region-01");
+    OxbowClient headquarters = TestClusters.createScannerClient(cluster, "hq");
+    client.sendWrite(region.receiveStock(name, 1), VERDICT_WAIT);
+    assertThat(headquarters.getRecord("region-01", "stock/" + name, View.LATEST)).isPresent();
+    cluster.cut(SITE);
+    client.sendWrite(region.receiveStock(name, 4), Duration.ZERO);
+
+    ProcedureCall call = region.reserveStock(name, name, 3);
+    for (int count = 0; count < 2; count++) {
+      DryRunReply run = client.dryRunWrite(call);
+      assertThat(run.outcome()).isEqualTo(WriteReply.Outcome.APPLIED);
+      assertThat(run.changes())
+          .extracting(DryRunReply.Change::key)
+          .containsExactly("reservation/" + name, "stock/" + name);
+      assertThat(run.changes().getLast().value()).hasToString("{\"available\":2}");
+    }
+    assertThat(headquarters.dryRunWrite(call).reason())
+        .extracting(Reason::code)
+        .isEqualTo("insufficient_stock");
+    assertThatThrownBy(() -> client.dryRunWrite(new Freight("site-002").receiveStock(name, 1)))
+        .hasMessageContaining("forbidden");
+    assertThat(
+            Commands.runForJson(
+                    "write receive_stock partition=region-01 sku=%s quantity=9 --dry-run --dir %s",
+                    name, directory)
+                .at("/changes/0/key")
+                .asText())
+        .isEqualTo("stock/" + name);
+    cluster.heal(SITE);
+    assertThat(client.getRecord("region-01", "stock/" + name, View.LATEST).orElseThrow().value())
+        .hasToString("{\"available\":5}");
   }
 
   @Test

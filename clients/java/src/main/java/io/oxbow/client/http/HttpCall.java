@@ -76,6 +76,11 @@ public record HttpCall<T>(
         method, target, body, replyType, serviceTime.plus(added), effect, mayAwaitUplink);
   }
 
+  public HttpCall<T> withoutEffect() {
+    return new HttpCall<>(
+        method, target, body, replyType, serviceTime, Effect.NONE, mayAwaitUplink);
+  }
+
   public HttpCall<T> withoutRetries() {
     return new HttpCall<>(
         method, target, body, replyType, serviceTime, Effect.NOT_IDEMPOTENT, mayAwaitUplink);

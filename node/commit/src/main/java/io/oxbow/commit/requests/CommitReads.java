@@ -5,12 +5,17 @@ import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.service.CommittedReads;
+import io.oxbow.service.DryRun;
 import io.oxbow.service.ReadService;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
@@ -24,6 +29,7 @@ import io.oxbow.service.View;
 import io.oxbow.service.WriteStatus;
 import java.util.List;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reads of a commit node, which has no tentative writes. A look-up of a session's verdicts does
@@ -162,6 +168,34 @@ public final class CommitReads implements ReadService {
         (state, token, mayWait) -> Answer.createResponse(token.csn(), token));
   }
 
+  void dryRunWrite(
+      RequestContext context,
+      WriteRequest request,
+      long wallClockMillis,
+      Responder<DryRun> responder) {
+    reads.read(
+        context.token(),
+        false,
+        0,
+        responder,
+        (state, token, mayWait) -> {
+          Catalog catalog = reads.getCatalog();
+          RecordReader rows = createRowReader(state);
+          DryRun.Answer answer =
+              DryRun.execute(
+                  new DryRun.Inputs(
+                      Catalog.HEADQUARTERS,
+                      catalog,
+                      state.getPosition().getCsn(),
+                      rows,
+                      wallClockMillis),
+                  context.caller(),
+                  request,
+                  write -> WriteExecutor.createForCommitGroup().execute(catalog, write, rows));
+          return target -> answer.deliver(target, token);
+        });
+  }
+
   /** Responds with a CSN that covers everything that had committed when it was called. */
   public void readLatestCsn(Responder<Long> responder) {
     reads.read(
@@ -184,6 +218,20 @@ public final class CommitReads implements ReadService {
             scan.runStep(state, _ -> null, EXCEPTION_STEP_RECORD_COUNT)
                 ? Answer.createResponse(scan, viewToken)
                 : _ -> scanExceptions(token, scan, responder));
+  }
+
+  private static RecordReader createRowReader(StateView state) {
+    return new RecordReader() {
+      @Override
+      public byte @Nullable [] read(RecordKey key) {
+        return state.readValue(key);
+      }
+
+      @Override
+      public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+        return state.listKeys(start, end, limit);
+      }
+    };
   }
 
   private BiPredicate<Verdict, String> createDetailFilter(RequestContext context) {

@@ -14,6 +14,7 @@ import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Clock;
+import io.oxbow.service.DryRun;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
@@ -86,6 +87,11 @@ public final class CommitWrites {
             }
           }
         });
+  }
+
+  public void dryRunWrite(
+      RequestContext context, WriteRequest request, Responder<DryRun> responder) {
+    reads.dryRunWrite(context, request, clock.getWallClockMillis(), responder);
   }
 
   private void forwardWrites(

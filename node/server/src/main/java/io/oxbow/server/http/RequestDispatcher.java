@@ -190,6 +190,7 @@ final class RequestDispatcher {
     }
     switch (route) {
       case SUBMIT_WRITE -> writes.submitWrite(exchange);
+      case DRY_RUN_WRITE -> writes.dryRunWrite(exchange);
       case SUBMIT_BATCH -> writes.submitBatch(exchange);
       case CLEAR_EXCEPTION -> exceptions.clearException(exchange);
       case GET_WRITE -> sessions.getWrite(exchange);
@@ -246,7 +247,8 @@ final class RequestDispatcher {
 
   /** A request that waits reserves nothing meanwhile. Its page is charged when it is sent. */
   private static boolean isPageRequest(Exchange exchange, Route route) {
-    return route == Route.SCAN_RECORDS
+    return route == Route.DRY_RUN_WRITE
+        || route == Route.SCAN_RECORDS
         || route == Route.LOOK_UP_RECORDS
         || route == Route.LIST_DEVICES
         || route == Route.LIST_EXCEPTIONS

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 enum Route {
   SUBMIT_WRITE("POST", "/v1/writes", Role.SCANNER, "wait_ms"),
   SUBMIT_BATCH("POST", "/v1/writes/batch", Role.SCANNER, "wait_ms"),
+  DRY_RUN_WRITE("POST", "/v1/writes/dry-run", Role.SCANNER),
   GET_RECORD("GET", "/v1/records/{partition}/{key}", Role.READER, "view"),
   SCAN_RECORDS("GET", "/v1/records/{partition}", Role.READER, "prefix", "after", "limit", "view"),
   LOOK_UP_RECORDS(

@@ -5,9 +5,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteValidator;
+import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.server.http.WriteParser.ParsedWrite;
+import io.oxbow.service.DryRun;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -54,6 +57,21 @@ final class WriteEndpoints {
     submitSingleWrite(exchange, RequestJson.readBody(exchange, WriteParser::readWrite));
   }
 
+  void dryRunWrite(Exchange exchange) {
+    exchange.getForkGuard().requireReadGuarantees(ForkGuard.Requirement.BEFORE_AND_AFTER_SERVING);
+    ParsedWrite write = RequestJson.readBody(exchange, WriteParser::readWrite);
+    if (needsCompilation(write)) {
+      boolean isAdmin = exchange.getCaller().isAdmin();
+      runOnWorker(
+          exchange,
+          compiler,
+          () -> compileWrite(write, isAdmin),
+          compiled -> callDryRun(exchange, compiled));
+    } else {
+      callDryRun(exchange, write);
+    }
+  }
+
   void submitBatch(Exchange exchange) {
     if (exchange.getRequest().bodyLength() < MIN_WORKER_BODY_BYTES) {
       submitParsedBatch(exchange, RequestJson.readBody(exchange, WriteParser::readBatch), () -> {});
@@ -67,6 +85,18 @@ final class WriteEndpoints {
                   () -> RequestJson.readBody(exchange, WriteParser::readBatch),
                   writes -> submitParsedBatch(exchange, writes, permit::release)));
     }
+  }
+
+  private void callDryRun(Exchange exchange, ParsedWrite write) {
+    WriteSubmission submission = write.submission();
+    if (submission == null) {
+      exchange.sendProblem(Objects.requireNonNull(write.refusal()));
+      return;
+    }
+    exchange.<DryRun>callService(
+        responder ->
+            api.service().dryRunWrite(exchange.getContext(), submission.request(), responder),
+        run -> exchange.sendJson(HttpResponseStatus.OK, json -> writeDryRun(json, run)));
   }
 
   private void submitParsedBatch(Exchange exchange, List<ParsedWrite> writes, Runnable onResults) {
@@ -223,6 +253,23 @@ final class WriteEndpoints {
       }
     }
     json.writeEndArray();
+    json.writeEndObject();
+  }
+
+  private static void writeDryRun(JsonGenerator json, DryRun run) throws IOException {
+    json.writeStartObject();
+    ResponseJson.writeOutcomeFields(json, run.outcome(), run.detail());
+    json.writeArrayFieldStart("changes");
+    for (Effect change : run.changes()) {
+      json.writeStartObject();
+      json.writeStringField("partition", change.key().getPartition());
+      json.writeStringField("key", change.key().getKey());
+      json.writeBooleanField("deleted", change.isDeletion());
+      ResponseJson.writeValueField(json, "value", change.value());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeNumberField("csn", run.csn());
     json.writeEndObject();
   }
 

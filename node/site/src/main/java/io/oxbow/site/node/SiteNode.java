@@ -5,11 +5,13 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.DryRun;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.QueryClient;
@@ -137,6 +139,14 @@ public final class SiteNode implements NodeService {
       WriteReply reply = new WriteReply(support, writeCounters, context, waitMillis, responder);
       acceptanceQueue.addRequest(
           new WriteAcceptance(support, validator, context, submissions, acceptanceQueue, reply));
+    }
+  }
+
+  @Override
+  public void dryRunWrite(
+      RequestContext context, WriteRequest request, Responder<DryRun> responder) {
+    if (admitViewRequest(responder)) {
+      recordReads.dryRunWrite(context, request, replica::predictWrite, responder);
     }
   }
 

@@ -1,11 +1,15 @@
 package io.oxbow.site.request;
 
+import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.CommittedReads;
+import io.oxbow.service.DryRun;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
@@ -18,6 +22,7 @@ import io.oxbow.service.View;
 import io.oxbow.site.replica.PublishedView;
 import java.util.Iterator;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +63,34 @@ public final class RecordReads {
         () -> scanLocally(request),
         () -> support.commitGroup().scanRecords(context, request, responder),
         responder);
+  }
+
+  /** {@code predict} runs a write after the published tail. */
+  public void dryRunWrite(
+      RequestContext context,
+      WriteRequest request,
+      Function<Write, Execution> predict,
+      Responder<DryRun> responder) {
+    Supplier<DryRun.Answer> run =
+        () ->
+            DryRun.execute(
+                new DryRun.Inputs(
+                    support.identity().siteName(),
+                    published.getPrefix().getCatalog(),
+                    published.getCsn(),
+                    this::readTentativeRow,
+                    support.environment().getClock().getWallClockMillis()),
+                context.caller(),
+                request,
+                predict);
+    new GuardedRead<>(
+            context,
+            /* key= */ null,
+            /* tentative= */ true,
+            Responders.create(
+                (answer, token) -> answer.deliver(responder, token), responder::refuse),
+            run)
+        .start(() -> true, () -> null, () -> {});
   }
 
   public void resolveToken(RequestContext context, Responder<Long> responder) {

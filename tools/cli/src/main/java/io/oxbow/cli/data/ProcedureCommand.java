@@ -32,9 +32,12 @@ import picocli.CommandLine.Parameters;
 /** {@code oxbow procedure}. */
 @Command(
     name = "procedure",
-    description = "Registers and lists stored procedures, and opens or closes their versions.",
+    description =
+        "Checks, tests, registers and lists stored procedures, and opens or closes their versions.",
     subcommands = {
       ProcedureCommand.Register.class,
+      OfflineProcedureCommands.Check.class,
+      OfflineProcedureCommands.Test.class,
       ProcedureCommand.ListAll.class,
       ProcedureCommand.Show.class,
       ProcedureCommand.Open.class,

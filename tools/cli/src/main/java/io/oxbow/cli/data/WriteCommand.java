@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.oxbow.api.DryRunReply;
 import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
@@ -62,6 +63,9 @@ public final class WriteCommand implements Callable<Integer> {
   @Option(names = "--wait", paramLabel = "TIME", description = "Waits for the verdict, up to 60s.")
   private Duration verdictWait = Duration.ZERO;
 
+  @Option(names = "--dry-run", description = "Shows what the write would do, and writes nothing.")
+  private boolean isDryRun;
+
   @Mixin private Connection connection;
   @Mixin private Output output;
 
@@ -69,6 +73,11 @@ public final class WriteCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ObjectNode body = createBody();
     OxbowClient client = connection.createClient();
+    if (isDryRun) {
+      DryRunReply run = client.dryRunWrite(body);
+      WriteText.printDryRun(output, run);
+      return run.reason() == null ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
     assignWriteId(body, client);
     WriteReply reply;
     try {

@@ -1,10 +1,15 @@
 package io.oxbow.cli.data;
 
 import io.oxbow.api.ApiJson;
+import io.oxbow.api.DryRunReply;
 import io.oxbow.api.WriteReply;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Describes a write's status on one line. */
 public final class WriteText {
@@ -34,6 +39,26 @@ public final class WriteText {
     output.printResult(
         reply.session() + " " + reply.sequence() + ": " + describeStatus(reply),
         ApiJson.MAPPER.valueToTree(reply));
+  }
+
+  static void printDryRun(Output output, DryRunReply run) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "dry run at CSN %d: %s %s"
+            .formatted(
+                run.csn(),
+                formatName(run.outcome()),
+                run.reason() != null
+                    ? run.reason().code() + ": " + run.reason().message()
+                    : Objects.toString(run.result(), "")));
+    for (DryRunReply.Change change : run.changes()) {
+      lines.add(
+          "  %s/%s  %s"
+              .formatted(
+                  change.partition(), change.key(), change.deleted() ? "deleted" : change.value()));
+    }
+    output.printResult(
+        lines.stream().map(TextTable::escapeControls).collect(Collectors.joining("\n")), run);
   }
 
   static String formatName(Enum<?> constant) {

@@ -8,9 +8,12 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import io.oxbow.site.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,6 +121,25 @@ class ArchitectureTest {
                     access.getTargetOwner().getPackageName().equals("org.rocksdb")
                         && access.getName().equals("getNativeHandle")))
         .check(CLASSES);
+  }
+
+  @Test
+  void httpServerClassesHaveNoCycles() {
+    SliceAssignment byTopLevelClass =
+        new SliceAssignment() {
+          @Override
+          public SliceIdentifier getIdentifierOf(JavaClass type) {
+            return type.getPackageName().equals("io.oxbow.server.http")
+                ? SliceIdentifier.of(type.getName().replaceFirst("\\$.*", ""))
+                : SliceIdentifier.ignore();
+          }
+
+          @Override
+          public String getDescription() {
+            return "the HTTP server's top-level classes";
+          }
+        };
+    slices().assignedFrom(byTopLevelClass).should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

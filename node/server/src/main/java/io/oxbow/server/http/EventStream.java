@@ -56,7 +56,7 @@ final class EventStream {
         : lastEventId;
   }
 
-  static void appendEvent(ByteBuf events, String type, Exchange.JsonBody data) {
+  static void appendEvent(ByteBuf events, String type, JsonBody data) {
     events.writeCharSequence("event: " + type + "\ndata: ", US_ASCII);
     Exchange.appendJson(events, data);
     events.writeCharSequence("\n\n", US_ASCII);

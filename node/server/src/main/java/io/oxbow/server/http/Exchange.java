@@ -35,11 +35,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One request and its response, with the session token that passes from one to the other. */
 final class Exchange {
   static final AsciiString SESSION_TOKEN = AsciiString.cached(Protocol.SESSION_TOKEN_HEADER);
 
+  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final int MAX_SESSION_TOKENS = 64;
   private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
   private static final AsciiString EXPOSED_HEADERS =
@@ -49,9 +52,9 @@ final class Exchange {
   private static final HttpHeadersFactory HEADERS =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
-  private final RequestDispatcher dispatcher;
-  private final HttpConnection connection;
-  private final HttpConnection.Request request;
+  private final HttpContext server;
+  private final ClientConnection connection;
+  private final ReceivedRequest request;
   private final HttpHeaders responseHeaders = HEADERS.newHeaders();
   private final ForkGuard forkGuard = new ForkGuard();
   private List<String> pathParameters = List.of();
@@ -65,23 +68,17 @@ final class Exchange {
   /** Null if the request's token is unreadable. A response then has none to overwrite it with. */
   private @Nullable SessionToken token;
 
-  /** Writes one JSON value. */
-  interface JsonBody {
-    void writeTo(JsonGenerator json) throws IOException;
-  }
-
-  Exchange(
-      RequestDispatcher dispatcher, HttpConnection connection, HttpConnection.Request request) {
-    this.dispatcher = dispatcher;
+  Exchange(HttpContext server, ClientConnection connection, ReceivedRequest request) {
+    this.server = server;
     this.connection = connection;
     this.request = request;
   }
 
-  HttpConnection getConnection() {
+  ClientConnection getConnection() {
     return connection;
   }
 
-  HttpConnection.Request getRequest() {
+  ReceivedRequest getRequest() {
     return request;
   }
 
@@ -125,7 +122,7 @@ final class Exchange {
   void setParameters(List<String> pathParameters, QueryParameters query) {
     this.pathParameters = pathParameters;
     this.query = query;
-    if (token != null && query.getFlag(Route.DROP_READ_GUARANTEES)) {
+    if (token != null && query.getFlag(QueryParameters.DROP_READ_GUARANTEES)) {
       token = token.dropReadGuarantees();
       forkGuard.dropReadGuarantees();
     }
@@ -144,14 +141,12 @@ final class Exchange {
     if (pageReservation != null) {
       pageReservation.release();
     }
-    pageReservation =
-        connection.getServer().getBudgets().responseBytes.createLease(getOwnerName(), null);
-    return pageReservation.tryGrow(
-        Math.min(byteCount, dispatcher.getApi().settings().maxResponseBytes()));
+    pageReservation = server.budgets().responseBytes.createLease(getOwnerName(), null);
+    return pageReservation.tryGrow(Math.min(byteCount, server.api().settings().maxResponseBytes()));
   }
 
   void refuseForResponseBudget() {
-    long limit = dispatcher.getApi().settings().maxResponseBytes();
+    long limit = server.api().settings().maxResponseBytes();
     sendProblem(HttpBudgets.createRefusal("http.max_response_bytes", limit));
   }
 
@@ -219,13 +214,13 @@ final class Exchange {
             onRefusal.accept(refusal);
           }
         };
-    dispatcher.getApi().threads().runTask(() -> call.accept(responder));
+    server.api().threads().runTask(() -> call.accept(responder));
   }
 
   /** Answers with {@code history_forked} if a restore has lost what the request builds on. */
   private boolean refuseAcrossFork() {
     ForkGuard.Violation violation =
-        forkGuard.checkRequest(dispatcher.getApi().service().getCatalog().getRestores());
+        forkGuard.checkRequest(server.api().service().getCatalog().getRestores());
     if (violation != null) {
       sendProblem(
           violation.refusal(), json -> json.writeNumberField("fork_csn", violation.forkCsn()));
@@ -245,9 +240,7 @@ final class Exchange {
   /** Answers with the exception of a step that precedes the service call. */
   void sendFailure(RuntimeException cause) {
     sendProblem(
-        cause instanceof RefusedException refused
-            ? refused.getRefusal()
-            : dispatcher.reportDefect(cause));
+        cause instanceof RefusedException refused ? refused.getRefusal() : reportDefect(cause));
   }
 
   void sendJson(HttpResponseStatus status, JsonBody body) {
@@ -260,7 +253,7 @@ final class Exchange {
 
   void sendProblem(Refusal refusal, JsonBody extraFields) {
     ErrorCode code = refusal.code();
-    dispatcher.countRefusal(code);
+    server.counters().countRefusal(code);
     if (code == ErrorCode.OVERLOADED || code == ErrorCode.NOT_READY) {
       responseHeaders.set(HttpHeaderNames.RETRY_AFTER, "1");
     } else if (code == ErrorCode.UNAUTHORIZED) {
@@ -320,7 +313,7 @@ final class Exchange {
   }
 
   ResponseWriter createWriter(ByteBuf content) {
-    return new ResponseWriter(connection, getOwnerName(), content);
+    return new ResponseWriter(server, connection, getOwnerName(), content);
   }
 
   /** Sends the head of a chunked response, after which the connection closes. */
@@ -385,10 +378,16 @@ final class Exchange {
     // Credentials are never ambient, so another origin gains nothing, except unprotected metrics.
     if (request.head().headers().contains(HttpHeaderNames.ORIGIN)
         && !request.head().uri().startsWith(Route.GET_METRICS.template)) {
-      String origin = dispatcher.getApi().settings().corsOrigin();
+      String origin = server.api().settings().corsOrigin();
       responseHeaders.add(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin);
       responseHeaders.add(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, EXPOSED_HEADERS);
     }
+  }
+
+  /** Logs an unexpected exception from before a request had any effect. */
+  private static Refusal reportDefect(Throwable cause) {
+    LOG.error("a request failed unexpectedly", cause);
+    return new Refusal(ErrorCode.INTERNAL, "the request failed unexpectedly; see the node's log");
   }
 
   private static SessionToken decodeSessionToken(String text) {

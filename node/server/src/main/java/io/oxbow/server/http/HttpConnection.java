@@ -10,11 +10,11 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.process.IoThreads;
-import io.oxbow.service.Refusal;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,15 +24,17 @@ import org.slf4j.LoggerFactory;
  * request waits, and starts none while the client is not reading responses, so a connection's
  * memory is bounded.
  */
-final class HttpConnection extends ChannelInboundHandlerAdapter {
+final class HttpConnection extends ChannelInboundHandlerAdapter implements RequestReader.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
-  private final HttpServer server;
+  private final HttpContext server;
+  private final RequestDispatcher dispatcher;
+  private final Consumer<HttpConnection> onClose;
   private final ServerSettings.Http settings;
   private final Channel socket;
   private final String remoteHost;
   private final RequestReader reader;
-  private final Queue<Request> waitingRequests = new ArrayDeque<>(2);
+  private final Queue<ReceivedRequest> waitingRequests = new ArrayDeque<>(2);
 
   /** Of the anonymous connections, until a request has shown a valid token. */
   private FairBudget.Lease lease;
@@ -41,34 +43,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private long lastProgressNanos = System.nanoTime();
   private @Nullable Exchange activeExchange;
 
-  /**
-   * A complete request.
-   *
-   * @param refusal set if the request is refused without a look at its body
-   * @param isLast whether the connection closes after the response
-   */
-  record Request(
-      HttpRequest head,
-      byte[] body,
-      int bodyLength,
-      FairBudget.@Nullable Lease bodyLease,
-      @Nullable Refusal refusal,
-      boolean isLast) {
-    void releaseBody() {
-      if (bodyLease != null) {
-        bodyLease.release();
-      }
-    }
-  }
-
-  HttpConnection(HttpServer server, Channel socket) {
+  HttpConnection(
+      HttpContext server,
+      RequestDispatcher dispatcher,
+      Channel socket,
+      Consumer<HttpConnection> onClose) {
     this.server = server;
-    this.settings = server.getApi().settings();
+    this.dispatcher = dispatcher;
+    this.onClose = onClose;
+    this.settings = server.api().settings();
     this.socket = socket;
     remoteHost =
         socket.remoteAddress() instanceof InetSocketAddress address ? address.getHostString() : "";
     reader = new RequestReader(server, this);
-    lease = server.getBudgets().anonymousConnections.createLease(remoteHost, this::abort);
+    lease = server.budgets().anonymousConnections.createLease(remoteHost, this::abort);
     var _ = lease.tryGrow(1);
   }
 
@@ -84,45 +72,43 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelUnregistered(ChannelHandlerContext context) {
-    server.removeConnection(this);
+    onClose.accept(this);
     lease.release();
     reader.close();
-    waitingRequests.forEach(Request::releaseBody);
+    waitingRequests.forEach(ReceivedRequest::releaseBody);
     waitingRequests.clear();
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (cause instanceof Error) {
-      server.getApi().threads().reportFailure(cause);
+      server.api().threads().reportFailure(cause);
     }
     // A decoder's message may quote the bytes received, and so a bearer token.
     LOG.debug("closing the connection from {}: {}", socket.remoteAddress(), cause.getClass());
     IoThreads.closeChannel(socket);
   }
 
-  HttpServer getServer() {
-    return server;
-  }
-
-  String getRemoteHost() {
+  @Override
+  public String getRemoteHost() {
     return remoteHost;
   }
 
-  Channel getSocket() {
+  @Override
+  public Channel getSocket() {
     return socket;
   }
 
-  boolean isFromLoopback() {
+  @Override
+  public boolean isFromLoopback() {
     return socket.remoteAddress() instanceof InetSocketAddress address
         && address.getAddress().isLoopbackAddress();
   }
 
-  /** Charges the connection to the first principal that uses it, or returns false. */
-  boolean tryAssignPrincipal(String principal) {
+  @Override
+  public boolean tryAssignPrincipal(String principal) {
     if (isAnonymous && socket.isActive()) {
-      FairBudget.Lease assigned =
-          server.getBudgets().connections.createLease(principal, this::abort);
+      FairBudget.Lease assigned = server.budgets().connections.createLease(principal, this::abort);
       if (!assigned.tryGrow(1)) {
         return false;
       }
@@ -133,22 +119,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return true;
   }
 
-  /** Closes the socket without TLS's closing alert, which would wait behind unsent responses. */
-  void abort() {
-    server.removeConnection(this);
+  @Override
+  public void abort() {
+    onClose.accept(this);
     ChannelHandlerContext firstHandler = socket.pipeline().firstContext();
     if (firstHandler != null) {
       var _ = firstHandler.close();
     }
   }
 
-  void recordProgress() {
+  @Override
+  public void recordProgress() {
     lease.recordProgress();
     lastProgressNanos = System.nanoTime();
   }
 
-  /** Ends the active exchange, whose response has been written. */
-  void finishExchange(Request request) {
+  @Override
+  public void finishExchange(ReceivedRequest request) {
     request.releaseBody();
     recordProgress();
     activeExchange = null;
@@ -166,8 +153,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Asks for the body of a request with {@code Expect: 100-continue}. */
-  void answerExpectation(HttpRequest head) {
+  @Override
+  public void answerExpectation(HttpRequest head) {
     if (HttpUtil.is100ContinueExpected(head)
         && activeExchange == null
         && waitingRequests.isEmpty()) {
@@ -177,29 +164,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  void queueRequest(Request request) {
+  @Override
+  public void queueRequest(ReceivedRequest request) {
     waitingRequests.add(request);
     startNextRequest();
   }
 
-  void updateReading() {
+  @Override
+  public void updateReading() {
     socket.config().setAutoRead(waitingRequests.isEmpty() && !reader.isVerifyingToken());
   }
 
   /** Defers the next request to a task of its own, since the caller may be inside the service. */
   private void scheduleNextRequest() {
     if (!waitingRequests.isEmpty()) {
-      server.getApi().threads().getMainLoop().execute(this::startNextRequest);
+      server.api().threads().getMainLoop().execute(this::startNextRequest);
     }
   }
 
   private void startNextRequest() {
     boolean canStart = activeExchange == null && socket.isActive() && socket.isWritable();
-    Request request = canStart ? waitingRequests.poll() : null;
+    ReceivedRequest request = canStart ? waitingRequests.poll() : null;
     updateReading();
     if (request != null) {
-      activeExchange = new Exchange(server.getDispatcher(), this, request);
-      server.getDispatcher().dispatchRequest(activeExchange);
+      activeExchange = new Exchange(server, this, request);
+      dispatcher.dispatchRequest(activeExchange);
     }
   }
 }

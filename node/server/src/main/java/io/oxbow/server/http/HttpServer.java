@@ -27,8 +27,7 @@ public final class HttpServer {
 
   private final ApiContext api;
   private final ServerSettings.Http settings;
-  private final HttpBudgets budgets;
-  private final Authenticator authenticator;
+  private final HttpContext context;
   private final RequestDispatcher dispatcher;
   private final HttpDecoderConfig decoderConfig;
   private final Set<HttpConnection> connections = new HashSet<>();
@@ -36,9 +35,13 @@ public final class HttpServer {
   public HttpServer(ApiContext api) {
     this.api = api;
     settings = api.settings();
-    budgets = new HttpBudgets(settings, api.metrics());
-    authenticator = new Authenticator(api);
-    dispatcher = new RequestDispatcher(api, authenticator, budgets);
+    context =
+        new HttpContext(
+            api,
+            new Authenticator(api),
+            new HttpBudgets(settings, api.metrics()),
+            new RequestCounters(api.metrics()));
+    dispatcher = new RequestDispatcher(context);
     decoderConfig =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
@@ -67,38 +70,19 @@ public final class HttpServer {
   }
 
   public CallerVerifier getCallerVerifier() {
-    return authenticator;
-  }
-
-  ApiContext getApi() {
-    return api;
-  }
-
-  RequestDispatcher getDispatcher() {
-    return dispatcher;
-  }
-
-  Authenticator getAuthenticator() {
-    return authenticator;
-  }
-
-  HttpBudgets getBudgets() {
-    return budgets;
-  }
-
-  void removeConnection(HttpConnection connection) {
-    connections.remove(connection);
+    return context.authenticator();
   }
 
   private void acceptConnection(Channel socket) {
     if (connections.size() - MAX_EXCESS_CONNECTIONS >= settings.maxConnections()) {
-      var _ = budgets.anonymousConnections.revokeLargerOwnersLease(0);
+      var _ = context.budgets().anonymousConnections.revokeLargerOwnersLease(0);
     }
     socket.config().setWriteBufferWaterMark(UNSENT_LIMIT);
     if (api.tls() != null) {
       socket.pipeline().addLast(api.tls().get().httpServer().newHandler(socket.alloc()));
     }
-    HttpConnection connection = new HttpConnection(this, socket);
+    HttpConnection connection =
+        new HttpConnection(context, dispatcher, socket, connections::remove);
     connections.add(connection);
     socket.pipeline().addLast(new HttpServerCodec(decoderConfig), connection);
   }

@@ -166,8 +166,7 @@ final class LogEndpoint {
         });
   }
 
-  private static ByteBuf encodeWrites(
-      List<LoggedWrite> writes, Role role, Exchange.JsonBody otherFields) {
+  private static ByteBuf encodeWrites(List<LoggedWrite> writes, Role role, JsonBody otherFields) {
     ByteBuf body = createBuffer(writes);
     Exchange.appendJson(
         body,

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A request's query string. Every method throws {@link RefusedException} for a bad value. */
 final class QueryParameters {
+  /** The query parameter that every route takes. */
+  static final String DROP_READ_GUARANTEES = "drop_read_guarantees";
+
   static final QueryParameters EMPTY = new QueryParameters(Map.of());
 
   private static final int DEFAULT_PAGE_SIZE = 1000;
@@ -34,7 +37,7 @@ final class QueryParameters {
       }
       int separator = pair.indexOf('=');
       String name = separator < 0 ? pair : pair.substring(0, separator);
-      if (!allowedNames.contains(name) && !name.equals(Route.DROP_READ_GUARANTEES)) {
+      if (!allowedNames.contains(name) && !name.equals(DROP_READ_GUARANTEES)) {
         throw createInvalid(name, "unknown query parameter " + quoteText(name));
       }
       String value = separator < 0 ? "" : decodePercent(pair.substring(separator + 1), name);

@@ -94,7 +94,7 @@ final class RecordEndpoints {
   }
 
   /** A large page waits for its turn to be encoded, and counts against the budget meanwhile. */
-  private void sendPage(Exchange exchange, List<RecordResult> records, Exchange.JsonBody body) {
+  private void sendPage(Exchange exchange, List<RecordResult> records, JsonBody body) {
     long byteCount = 0;
     for (RecordResult record : records) {
       byteCount +=

@@ -8,24 +8,17 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.Role;
-import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.Refusal;
-import java.util.EnumMap;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Routes a request, authenticates it, applies the in-flight and rate limits, and serves it. */
 final class RequestDispatcher {
-  private static final Logger LOG = LoggerFactory.getLogger(RequestDispatcher.class);
-
   private final ApiContext api;
   private final Authenticator authenticator;
   private final HttpBudgets budgets;
+  private final RequestCounters counters;
   private final PageScheduler pages;
   private final WriteEndpoints writes;
   private final SessionEndpoints sessions;
@@ -35,17 +28,16 @@ final class RequestDispatcher {
   private final ExceptionEndpoints exceptions;
   private final OperatorEndpoints operators;
   private final StaticFiles staticFiles;
-  private final Map<Route, Metrics.Counter> requestCounters = new EnumMap<>(Route.class);
-  private final Map<ErrorCode, Metrics.Counter> refusalCounters = new EnumMap<>(ErrorCode.class);
   private int unacknowledgedRequestCount;
 
   /** Set once the node is stopping. */
   private @Nullable Runnable onDrained;
 
-  RequestDispatcher(ApiContext api, Authenticator authenticator, HttpBudgets budgets) {
-    this.api = api;
-    this.authenticator = authenticator;
-    this.budgets = budgets;
+  RequestDispatcher(HttpContext context) {
+    api = context.api();
+    authenticator = context.authenticator();
+    budgets = context.budgets();
+    counters = context.counters();
     pages = new PageScheduler(api.threads().getMainLoop(), System::nanoTime);
     writes = new WriteEndpoints(api);
     sessions = new SessionEndpoints(api, authenticator);
@@ -57,10 +49,6 @@ final class RequestDispatcher {
     staticFiles = new StaticFiles(api);
   }
 
-  ApiContext getApi() {
-    return api;
-  }
-
   void dispatchRequest(Exchange exchange) {
     exchange.runStep(() -> routeRequest(exchange));
   }
@@ -70,19 +58,6 @@ final class RequestDispatcher {
     if (unacknowledgedRequestCount == 0) {
       callback.run();
     }
-  }
-
-  void countRefusal(ErrorCode code) {
-    refusalCounters
-        .computeIfAbsent(
-            code, key -> createCounter("http_refusals", "Refused requests", "code", key))
-        .increment();
-  }
-
-  /** Logs an unexpected exception from before a request had any effect. */
-  Refusal reportDefect(Throwable cause) {
-    LOG.error("a request failed unexpectedly", cause);
-    return new Refusal(ErrorCode.INTERNAL, "the request failed unexpectedly; see the node's log");
   }
 
   private void routeRequest(Exchange exchange) {
@@ -101,16 +76,14 @@ final class RequestDispatcher {
     int queryStart = uri.indexOf('?');
     Route.Match match = matchRoute(exchange, queryStart < 0 ? uri : uri.substring(0, queryStart));
     Route route = match.route();
-    requestCounters
-        .computeIfAbsent(route, key -> createCounter("http_requests", "Requests", "route", key))
-        .increment();
+    counters.countRequest(route);
     Role role = route.requiredRole;
     if (role == null || (route == Route.GET_METRICS && exchange.getConnection().isFromLoopback())) {
       exchange.setParameters(match.pathParameters(), QueryParameters.EMPTY);
       serveRequest(exchange, route);
       return;
     }
-    HttpConnection connection = exchange.getConnection();
+    ClientConnection connection = exchange.getConnection();
     Runnable serveAuthenticated =
         () -> {
           if (!connection.tryAssignPrincipal(exchange.getCaller().principal())) {
@@ -218,12 +191,6 @@ final class RequestDispatcher {
       case GET_DASHBOARD_ASSET ->
           staticFiles.sendDashboardFile(exchange, exchange.getPathParameter(0));
     }
-  }
-
-  private Metrics.Counter createCounter(
-      String name, String description, String label, Enum<?> value) {
-    List<String> labels = List.of(label, value.name().toLowerCase(Locale.ROOT));
-    return api.metrics().getLabeledCounter(name, description, labels);
   }
 
   private static Route.Match matchRoute(Exchange exchange, String path) {

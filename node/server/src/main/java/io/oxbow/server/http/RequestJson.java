@@ -30,7 +30,7 @@ final class RequestJson {
   private RequestJson() {}
 
   static <T> T readBody(Exchange exchange, ObjectReader<T> reader) {
-    HttpConnection.Request request = exchange.getRequest();
+    ReceivedRequest request = exchange.getRequest();
     try (JsonParser parser = FACTORY.createParser(request.body(), 0, request.bodyLength())) {
       // Jackson decodes overlong UTF-8 sequences without an error.
       ValueValidator.validateUtf8(request.body(), 0, request.bodyLength());

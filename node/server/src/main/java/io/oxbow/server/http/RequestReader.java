@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class RequestReader {
   private static final byte[] NO_BODY = new byte[0];
 
-  private final HttpConnection connection;
-  private final HttpServer server;
+  private final Listener connection;
+  private final HttpContext server;
   private final ServerSettings.Http settings;
 
   /** What the socket had read already when a verification began. */
@@ -41,10 +41,21 @@ final class RequestReader {
   private boolean isReadingBody;
   private boolean isVerifyingToken;
 
-  RequestReader(HttpServer server, HttpConnection connection) {
+  /** The connection whose requests are read. */
+  interface Listener extends ClientConnection {
+    /** Asks for the body of a request with {@code Expect: 100-continue}. */
+    void answerExpectation(HttpRequest head);
+
+    void queueRequest(ReceivedRequest request);
+
+    /** Stops or resumes reading from the socket, after {@link #isVerifyingToken} has changed. */
+    void updateReading();
+  }
+
+  RequestReader(HttpContext server, Listener connection) {
     this.server = server;
     this.connection = connection;
-    this.settings = server.getApi().settings();
+    this.settings = server.api().settings();
   }
 
   boolean isReadingBody() {
@@ -103,7 +114,7 @@ final class RequestReader {
     } else {
       isVerifyingToken = true;
       server
-          .getAuthenticator()
+          .authenticator()
           .authenticate(
               head,
               connection.getRemoteHost(),
@@ -116,7 +127,7 @@ final class RequestReader {
   private void startLargeBody(HttpRequest head, Authenticator.Identity identity) {
     bodyLease =
         server
-            .getBudgets()
+            .budgets()
             .bodyBytes
             .createLease(identity.caller().principal(), this::refuseForBudget);
     connection.answerExpectation(head);
@@ -197,11 +208,10 @@ final class RequestReader {
       return;
     }
     boolean isLast = mustClose || !HttpUtil.isKeepAlive(head);
-    HttpConnection.Request request =
-        new HttpConnection.Request(head, body, bodyLength, bodyLease, null, isLast);
+    ReceivedRequest request = new ReceivedRequest(head, body, bodyLength, bodyLease, null, isLast);
     if (refusal != null) {
       request.releaseBody();
-      request = new HttpConnection.Request(head, NO_BODY, 0, null, refusal, isLast);
+      request = new ReceivedRequest(head, NO_BODY, 0, null, refusal, isLast);
     } else if (bodyLease != null) {
       bodyLease.disableRevocation();
     }

@@ -132,7 +132,7 @@ final class ResponseJson {
     }
   }
 
-  static void writeProblem(JsonGenerator json, Refusal refusal, Exchange.JsonBody extraFields)
+  static void writeProblem(JsonGenerator json, Refusal refusal, JsonBody extraFields)
       throws IOException {
     int status = refusal.code().getHttpStatus();
     json.writeStartObject();

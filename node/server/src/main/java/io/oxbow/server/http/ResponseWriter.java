@@ -12,18 +12,18 @@ final class ResponseWriter {
   /** Each slice that the socket takes counts as progress. */
   private static final int SLICE_BYTES = 64 << 10;
 
-  private final HttpConnection connection;
+  private final ClientConnection connection;
   private final ByteBuf content;
   private final FairBudget.Lease lease;
   private final boolean isWithinBudget;
 
-  ResponseWriter(HttpConnection connection, String ownerName, ByteBuf content) {
+  ResponseWriter(
+      HttpContext server, ClientConnection connection, String ownerName, ByteBuf content) {
     this.connection = connection;
     this.content = content;
-    HttpServer server = connection.getServer();
-    lease = server.getBudgets().responseBytes.createLease(ownerName, connection::abort);
+    lease = server.budgets().responseBytes.createLease(ownerName, connection::abort);
     // A response that exceeds the whole budget can still be sent, alone.
-    long byteCount = Math.min(content.capacity(), server.getApi().settings().maxResponseBytes());
+    long byteCount = Math.min(content.capacity(), server.api().settings().maxResponseBytes());
     isWithinBudget =
         content.readableBytes() <= HttpBudgets.SMALL_MESSAGE_BYTES || lease.tryGrow(byteCount);
   }

@@ -43,9 +43,6 @@ enum Route {
   GET_DASHBOARD("GET", "/", null),
   GET_DASHBOARD_ASSET("GET", "/dashboard/{asset}", null);
 
-  /** The query parameter that every route takes. */
-  static final String DROP_READ_GUARANTEES = "drop_read_guarantees";
-
   /** The one path parameter that takes the rest of the path, slashes included. */
   private static final String KEY_PARAMETER = "{key}";
 

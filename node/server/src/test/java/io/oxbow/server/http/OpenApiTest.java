@@ -29,7 +29,7 @@ final class OpenApiTest {
     for (Route route : Route.values()) {
       TreeSet<String> parameters = new TreeSet<>(route.queryParameters);
       if (route.template.startsWith("/v1/")) {
-        parameters.add(Route.DROP_READ_GUARANTEES);
+        parameters.add(QueryParameters.DROP_READ_GUARANTEES);
       }
       String role = route.requiredRole == null ? "" : toLowerCase(route.requiredRole.name());
       served.put(toLowerCase(route.method) + " " + route.template, role + parameters);

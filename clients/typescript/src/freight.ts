@@ -20,7 +20,7 @@ export interface BookingRequest extends DockSlot {
   alternatives?: DockSlot[];
 }
 
-export interface ReservationRequest extends ForSite {
+export interface ReservationRequest extends ForSite, Expiry {
   sku: string;
   reservation_id: string;
   quantity: Integer;
@@ -36,6 +36,11 @@ export interface PalletRequest {
 export interface ShipmentRequest {
   pallet_id: string;
   shipment_id: string;
+}
+
+/** A reservation with `expires_at` is released after that time, unless its site has picked it. */
+export interface Expiry {
+  expires_at?: Date | string;
 }
 
 /** At headquarters, `for_site` gives a new holding to that site. */
@@ -82,7 +87,7 @@ export class Freight {
     return this.#createCall<GrantedQuantity>("reserve_stock", args);
   }
 
-  reserveOrder(args: { reservation_id: string; lines: OrderLine[] } & ForSite) {
+  reserveOrder(args: { reservation_id: string; lines: OrderLine[] } & ForSite & Expiry) {
     return this.#createCall<GrantedLines>("reserve_order", args);
   }
 

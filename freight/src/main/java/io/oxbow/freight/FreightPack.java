@@ -42,6 +42,8 @@ public final class FreightPack {
           "dock_rule",
           "release_stock",
           "pick_stock",
+"expire_reservation",
+"announce_expiry",
           "create_pallet",
           "move_pallet",
           "release_pallet",

@@ -45,6 +45,11 @@ public final class Freight {
     return createCall("reserve_order", Map.of("reservation_id", reservationId, "lines", lines));
   }
 
+  /** Makes a reservation or an order expire after {@code time}, unless its site has picked it. */
+  public static ProcedureCall withExpiry(ProcedureCall reservation, Instant time) {
+    return reservation.withArgument("expires_at", time.toString());
+  }
+
   public ProcedureCall releaseStock(String reservationId) {
     return createCall("release_stock", Map.of("reservation_id", reservationId));
   }

@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param write the call, with the id of the enclosing write and the rights of its own site
  * @param overridesOwners whether a call of headquarters may write partitions that have an owner
+ * @param isScheduled whether it may be of a procedure with the role {@code scheduler}
  * @param completion turns the call's execution into that of the enclosing write
  */
-record NestedCall(Write write, boolean overridesOwners, UnaryOperator<Execution> completion) {
+record NestedCall(Write write, boolean overridesOwners, boolean isScheduled, UnaryOperator<Execution> completion) {
   /** Returns a call of the latest version of {@code procedure}, or null if there is none. */
   static @Nullable Write createWrite(
       Catalog catalog, Write enclosing, Caller caller, String procedure, byte[] args) {

@@ -17,10 +17,13 @@ public record ProcedureRecord(String name, int version, byte[] definition, Proce
   }
 
   Role getRequiredRole() {
-    return Role.valueOf(procedure.getRole());
+    return procedure.isOnlyScheduled() ? Role.SCANNER : Role.valueOf(procedure.getRole());
   }
 
-  void checkCallable() {
+  void checkCallable(boolean isScheduled) {
+    if (procedure.isOnlyScheduled() && !isScheduled) {
+      throw InvalidFieldException.createForbidden("procedure", "runs only as a scheduled call");
+    }
     if (procedure.getRule() != null) {
       throw new InvalidFieldException("procedure", "is a record rule, which cannot be called");
     }

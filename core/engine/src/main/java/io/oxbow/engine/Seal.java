@@ -24,23 +24,37 @@ import org.jspecify.annotations.Nullable;
  * @param markerCsns the CSN that each node had applied when it logged its marker of this round
  * @param previousRoundCsn the least such CSN of the previous round
  * @param sealedCsn the set is sealed past this CSN
+ * @param requestedRound the number of ended rounds that scheduled calls wait for
  */
 public record Seal(
-    long round, Map<String, Long> markerCsns, long previousRoundCsn, long sealedCsn) {
+    long round, Map<String, Long> markerCsns, long previousRoundCsn, long sealedCsn, long requestedRound) {
   /** The built-in procedure of markers. No client can call it. */
   static final String MARKER_PROCEDURE = "_mark_applied";
 
   /** The seal of a replica set that has logged no marker. */
-  public static final Seal INITIAL = new Seal(0, Map.of(), 0, 0);
+  public static final Seal INITIAL = new Seal(0, Map.of(), 0, 0, 0);
 
   /** Returns the seal of {@code replicaSet} in the state of {@code reader}. */
   public static Seal readFrom(RecordReader reader, String replicaSet) {
     return decode(reader.read(createKey(replicaSet)));
   }
 
+  /** Returns whether a catalog change or a scheduled call waits for further rounds. */
+  public boolean isPending(Catalog catalog, String replicaSet) {
+    return round < requestedRound || catalog.getRequestedSealCsn(replicaSet) > sealedCsn;
+  }
+
+  /**
+   * Requests a seal past the current write, which does not know its CSN. The markers of the running
+   * round may precede that write, so the two rounds that count are the next ones.
+   */
+  Seal withRequest() {
+    return new Seal(round, markerCsns, previousRoundCsn, sealedCsn, round + 3);
+  }
+
   /** Returns whether {@code nodeName} has to log a marker, given the state that it has applied. */
   public boolean needsMarker(Catalog catalog, String replicaSet, String nodeName) {
-    if (catalog.getRequestedSealCsn(replicaSet) <= sealedCsn) {
+    if (!isPending(catalog, replicaSet)) {
       return false;
     }
     List<String> nodes = listNodes(catalog, replicaSet);
@@ -75,25 +89,26 @@ public record Seal(
     markers.put(nodeName, appliedCsn);
     markers.keySet().retainAll(nodes);
     return markers.size() < nodes.size()
-        ? new Seal(round, markers, previousRoundCsn, sealedCsn)
+        ? new Seal(round, markers, previousRoundCsn, sealedCsn, requestedRound)
         : new Seal(
             round + 1,
             Map.of(),
             Collections.min(markers.values()),
-            Math.max(sealedCsn, previousRoundCsn));
+            Math.max(sealedCsn, previousRoundCsn), requestedRound);
   }
 
-  private static RecordKey createKey(String replicaSet) {
+  static RecordKey createKey(String replicaSet) {
     return RecordKey.of(Catalog.getSetPartition(replicaSet), "marker");
   }
 
-  private byte[] encode() {
+  byte[] encode() {
     return Values.fromJava(
         Map.of(
             "round", round,
             "marker_csns", markerCsns,
             "previous_round_csn", previousRoundCsn,
-            "sealed_csn", sealedCsn));
+            "sealed_csn", sealedCsn,
+"requested_round", requestedRound));
   }
 
   private static Seal decode(byte @Nullable [] value) {
@@ -110,7 +125,8 @@ public record Seal(
         fields.getField("round").getLong(0, Long.MAX_VALUE),
         markers,
         fields.getField("previous_round_csn").getLong(0, Long.MAX_VALUE),
-        fields.getField("sealed_csn").getLong(0, Long.MAX_VALUE));
+        fields.getField("sealed_csn").getLong(0, Long.MAX_VALUE),
+fields.getField("requested_round").withDefault(0L).getLong(0, Long.MAX_VALUE));
   }
 
   /** Counts a marker, unless it is of another round or of a node that its site does not have. */

@@ -1,5 +1,7 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.expression.EvaluationException;
+import io.oxbow.engine.value.Timestamps;
 import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.expression.Expression;
@@ -33,6 +35,8 @@ final class WriteContext implements WriteAccess {
   private final ByteWriter newObservations = new ByteWriter(64);
   private final List<ExceptionCause> causes = new ArrayList<>();
   private final Map<@Nullable String, Integer> causeCounts = new HashMap<>();
+  private final List<ScheduledCalls.Request> scheduledCalls = new ArrayList<>();
+  private @Nullable NestedCall nestedCall;
   private Catalog catalog = Catalog.EMPTY;
   private @Nullable Write write;
   private int nextObservation;
@@ -51,7 +55,25 @@ final class WriteContext implements WriteAccess {
     isObserving = false;
     newObservations.truncate(0);
     causes.clear();
+scheduledCalls.clear();
+nestedCall = null;
     causeCounts.clear();
+  }
+
+  void beginNestedCall(Catalog currentCatalog, NestedCall call) {
+    reset(currentCatalog, call.write());
+    nestedCall = call;
+  }
+
+  boolean isScheduledCall() {
+    return nestedCall != null && nestedCall.isScheduled();
+  }
+
+  /** Adds the calls that the write scheduled to {@code execution}, unless it is a conflict. */
+  Execution addScheduledCalls(Execution execution, RecordReader reader) {
+    return scheduledCalls.isEmpty() || execution.getOutcome() == Outcome.CONFLICT || execution.getOutcome() == Outcome.DEFERRED
+        ? execution
+        : ScheduledCalls.addCalls(execution, getWrite(), nestedCall != null && nestedCall.overridesOwners(), scheduledCalls, reader);
   }
 
   /** Adds the new observations to {@code execution}, and the causes unless it is a conflict. */
@@ -147,6 +169,32 @@ final class WriteContext implements WriteAccess {
               replicaSet,
               Transaction.copyValue(frame, reason, "cause", ExecutionLimits.MAX_CAUSE_BYTES)));
     }
+  }
+
+  @Override
+  public void addScheduledCall(
+      Frame frame, String procedure, int args, int condition, boolean awaitsSeal) {
+    if (scheduledCalls.size() == ExecutionLimits.MAX_SCHEDULED_CALLS) {
+      throw AbortException.createLimitExceeded("scheduled call count", ExecutionLimits.MAX_SCHEDULED_CALLS);
+    }
+    byte[] arguments =
+        Transaction.copyValue(frame, args, "scheduled arguments", ExecutionLimits.MAX_SCHEDULED_ARGUMENT_BYTES);
+    if (awaitsSeal) {
+      // Headquarters and retired sites have no pending writes.
+      String site = frame.getString(condition);
+      SiteRecord record = catalog.getSite(site);
+      if (record == null && !site.equals(Catalog.HEADQUARTERS) && catalog.getRetiredSite(site) == null) {
+        throw new EvaluationException("after_seal_of is '" + frame.abbreviateString(condition) + "', which is not a site");
+      }
+      scheduledCalls.add(new ScheduledCalls.Request(procedure, arguments, 0, record == null ? null : record.replicaSet()));
+      return;
+    }
+    frame.checkString(condition);
+    long nanos = Timestamps.parseNanos(frame.getBytes(), frame.getContentStart(condition), frame.getEnd(condition));
+    if (nanos == Timestamps.INVALID) {
+      throw new EvaluationException("at must be " + Timestamps.DESCRIPTION);
+    }
+    scheduledCalls.add(new ScheduledCalls.Request(procedure, arguments, Math.ceilDiv(nanos, 1_000_000), null));
   }
 
   @Override

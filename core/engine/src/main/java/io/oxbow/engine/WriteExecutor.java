@@ -131,8 +131,13 @@ public final class WriteExecutor {
   private Execution runAttempt(Catalog catalog, Write write, @Nullable SiteRecord site) {
     context.reset(catalog, write);
     transaction.reset(catalog, site, rows);
+    return completeExecution(rows.mapEffects(catalog, write, tryDispatch(catalog, write, rows)));
+  }
+
+  /** Only the commit group holds the scheduled calls. */
+  private Execution completeExecution(Execution execution) {
     return context.completeExecution(
-        rows.mapEffects(catalog, write, tryDispatch(catalog, write, rows)));
+        isCommitGroup ? context.addScheduledCalls(execution, rows) : execution);
   }
 
   private Execution tryDispatch(Catalog catalog, Write write, RecordReader reader) {
@@ -181,7 +186,7 @@ public final class WriteExecutor {
           : deferUntilDefined(
               ProcedureRecord.createKey(write.getProcedure(), write.getProcedureVersion()), reader);
     }
-    record.checkCallable();
+    record.checkCallable(context.isScheduledCall());
     checkRole(write, record.getRequiredRole());
     boolean isSuperseded = catalog.getProcedure(record.name(), record.version() + 1) != null;
     if (isSuperseded) {
@@ -219,13 +224,13 @@ public final class WriteExecutor {
   }
 
   private Execution runNestedCall(Catalog catalog, NestedCall call, RecordReader reader) {
-    context.reset(catalog, call.write());
+    context.beginNestedCall(catalog, call);
     transaction.reset(catalog, catalog.getAcceptingSite(call.write()), reader);
     if (call.overridesOwners()) {
       transaction.overrideOwners();
     }
-    Execution execution = context.completeExecution(tryDispatch(catalog, call.write(), reader));
-    // The enclosing write must not get the call's causes a second time.
+    Execution execution = completeExecution(tryDispatch(catalog, call.write(), reader));
+    // The enclosing write must not get the call's causes and scheduled calls a second time.
     context.reset(catalog, call.write());
     return call.completion().apply(execution);
   }

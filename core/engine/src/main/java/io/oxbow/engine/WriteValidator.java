@@ -79,7 +79,7 @@ public final class WriteValidator {
       checkRole(caller, Role.ADMIN);
       return Write.create(compile(clamped).withVersion(0), caller, site, acceptTimeMillis);
     }
-    if (name.equals(Seal.MARKER_PROCEDURE)) {
+    if (name.equals(Seal.MARKER_PROCEDURE) || name.equals(ScheduledCalls.RUN_PROCEDURE)) {
       throw createForbidden("procedure '" + name + "' is reserved for nodes");
     }
     BuiltInProcedure builtIn = BuiltInProcedure.find(name);
@@ -100,7 +100,7 @@ public final class WriteValidator {
       throw createVersionClosed(name, record.version());
     }
     try {
-      record.checkCallable();
+      record.checkCallable(/* isScheduled= */ false);
     } catch (InvalidFieldException e) {
       throw createRefusal(e);
     }

@@ -1,5 +1,6 @@
 package io.oxbow.commit;
 
+import io.oxbow.commit.requests.CallScheduler;
 import io.oxbow.commit.admission.Admission;
 import io.oxbow.commit.admission.IndexBuilder;
 import io.oxbow.commit.admission.VerdictExpiry;
@@ -179,6 +180,7 @@ public final class CommitNode implements NodeService {
     feed.start(settings.link());
     seals = new SealMonitor(environment.getMainLoop(), readers, state);
     seals.scheduleRefresh();
+    new CallScheduler(environment, new CallScheduler.Components(state, readers, forwarder, admission::isLeader, seals::getEndedRoundCount)).start();
     new CommitIntegrity(state, readiness, readers)
         .startDigests(environment, settings.digest(), nodeName, commitNodeNames);
     CommitRepair.deleteDamagedFilesWhenReady(environment, disk, readiness, readers);

@@ -35,16 +35,22 @@ final class SealMonitor {
     mainLoop.schedule(REFRESH_INTERVAL_MILLIS, () -> readers.execute(this::refreshSeals));
   }
 
+  /** Returns a number of rounds that {@code replicaSet} has ended, perhaps not the latest. */
+  long getEndedRoundCount(String replicaSet) {
+    return sealsBySet.getOrDefault(replicaSet, Seal.INITIAL).round();
+  }
+
   /** Describes the seal that {@code replicaSet} has yet to reach, or returns null. */
   @Nullable Map<String, Object> describePendingSeal(Catalog catalog, String replicaSet) {
     Seal seal = sealsBySet.getOrDefault(replicaSet, Seal.INITIAL);
     long requestedCsn = catalog.getRequestedSealCsn(replicaSet);
-    if (requestedCsn <= seal.sealedCsn()) {
+    if (!seal.isPending(catalog, replicaSet)) {
       return null;
     }
     Map<String, Object> description = new LinkedHashMap<>();
     description.put("requested_csn", requestedCsn);
     description.put("sealed_csn", seal.sealedCsn());
+description.put("has_scheduled_calls", seal.round() < seal.requestedRound());
     description.put("blocking_nodes", seal.listBlockingNodes(catalog, replicaSet));
     description.put(
         "sites_without_nodes",
@@ -59,10 +65,7 @@ final class SealMonitor {
     Catalog catalog = state.getApplied().catalog();
     Map<String, Seal> seals = new HashMap<>();
     for (SiteRecord site : catalog.getSites()) {
-      if (catalog.getRequestedSealCsn(site.replicaSet()) > 0) {
-        seals.computeIfAbsent(
-            site.replicaSet(), set -> state.readView(view -> readSeal(view, set)));
-      }
+      seals.computeIfAbsent(site.replicaSet(), set -> state.readView(view -> readSeal(view, set)));
     }
     sealsBySet = seals;
     mainLoop.execute(this::scheduleRefresh);

@@ -73,6 +73,8 @@ class SimulationTest {
             "refused_operations",
             "detected_damage",
             "topology_changes",
+"expired_holds",
+"picks_after_expiry_time",
             "site_scope_verdicts",
             "changed_fleet_scope_verdicts",
             "version_closings",

@@ -14,8 +14,8 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
 /** One run of a node's process. Once it has ended, none of its tasks runs again. */
-final class SimulatedProcess implements Environment, Clock {
-  private static final long WALL_CLOCK_START_MILLIS = 1_767_225_600_000L; // 2026-01-01T00:00Z
+public final class SimulatedProcess implements Environment, Clock {
+  public static final long WALL_CLOCK_START_MILLIS = 1_767_225_600_000L; // 2026-01-01T00:00Z
   private static final long MAX_MAIN_DELAY_NANOS = 20_000;
   private static final long MAX_BACKGROUND_DELAY_NANOS = 400_000;
   private static final long MAX_STALL_NANOS = 20 * NANOS_PER_MILLI;

@@ -302,10 +302,25 @@ public final class ProcedureCompiler {
                 operand.getField("site").withDefault("site()"), scope, CelKind.STRING));
         yield ExpressionTranslator.createOperation(kind, operands);
       }
+      case "schedule" -> compileSchedule(operand, scope);
       default ->
           throw step.createError(
-              "must be one step: let, put, delete, if, for, result, reject or exception");
+              "must be one step: let, put, delete, if, for, result, reject, exception or schedule");
     };
+  }
+
+  private Object compileSchedule(ValueNode call, Scope scope) {
+    call.checkFieldNames("procedure", "args", "at", "after_seal_of");
+    if (call.hasField("at") == call.hasField("after_seal_of")) {
+      throw call.createError("must have exactly one of at and after_seal_of");
+    }
+    String procedure = call.getField("procedure").getString();
+    checkIdentifier(procedure, call.getField("procedure"));
+    return List.of(
+        call.hasField("at") ? "schedule_at" : "schedule_after_seal",
+        procedure,
+        compileValue(call, "args", scope),
+        compileString(call, call.hasField("at") ? "at" : "after_seal_of", scope));
   }
 
   private Object compileRejection(ValueNode rejection, Scope scope) {

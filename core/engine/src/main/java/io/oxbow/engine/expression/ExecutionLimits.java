@@ -41,5 +41,8 @@ public final class ExecutionLimits {
   /** The records that the rules of one write read and write. */
   public static final int MAX_RULE_BYTES = 32 << 20;
 
+  public static final int MAX_SCHEDULED_CALLS = 16;
+  public static final int MAX_SCHEDULED_ARGUMENT_BYTES = 16 << 10;
+
   private ExecutionLimits() {}
 }

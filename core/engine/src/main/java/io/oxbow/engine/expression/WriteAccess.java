@@ -23,6 +23,9 @@ public interface WriteAccess {
 
   void addException(Frame frame, int site, int reason);
 
+  /** {@code condition} is a site if {@code awaitsSeal}, and otherwise a timestamp. */
+  void addScheduledCall(Frame frame, String procedure, int args, int condition, boolean awaitsSeal);
+
   /** Returns whether this is the accepting node's check of the arguments, which is no verdict. */
   boolean isValidation();
 

@@ -30,11 +30,12 @@ public final class Procedure {
   /** Leaves room for the catalog record around the program. */
   private static final int MAX_PROGRAM_DEPTH = Values.MAX_DEPTH - 4;
 
-  private static final List<String> ROLES = List.of("scanner", "supervisor", "admin");
+  private static final List<String> ROLES = List.of("scanner", "supervisor", "admin", "scheduler");
 
   private record Precondition(String field, String message, Expression condition) {}
 
   private final String role;
+  private final boolean isOnlyScheduled;
   private final @Nullable RuleScope rule;
   private final ParameterList parameters;
   private final int outputSlot;
@@ -47,6 +48,7 @@ public final class Procedure {
   private Procedure(ValueNode program) {
     program.getField("format").getLong(1, FORMAT_VERSION);
     role = parseRole(program);
+isOnlyScheduled = role.equals("SCHEDULER");
     rule = RuleScope.parse(program);
     parameters = new ParameterList(program.getField("parameters"));
     outputSlot = parameters.getNames().size();
@@ -108,6 +110,11 @@ public final class Procedure {
   public String getRole() {
     return role;
   }
+
+  /** Returns whether the role is {@code scheduler}, which no credential has. */
+  public boolean isOnlyScheduled() {
+ return isOnlyScheduled;
+}
 
   /** Returns the constant names of the fields that the procedure reads, sets or removes. */
   public List<String> getFieldNames() {

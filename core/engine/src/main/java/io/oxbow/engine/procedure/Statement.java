@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * ["set", slot, value]            ["if", condition, block, block]   ["for", slot, range, block]
  * ["put", partition, key, value]  ["delete", partition, key]        ["applied"]  ["merged"]
  * ["reject", code, message, details]  ["exception", code, message, details, site]
- * ["observe", slot, value]
+ * ["observe", slot, value]        ["schedule_at", procedure, args, time]
+ * ["schedule_after_seal", procedure, args, site]
  * </pre>
  */
 sealed interface Statement {
@@ -49,7 +50,7 @@ sealed interface Statement {
         switch (operator) {
           case "applied", "merged" -> 0;
           case "set", "observe", "delete" -> 2;
-          case "if", "for", "put", "reject" -> 3;
+          case "if", "for", "put", "reject", "schedule_at", "schedule_after_seal" -> 3;
           case "exception" -> 4;
           default -> throw node.createError("has an unknown operator");
         };
@@ -78,6 +79,8 @@ sealed interface Statement {
         yield new Loop(new Iteration(linker.linkSlot(operands.get(0)), range, bodySize + 1), body);
       }
       case "exception" -> new Listing(Reason.link(operands, linker), linker.link(operands.get(3)));
+      case "schedule_at", "schedule_after_seal" ->
+          new Scheduling(operands.get(0).getString(), linker.link(operands.get(1)), linker.link(operands.get(2)), operator.equals("schedule_after_seal"));
       default -> new Rejection(Reason.link(operands, linker), outputSlot);
     };
   }
@@ -150,6 +153,18 @@ sealed interface Statement {
     @Override
     public Completion run(Frame frame) {
       frame.getWrite().addException(frame, site.evaluate(frame), reason.evaluate(frame));
+      return Completion.CONTINUE;
+    }
+  }
+
+  /** Schedules a call, unless the write is rejected later. {@code condition} is a time or a site. */
+  record Scheduling(String procedure, Expression args, Expression condition, boolean awaitsSeal)
+      implements Statement {
+    @Override
+    public Completion run(Frame frame) {
+      int arguments = args.evaluate(frame);
+      frame.checkMap(arguments);
+      frame.getWrite().addScheduledCall(frame, procedure, arguments, condition.evaluate(frame), awaitsSeal);
       return Completion.CONTINUE;
     }
   }

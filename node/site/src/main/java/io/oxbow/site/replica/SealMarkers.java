@@ -19,8 +19,8 @@ public final class SealMarkers {
   private final Caller caller;
   private final SessionKey sessionKey;
 
-  /** The last catalog whose changes were all sealed, which spares a read at each tick. */
-  private Catalog sealedCatalog = Catalog.EMPTY;
+  /** The last CSN at which no seal was pending, which spares an idle node a read at each tick. */
+  private long sealedAtCsn;
 
   public SealMarkers(Replica replica, SiteIdentity identity, Clock clock) {
     this.replica = replica;
@@ -37,12 +37,12 @@ public final class SealMarkers {
     CommittedPrefix prefix = replica.getPrefix();
     Catalog catalog = prefix.getCatalog();
     SiteRecord site = catalog.getSite(identity.siteName());
-    if (site == null || catalog.equals(sealedCatalog) || catalog.isRevoked(caller)) {
+    if (site == null || prefix.getCsn() == sealedAtCsn || catalog.isRevoked(caller)) {
       return;
     }
     Seal seal = Seal.readFrom(prefix, site.replicaSet());
-    if (catalog.getRequestedSealCsn(site.replicaSet()) <= seal.sealedCsn()) {
-      sealedCatalog = catalog;
+    if (!seal.isPending(catalog, site.replicaSet())) {
+      sealedAtCsn = prefix.getCsn();
     }
     if (!seal.needsMarker(catalog, site.replicaSet(), identity.nodeName())) {
       return;

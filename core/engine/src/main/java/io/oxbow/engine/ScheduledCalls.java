@@ -1,0 +1,187 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.value.InvalidFieldException;
+import io.oxbow.engine.value.MapValues;
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that procedures have scheduled. Each is a record in a partition that only the commit
+ * group holds. The write that runs a call also deletes its record, so it runs exactly once.
+ *
+ * <p>A key is {@code QUEUE/THRESHOLD/ID}. The queue is a replica set, whose calls are due at a round
+ * of its {@link Seal}, or {@link #CLOCK_QUEUE}, whose calls are due at a time in milliseconds.
+ */
+public final class ScheduledCalls {
+  public static final String PARTITION = "_schedule";
+
+  /** No replica set has this name. */
+  public static final String CLOCK_QUEUE = "_clock";
+
+  /** The built-in procedure that runs a due call. No client can call it. */
+  static final String RUN_PROCEDURE = "_run_scheduled";
+
+  private static final HexFormat HEX = HexFormat.of();
+
+  /** When a call is due: once {@code queue} has reached {@code threshold}. */
+  public record Deadline(String queue, long threshold) {
+    public static Deadline fromKey(RecordKey key) {
+      String[] parts = key.getKey().split("/", -1);
+      return new Deadline(parts[0], HexFormat.fromHexDigitsToLong(parts[1]));
+    }
+
+    /** Returns a key that sorts after every call of the queue, and before the next queue's. */
+    public RecordKey createQueueEndKey() {
+      return RecordKey.of(PARTITION, queue + "/~");
+    }
+  }
+
+  /**
+   * What a {@code schedule} step asked for.
+   *
+   * @param replicaSet the set whose seal the call waits for, or null if it waits for {@code dueMillis}
+   */
+  record Request(String procedure, byte[] args, long dueMillis, @Nullable String replicaSet) {}
+
+  private ScheduledCalls() {}
+
+  /** Returns the request that runs the call under {@code key}, unless it has already run. */
+  public static WriteRequest createRunRequest(String session, long sequence, RecordKey key) {
+    return WriteRequest.createCall(session, sequence, RUN_PROCEDURE, Map.of("key", key.getKey()));
+  }
+
+  /** Returns {@code execution} with the records of {@code requests}, and the seals that they need. */
+  static Execution addCalls(
+      Execution execution,
+      Write write,
+      boolean overridesOwners,
+      List<Request> requests,
+      RecordReader reader) {
+    Execution extended = execution;
+    for (int index = 0; index < requests.size(); index++) {
+      Request request = requests.get(index);
+      String replicaSet = request.replicaSet();
+      Deadline deadline = new Deadline(CLOCK_QUEUE, request.dueMillis());
+      if (replicaSet != null) {
+        Seal seal = Seal.readFrom(reader, replicaSet).withRequest();
+        extended = extended.withEffectIfAbsent(Seal.createKey(replicaSet), seal.encode());
+        deadline = new Deadline(replicaSet, seal.requestedRound());
+      }
+      String key =
+          "%s/%s/%s.%d"
+              .formatted(deadline.queue(), HEX.toHexDigits(deadline.threshold()), HEX.toHexDigits(write.computeIdHash()), index);
+      extended =
+          extended.withEffectIfAbsent(RecordKey.of(PARTITION, key), encodeCall(write, overridesOwners, request));
+    }
+    return extended;
+  }
+
+  private static byte[] encodeCall(Write write, boolean overridesOwners, Request request) {
+    return MapValues.joinMap(
+        Map.of(
+            "procedure", Values.fromJava(request.procedure()),
+            "args", request.args(),
+            "site", Values.fromJava(write.getSite()),
+            "principal", Values.fromJava(write.getSessionKey().getPrincipal()),
+            "role", Values.fromJava(write.getRole().name()),
+            "overrides_owners", Values.fromJava(overridesOwners)));
+  }
+
+  /** Runs one call with the identity and the rights of the write that scheduled it. */
+  static final class RunScheduled extends BuiltInProcedure {
+    RunScheduled() {
+      super(RUN_PROCEDURE, Role.SCANNER, "{\"key\": \"name\"}");
+    }
+
+    @Override
+    void checkArguments(Catalog catalog, Write write) {
+      if (!write.getSite().equals(Catalog.HEADQUARTERS)) {
+        throw InvalidFieldException.createForbidden("procedure", "is reserved for the commit group");
+      }
+    }
+
+    @Override
+    @Nullable NestedCall findNestedCall(Catalog catalog, Write write, RecordReader reader) {
+      byte[] record = reader.read(getKey(write));
+      if (record == null) {
+        return null;
+      }
+      ValueNode call = ValueNode.decode("call", record);
+      String site = call.getField("site").getString();
+      Caller caller =
+          new Caller(call.getField("principal").getString(), write.getCredentialId(),
+              Role.valueOf(call.getField("role").getString()), site);
+      byte[] args = Objects.requireNonNull(MapValues.splitMap(record).get("args"));
+      Write nested =
+          NestedCall.createWrite(catalog, write, caller, call.getField("procedure").getString(), args);
+      if (nested == null || isRetired(catalog, site) || catalog.isRevoked(caller)) {
+        return null;
+      }
+      return new NestedCall(
+          nested,
+          call.getField("overrides_owners").getBoolean(),
+          /* isScheduled= */ true,
+          execution -> completeCall(catalog, write, call, execution));
+    }
+
+    /** Ends a call that has run before, or that cannot run. */
+    @Override
+    Execution execute(Catalog catalog, Write write, RecordReader reader) {
+      byte[] record = reader.read(getKey(write));
+      if (record == null) {
+        return Execution.NO_CHANGE;
+      }
+      ValueNode call = ValueNode.decode("call", record);
+      boolean isRegistered =
+          catalog.getProcedure(call.getField("procedure").getString(), WriteRequest.LATEST_VERSION) != null;
+      String code = isRegistered ? Execution.FORBIDDEN : WriteValidator.UNKNOWN_PROCEDURE;
+      return completeCall(catalog, write, call, Execution.createConflict(code, code, Map.of()));
+    }
+
+    /** The write applies even if the call is rejected, since it must delete the call's record. */
+    private static Execution completeCall(
+        Catalog catalog, Write write, ValueNode call, Execution execution) {
+      SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
+      for (int index = 0; index < execution.getEffectCount(); index++) {
+        effects.put(execution.getEffectKey(index), execution.getEffectValue(index));
+      }
+      effects.put(getKey(write), null);
+      Map<String, @Nullable Object> result = new HashMap<>();
+      for (String name : List.of("procedure", "args", "site", "principal")) {
+        result.put(name, call.getField(name).value());
+      }
+      byte[] reason = execution.getReason();
+      if (reason == null) {
+        return Execution.createSuccess(Outcome.APPLIED, Values.fromJava(result), effects)
+            .withCauses(execution.getCauses());
+      }
+      String code = String.valueOf(Values.toJavaMap(reason).get("code"));
+      result.put("rejection", code);
+      String procedure = call.getField("procedure").getString();
+      SiteRecord site = catalog.getSite(call.getField("site").getString());
+      return Execution.createSuccess(Outcome.APPLIED, Values.fromJava(result), effects)
+          .withCause(
+              ExceptionCause.create(
+                      "scheduled_call_rejected",
+                      "the scheduled call of " + procedure + " was rejected with " + code,
+                      Map.of("procedure", procedure, "code", code))
+                  .withReplicaSet(site == null ? Catalog.HEADQUARTERS : site.replicaSet()));
+    }
+
+    private static boolean isRetired(Catalog catalog, String site) {
+      return !site.equals(Catalog.HEADQUARTERS) && catalog.getSite(site) == null;
+    }
+
+    private static RecordKey getKey(Write write) {
+      return RecordKey.of(PARTITION, decodeArguments(write).getField("key").getString());
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.value.Values;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.testkit.SimulatedProcess;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ScheduledCallTest extends FreightFleetTestBase {
+  private static final String RESERVATION = "'partition':'global','reservation_id':'r'";
+
+  @BeforeEach
+  void receiveStock() {
+    submitCall(NODE_A, "receive_stock", "'partition':'global','sku':'red','quantity':10");
+  }
+
+  @Test
+  void holdExpiresOnceAfterItsTime() {
+    reserveStock(5000);
+    runFor(4000);
+    assertThat(readAvailableStock()).isEqualTo(7);
+    runFor(6000);
+    assertThat(readAvailableStock()).isEqualTo(10);
+    assertThat(readRecord("global", "reservation/r")).isNull();
+    runFor(5000);
+    assertThat(readAvailableStock()).isEqualTo(10);
+    assertThat(listExceptionCodes()).isEmpty();
+  }
+
+  @Test
+  void holdOfACutSiteWaitsAndItsPickCommits() {
+    reserveStock(3000);
+    cutSite();
+    runFor(20_000);
+    assertThat(readRecord("global", "reservation/r")).containsEntry("expiring", true);
+    assertThat(submitCall(NODE_A, "pick_stock", RESERVATION).outcome()).isEqualTo(Outcome.APPLIED);
+    healSite();
+    assertThat(readAvailableStock()).isEqualTo(7);
+    assertThat(readRecord("global", "reservation/r")).isNull();
+    assertThat(listExceptionCodes()).isEmpty();
+  }
+
+  @Test
+  void isolatedNodeBlocksTheExpiryWhileItsPeersRefuseThePick() {
+    reserveStock(3000);
+    runFor(1000);
+    fleet.simulation.getNetwork().isolate(List.of("site-001-c"));
+    runFor(20_000);
+    assertThat(getCode(submitCall(NODE_A, "pick_stock", RESERVATION))).isEqualTo("reservation_expired");
+    assertThat(readAvailableStock()).isEqualTo(7);
+    WriteStatus pick = submitCall("site-001-c", "pick_stock", RESERVATION + ",'quantity':1");
+    assertThat(pick.outcome()).isEqualTo(Outcome.APPLIED);
+    healSite();
+    assertThat(readAvailableStock()).isEqualTo(9);
+  }
+
+  @Test
+  void timerSparesALaterHoldWithTheSameId() {
+    reserveStock(3000);
+    submitCall(NODE_A, "release_stock", RESERVATION);
+    submitCall(NODE_A, "reserve_stock", RESERVATION + ",'sku':'red','quantity':4");
+    runFor(10_000);
+    assertThat(readAvailableStock()).isEqualTo(6);
+    assertThat(readRecord("global", "reservation/r")).doesNotContainKey("expiring");
+  }
+
+  @Test
+  void clientsCannotCallWhatOnlyTheSchedulerMay() {
+    assertRefused(NODE_A, "expire_reservation", RESERVATION + ",'holding_id':1", ErrorCode.FORBIDDEN);
+    assertRefused("hq-1", "_run_scheduled", "'key':'k'", ErrorCode.FORBIDDEN);
+    String expiring = ",'sku':'red','quantity':1,'expires_at':'2030-01-01T00:00:00Z'";
+    assertRefused("hq-1", "reserve_stock", RESERVATION + expiring, ErrorCode.INVALID);
+  }
+
+  @Test
+  void rejectedCallIsListedOnceAndRejectedWriteSchedulesNothing() {
+    String definition =
+        """
+        {"name": "plan", "parameters": {"quantity": "int"}, "update": [
+          {"schedule": {"procedure": "transfer_stock", "at": "accept_time()", "args":
+            {"partition": "'global'", "to_partition": "'site-001'", "sku": "'red'", "quantity": "quantity"}}},
+          {"if": "quantity == 1", "then": [{"reject": {"code": "too_small"}}]}]}
+        """;
+    submitCall("hq-1", "register_procedure", Map.of("definition", Values.toJavaMap(Values.fromJson(definition))));
+    runFor(1000);
+    for (int quantity : new int[] {1, 2, 11}) {
+      submitCall(NODE_A, "plan", "'quantity':" + quantity);
+    }
+    runFor(5000);
+    assertThat(readAvailableStock()).isEqualTo(8);
+    assertThat(listExceptionCodes()).containsExactly("scheduled_call_rejected");
+  }
+
+  private void reserveStock(long holdMillis) {
+    long nowMillis = SimulatedProcess.WALL_CLOCK_START_MILLIS + fleet.simulation.getNowMillis();
+    String expiry = ",'expires_at':'" + Instant.ofEpochMilli(nowMillis + holdMillis) + "'";
+    submitCall(NODE_A, "reserve_stock", RESERVATION + ",'sku':'red','quantity':3" + expiry);
+  }
+
+  private long readAvailableStock() {
+    return (Long) readRecord("global", "stock/red").get("available");
+  }
+}

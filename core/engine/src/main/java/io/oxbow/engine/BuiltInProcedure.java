@@ -86,7 +86,7 @@ abstract class BuiltInProcedure {
               new RecordProcedures.Noop(),
               new PutRecords(),
               new OverrideOwner(),
-new ScheduledCalls.RunScheduled(),
+              new ScheduledCalls.RunScheduled(),
               new DeviceBlocks.SetBlock("block_device", true),
               new DeviceBlocks.SetBlock("unblock_device", false),
               new ExceptionProcedures.Clear(),

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param isScheduled whether it may be of a procedure with the role {@code scheduler}
  * @param completion turns the call's execution into that of the enclosing write
  */
-record NestedCall(Write write, boolean overridesOwners, boolean isScheduled, UnaryOperator<Execution> completion) {
+record NestedCall(
+    Write write,
+    boolean overridesOwners,
+    boolean isScheduled,
+    UnaryOperator<Execution> completion) {
   /** Returns a call of the latest version of {@code procedure}, or null if there is none. */
   static @Nullable Write createWrite(
       Catalog catalog, Write enclosing, Caller caller, String procedure, byte[] args) {

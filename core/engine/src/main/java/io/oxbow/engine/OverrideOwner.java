@@ -37,7 +37,10 @@ final class OverrideOwner extends BuiltInProcedure {
     return call == null
         ? null
         : new NestedCall(
-            call, /* overridesOwners= */ true, /* isScheduled= */ false, each -> addCauses(catalog, principal, each));
+            call,
+            /* overridesOwners= */ true,
+            /* isScheduled= */ false,
+            each -> addCauses(catalog, principal, each));
   }
 
   @Override

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The calls that procedures have scheduled. Each is a record in a partition that only the commit
  * group holds. The write that runs a call also deletes its record, so it runs exactly once.
  *
- * <p>A key is {@code QUEUE/THRESHOLD/ID}. The queue is a replica set, whose calls are due at a round
- * of its {@link Seal}, or {@link #CLOCK_QUEUE}, whose calls are due at a time in milliseconds.
+ * <p>A key is {@code QUEUE/THRESHOLD/ID}. The queue is a replica set, whose calls are due at a
+ * round of its {@link Seal}, or {@link #CLOCK_QUEUE}, whose calls are due at a time in
+ * milliseconds.
  */
 public final class ScheduledCalls {
   public static final String PARTITION = "_schedule";
@@ -47,7 +48,8 @@ public final class ScheduledCalls {
   /**
    * What a {@code schedule} step asked for.
    *
-   * @param replicaSet the set whose seal the call waits for, or null if it waits for {@code dueMillis}
+   * @param replicaSet the set whose seal the call waits for, or null if it waits for {@code
+   *     dueMillis}
    */
   record Request(String procedure, byte[] args, long dueMillis, @Nullable String replicaSet) {}
 
@@ -58,7 +60,9 @@ public final class ScheduledCalls {
     return WriteRequest.createCall(session, sequence, RUN_PROCEDURE, Map.of("key", key.getKey()));
   }
 
-  /** Returns {@code execution} with the records of {@code requests}, and the seals that they need. */
+  /**
+   * Returns {@code execution} with the records of {@code requests}, and the seals that they need.
+   */
   static Execution addCalls(
       Execution execution,
       Write write,
@@ -77,9 +81,14 @@ public final class ScheduledCalls {
       }
       String key =
           "%s/%s/%s.%d"
-              .formatted(deadline.queue(), HEX.toHexDigits(deadline.threshold()), HEX.toHexDigits(write.computeIdHash()), index);
+              .formatted(
+                  deadline.queue(),
+                  HEX.toHexDigits(deadline.threshold()),
+                  HEX.toHexDigits(write.computeIdHash()),
+                  index);
       extended =
-          extended.withEffectIfAbsent(RecordKey.of(PARTITION, key), encodeCall(write, overridesOwners, request));
+          extended.withEffectIfAbsent(
+              RecordKey.of(PARTITION, key), encodeCall(write, overridesOwners, request));
     }
     return extended;
   }
@@ -104,7 +113,8 @@ public final class ScheduledCalls {
     @Override
     void checkArguments(Catalog catalog, Write write) {
       if (!write.getSite().equals(Catalog.HEADQUARTERS)) {
-        throw InvalidFieldException.createForbidden("procedure", "is reserved for the commit group");
+        throw InvalidFieldException.createForbidden(
+            "procedure", "is reserved for the commit group");
       }
     }
 
@@ -117,11 +127,15 @@ public final class ScheduledCalls {
       ValueNode call = ValueNode.decode("call", record);
       String site = call.getField("site").getString();
       Caller caller =
-          new Caller(call.getField("principal").getString(), write.getCredentialId(),
-              Role.valueOf(call.getField("role").getString()), site);
+          new Caller(
+              call.getField("principal").getString(),
+              write.getCredentialId(),
+              Role.valueOf(call.getField("role").getString()),
+              site);
       byte[] args = Objects.requireNonNull(MapValues.splitMap(record).get("args"));
       Write nested =
-          NestedCall.createWrite(catalog, write, caller, call.getField("procedure").getString(), args);
+          NestedCall.createWrite(
+              catalog, write, caller, call.getField("procedure").getString(), args);
       if (nested == null || isRetired(catalog, site) || catalog.isRevoked(caller)) {
         return null;
       }
@@ -141,7 +155,8 @@ public final class ScheduledCalls {
       }
       ValueNode call = ValueNode.decode("call", record);
       boolean isRegistered =
-          catalog.getProcedure(call.getField("procedure").getString(), WriteRequest.LATEST_VERSION) != null;
+          catalog.getProcedure(call.getField("procedure").getString(), WriteRequest.LATEST_VERSION)
+              != null;
       String code = isRegistered ? Execution.FORBIDDEN : WriteValidator.UNKNOWN_PROCEDURE;
       return completeCall(catalog, write, call, Execution.createConflict(code, code, Map.of()));
     }

@@ -27,7 +27,11 @@ import org.jspecify.annotations.Nullable;
  * @param requestedRound the number of ended rounds that scheduled calls wait for
  */
 public record Seal(
-    long round, Map<String, Long> markerCsns, long previousRoundCsn, long sealedCsn, long requestedRound) {
+    long round,
+    Map<String, Long> markerCsns,
+    long previousRoundCsn,
+    long sealedCsn,
+    long requestedRound) {
   /** The built-in procedure of markers. No client can call it. */
   static final String MARKER_PROCEDURE = "_mark_applied";
 
@@ -94,7 +98,8 @@ public record Seal(
             round + 1,
             Map.of(),
             Collections.min(markers.values()),
-            Math.max(sealedCsn, previousRoundCsn), requestedRound);
+            Math.max(sealedCsn, previousRoundCsn),
+            requestedRound);
   }
 
   static RecordKey createKey(String replicaSet) {
@@ -104,11 +109,16 @@ public record Seal(
   byte[] encode() {
     return Values.fromJava(
         Map.of(
-            "round", round,
-            "marker_csns", markerCsns,
-            "previous_round_csn", previousRoundCsn,
-            "sealed_csn", sealedCsn,
-"requested_round", requestedRound));
+            "round",
+            round,
+            "marker_csns",
+            markerCsns,
+            "previous_round_csn",
+            previousRoundCsn,
+            "sealed_csn",
+            sealedCsn,
+            "requested_round",
+            requestedRound));
   }
 
   private static Seal decode(byte @Nullable [] value) {
@@ -126,7 +136,7 @@ public record Seal(
         markers,
         fields.getField("previous_round_csn").getLong(0, Long.MAX_VALUE),
         fields.getField("sealed_csn").getLong(0, Long.MAX_VALUE),
-fields.getField("requested_round").withDefault(0L).getLong(0, Long.MAX_VALUE));
+        fields.getField("requested_round").withDefault(0L).getLong(0, Long.MAX_VALUE));
   }
 
   /** Counts a marker, unless it is of another round or of a node that its site does not have. */

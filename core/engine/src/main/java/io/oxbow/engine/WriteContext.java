@@ -1,13 +1,13 @@
 package io.oxbow.engine;
 
-import io.oxbow.engine.expression.EvaluationException;
-import io.oxbow.engine.value.Timestamps;
 import io.oxbow.engine.expression.AbortException;
+import io.oxbow.engine.expression.EvaluationException;
 import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.expression.Expression;
 import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.expression.WriteAccess;
 import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.Timestamps;
 import io.oxbow.runtime.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -55,8 +55,8 @@ final class WriteContext implements WriteAccess {
     isObserving = false;
     newObservations.truncate(0);
     causes.clear();
-scheduledCalls.clear();
-nestedCall = null;
+    scheduledCalls.clear();
+    nestedCall = null;
     causeCounts.clear();
   }
 
@@ -71,9 +71,16 @@ nestedCall = null;
 
   /** Adds the calls that the write scheduled to {@code execution}, unless it is a conflict. */
   Execution addScheduledCalls(Execution execution, RecordReader reader) {
-    return scheduledCalls.isEmpty() || execution.getOutcome() == Outcome.CONFLICT || execution.getOutcome() == Outcome.DEFERRED
+    return scheduledCalls.isEmpty()
+            || execution.getOutcome() == Outcome.CONFLICT
+            || execution.getOutcome() == Outcome.DEFERRED
         ? execution
-        : ScheduledCalls.addCalls(execution, getWrite(), nestedCall != null && nestedCall.overridesOwners(), scheduledCalls, reader);
+        : ScheduledCalls.addCalls(
+            execution,
+            getWrite(),
+            nestedCall != null && nestedCall.overridesOwners(),
+            scheduledCalls,
+            reader);
   }
 
   /** Adds the new observations to {@code execution}, and the causes unless it is a conflict. */
@@ -175,26 +182,36 @@ nestedCall = null;
   public void addScheduledCall(
       Frame frame, String procedure, int args, int condition, boolean awaitsSeal) {
     if (scheduledCalls.size() == ExecutionLimits.MAX_SCHEDULED_CALLS) {
-      throw AbortException.createLimitExceeded("scheduled call count", ExecutionLimits.MAX_SCHEDULED_CALLS);
+      throw AbortException.createLimitExceeded(
+          "scheduled call count", ExecutionLimits.MAX_SCHEDULED_CALLS);
     }
     byte[] arguments =
-        Transaction.copyValue(frame, args, "scheduled arguments", ExecutionLimits.MAX_SCHEDULED_ARGUMENT_BYTES);
+        Transaction.copyValue(
+            frame, args, "scheduled arguments", ExecutionLimits.MAX_SCHEDULED_ARGUMENT_BYTES);
     if (awaitsSeal) {
       // Headquarters and retired sites have no pending writes.
       String site = frame.getString(condition);
       SiteRecord record = catalog.getSite(site);
-      if (record == null && !site.equals(Catalog.HEADQUARTERS) && catalog.getRetiredSite(site) == null) {
-        throw new EvaluationException("after_seal_of is '" + frame.abbreviateString(condition) + "', which is not a site");
+      if (record == null
+          && !site.equals(Catalog.HEADQUARTERS)
+          && catalog.getRetiredSite(site) == null) {
+        throw new EvaluationException(
+            "after_seal_of is '" + frame.abbreviateString(condition) + "', which is not a site");
       }
-      scheduledCalls.add(new ScheduledCalls.Request(procedure, arguments, 0, record == null ? null : record.replicaSet()));
+      scheduledCalls.add(
+          new ScheduledCalls.Request(
+              procedure, arguments, 0, record == null ? null : record.replicaSet()));
       return;
     }
     frame.checkString(condition);
-    long nanos = Timestamps.parseNanos(frame.getBytes(), frame.getContentStart(condition), frame.getEnd(condition));
+    long nanos =
+        Timestamps.parseNanos(
+            frame.getBytes(), frame.getContentStart(condition), frame.getEnd(condition));
     if (nanos == Timestamps.INVALID) {
       throw new EvaluationException("at must be " + Timestamps.DESCRIPTION);
     }
-    scheduledCalls.add(new ScheduledCalls.Request(procedure, arguments, Math.ceilDiv(nanos, 1_000_000), null));
+    scheduledCalls.add(
+        new ScheduledCalls.Request(procedure, arguments, Math.ceilDiv(nanos, 1_000_000), null));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.oxbow.commit;
 
-import io.oxbow.commit.requests.CallScheduler;
 import io.oxbow.commit.admission.Admission;
 import io.oxbow.commit.admission.IndexBuilder;
 import io.oxbow.commit.admission.VerdictExpiry;
@@ -11,6 +10,7 @@ import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.feed.FeedServer;
 import io.oxbow.commit.recovery.RecoveryReads;
 import io.oxbow.commit.recovery.RecoveryServer;
+import io.oxbow.commit.requests.CallScheduler;
 import io.oxbow.commit.requests.ChangeReads;
 import io.oxbow.commit.requests.CommitReads;
 import io.oxbow.commit.requests.CommitWrites;
@@ -180,7 +180,11 @@ public final class CommitNode implements NodeService {
     feed.start(settings.link());
     seals = new SealMonitor(environment.getMainLoop(), readers, state);
     seals.scheduleRefresh();
-    new CallScheduler(environment, new CallScheduler.Components(state, readers, forwarder, admission::isLeader, seals::getEndedRoundCount)).start();
+    new CallScheduler(
+            environment,
+            new CallScheduler.Components(
+                state, readers, forwarder, admission::isLeader, seals::getEndedRoundCount))
+        .start();
     new CommitIntegrity(state, readiness, readers)
         .startDigests(environment, settings.digest(), nodeName, commitNodeNames);
     CommitRepair.deleteDamagedFilesWhenReady(environment, disk, readiness, readers);

@@ -50,7 +50,7 @@ final class SealMonitor {
     Map<String, Object> description = new LinkedHashMap<>();
     description.put("requested_csn", requestedCsn);
     description.put("sealed_csn", seal.sealedCsn());
-description.put("has_scheduled_calls", seal.round() < seal.requestedRound());
+    description.put("has_scheduled_calls", seal.round() < seal.requestedRound());
     description.put("blocking_nodes", seal.listBlockingNodes(catalog, replicaSet));
     description.put(
         "sites_without_nodes",

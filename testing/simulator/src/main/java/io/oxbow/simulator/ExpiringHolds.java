@@ -1,6 +1,5 @@
 package io.oxbow.simulator;
 
-import io.oxbow.testkit.SimulatedProcess;
 import io.oxbow.checker.Check;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
@@ -12,6 +11,7 @@ import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.SimulatedProcess;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -85,7 +85,9 @@ final class ExpiringHolds implements Participant {
     Hold hold = new Hold(PREFIX + holds.size(), run.drawSite());
     holds.add(hold);
     int holdMillis = run.getRandom().nextInt(MAX_HOLD_MILLIS);
-    Instant expiry = Instant.ofEpochMilli(SimulatedProcess.WALL_CLOCK_START_MILLIS + run.getNowMillis() + holdMillis);
+    Instant expiry =
+        Instant.ofEpochMilli(
+            SimulatedProcess.WALL_CLOCK_START_MILLIS + run.getNowMillis() + holdMillis);
     Map<String, Object> receipt = Map.of("partition", PARTITION, "sku", hold.name, "quantity", 1);
     Map<String, Object> reservation = new HashMap<>(receipt);
     reservation.putAll(Map.of("reservation_id", hold.name, "expires_at", expiry.toString()));
@@ -117,7 +119,8 @@ final class ExpiringHolds implements Participant {
         });
   }
 
-  private void submitWrites(Hold hold, List<WriteRequest> requests, Consumer<WriteStatus> onLastStatus) {
+  private void submitWrites(
+      Hold hold, List<WriteRequest> requests, Consumer<WriteStatus> onLastStatus) {
     List<WriteSubmission> submissions = requests.stream().map(WriteSubmission::new).toList();
     run.cluster()
         .<List<WriteResult>>sendRequest(
@@ -169,11 +172,13 @@ final class ExpiringHolds implements Participant {
       if (available > 1) {
         reportViolation(Check.AT_MOST_ONCE, hold, "returned " + available + " units");
       } else if (available == 1 && hold.isPickApplied && lostDiskCount == 0) {
-        reportViolation(Check.ACKNOWLEDGED_WRITE_SURVIVES, hold, "expired after its pick was applied");
+        reportViolation(
+            Check.ACKNOWLEDGED_WRITE_SURVIVES, hold, "expired after its pick was applied");
       } else if (available == 1) {
         run.recorder().incrementCount("expired_holds");
       } else if (!hold.isPickSent && lostDiskCount < hold.reservationCopyCount) {
-        reportViolation(Check.ACKNOWLEDGED_WRITE_SURVIVES, hold, "ended without returning its unit");
+        reportViolation(
+            Check.ACKNOWLEDGED_WRITE_SURVIVES, hold, "ended without returning its unit");
       }
     }
   }

@@ -239,7 +239,7 @@ public final class SimulationRun {
     participants.add(new PermissionChanges(run, administrator));
     participants.add(new LargeRecordEditor(run, administrator));
     participants.add(new IndexAudit(run, administrator));
-participants.add(new ExpiringHolds(run));
+    participants.add(new ExpiringHolds(run));
     participants.add(new QueueConsumer(run, administrator));
     if (simulation.getSeed() % 5 != 0) {
       participants.addAll(OwnedWriter.startWriters(run, administrator));

@@ -53,7 +53,8 @@ class ScheduledCallTest extends FreightFleetTestBase {
     runFor(1000);
     fleet.simulation.getNetwork().isolate(List.of("site-001-c"));
     runFor(20_000);
-    assertThat(getCode(submitCall(NODE_A, "pick_stock", RESERVATION))).isEqualTo("reservation_expired");
+    assertThat(getCode(submitCall(NODE_A, "pick_stock", RESERVATION)))
+        .isEqualTo("reservation_expired");
     assertThat(readAvailableStock()).isEqualTo(7);
     WriteStatus pick = submitCall("site-001-c", "pick_stock", RESERVATION + ",'quantity':1");
     assertThat(pick.outcome()).isEqualTo(Outcome.APPLIED);
@@ -73,7 +74,8 @@ class ScheduledCallTest extends FreightFleetTestBase {
 
   @Test
   void clientsCannotCallWhatOnlyTheSchedulerMay() {
-    assertRefused(NODE_A, "expire_reservation", RESERVATION + ",'holding_id':1", ErrorCode.FORBIDDEN);
+    assertRefused(
+        NODE_A, "expire_reservation", RESERVATION + ",'holding_id':1", ErrorCode.FORBIDDEN);
     assertRefused("hq-1", "_run_scheduled", "'key':'k'", ErrorCode.FORBIDDEN);
     String expiring = ",'sku':'red','quantity':1,'expires_at':'2030-01-01T00:00:00Z'";
     assertRefused("hq-1", "reserve_stock", RESERVATION + expiring, ErrorCode.INVALID);
@@ -88,7 +90,10 @@ class ScheduledCallTest extends FreightFleetTestBase {
             {"partition": "'global'", "to_partition": "'site-001'", "sku": "'red'", "quantity": "quantity"}}},
           {"if": "quantity == 1", "then": [{"reject": {"code": "too_small"}}]}]}
         """;
-    submitCall("hq-1", "register_procedure", Map.of("definition", Values.toJavaMap(Values.fromJson(definition))));
+    submitCall(
+        "hq-1",
+        "register_procedure",
+        Map.of("definition", Values.toJavaMap(Values.fromJson(definition))));
     runFor(1000);
     for (int quantity : new int[] {1, 2, 11}) {
       submitCall(NODE_A, "plan", "'quantity':" + quantity);

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * and gives up on anything else. Immutable.
  */
 public final class Footprint {
+  /** No key is longer. Without a limit, a program that doubles a string would exhaust the heap. */
+  private static final int MAX_TEXT_LENGTH = 512;
+
   /**
    * A string that starts with {@code prefix}.
    *
@@ -24,11 +27,15 @@ public final class Footprint {
     /** Returns the string for these arguments, or null if it is not known. */
     public @Nullable String resolve(Map<String, ?> arguments) {
       Object suffix = parameter == null ? "" : arguments.get(parameter);
-      return isExact && suffix instanceof String text ? prefix + text : null;
+      return isExact && suffix instanceof String text && text.length() <= MAX_TEXT_LENGTH
+          ? prefix + text
+          : null;
     }
 
     private Text append(Text next) {
-      return isExact && parameter == null
+      return isExact
+              && parameter == null
+              && prefix.length() + next.prefix.length() <= MAX_TEXT_LENGTH
           ? new Text(prefix + next.prefix, next.parameter, next.isExact)
           : new Text(prefix, null, false);
     }

@@ -48,7 +48,7 @@ public final class Procedure {
   private Procedure(ValueNode program) {
     program.getField("format").getLong(1, FORMAT_VERSION);
     role = parseRole(program);
-isOnlyScheduled = role.equals("SCHEDULER");
+    isOnlyScheduled = role.equals("SCHEDULER");
     rule = RuleScope.parse(program);
     parameters = new ParameterList(program.getField("parameters"));
     outputSlot = parameters.getNames().size();
@@ -113,8 +113,8 @@ isOnlyScheduled = role.equals("SCHEDULER");
 
   /** Returns whether the role is {@code scheduler}, which no credential has. */
   public boolean isOnlyScheduled() {
- return isOnlyScheduled;
-}
+    return isOnlyScheduled;
+  }
 
   /** Returns the constant names of the fields that the procedure reads, sets or removes. */
   public List<String> getFieldNames() {

@@ -80,7 +80,11 @@ sealed interface Statement {
       }
       case "exception" -> new Listing(Reason.link(operands, linker), linker.link(operands.get(3)));
       case "schedule_at", "schedule_after_seal" ->
-          new Scheduling(operands.get(0).getString(), linker.link(operands.get(1)), linker.link(operands.get(2)), operator.equals("schedule_after_seal"));
+          new Scheduling(
+              operands.get(0).getString(),
+              linker.link(operands.get(1)),
+              linker.link(operands.get(2)),
+              operator.equals("schedule_after_seal"));
       default -> new Rejection(Reason.link(operands, linker), outputSlot);
     };
   }
@@ -157,14 +161,18 @@ sealed interface Statement {
     }
   }
 
-  /** Schedules a call, unless the write is rejected later. {@code condition} is a time or a site. */
+  /**
+   * Schedules a call, unless the write is rejected later. {@code condition} is a time or a site.
+   */
   record Scheduling(String procedure, Expression args, Expression condition, boolean awaitsSeal)
       implements Statement {
     @Override
     public Completion run(Frame frame) {
       int arguments = args.evaluate(frame);
       frame.checkMap(arguments);
-      frame.getWrite().addScheduledCall(frame, procedure, arguments, condition.evaluate(frame), awaitsSeal);
+      frame
+          .getWrite()
+          .addScheduledCall(frame, procedure, arguments, condition.evaluate(frame), awaitsSeal);
       return Completion.CONTINUE;
     }
   }

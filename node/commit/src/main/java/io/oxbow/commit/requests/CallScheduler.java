@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Issues a write for each of the {@link ScheduledCalls} that is due. The leader walks their records
- * in bounded steps, and starts again at the end, since a late write can schedule a call in the past.
- * A second write for one call does nothing, so leaders need no coordination. Owned by the main
- * loop; the steps run on a reader.
+ * in bounded steps, and starts again at the end, since a late write can schedule a call in the
+ * past. A second write for one call does nothing, so leaders need no coordination. Owned by the
+ * main loop; the steps run on a reader.
  */
 public final class CallScheduler {
   private static final long IDLE_DELAY_MILLIS = 500;
@@ -68,7 +68,9 @@ public final class CallScheduler {
     this.environment = environment;
     this.components = components;
     issuedCalls =
-        environment.getMetrics().getCounter("commit_scheduled_calls", "Due calls that this member issued");
+        environment
+            .getMetrics()
+            .getCounter("commit_scheduled_calls", "Due calls that this member issued");
   }
 
   public void start() {
@@ -78,7 +80,8 @@ public final class CallScheduler {
   private void scheduleStep(@Nullable RecordKey afterKey) {
     environment
         .getMainLoop()
-        .schedule(afterKey == null ? IDLE_DELAY_MILLIS : STEP_DELAY_MILLIS, () -> startStep(afterKey));
+        .schedule(
+            afterKey == null ? IDLE_DELAY_MILLIS : STEP_DELAY_MILLIS, () -> startStep(afterKey));
   }
 
   private void startStep(@Nullable RecordKey afterKey) {
@@ -91,7 +94,8 @@ public final class CallScheduler {
         .readers()
         .execute(
             () -> {
-              Step step = components.state().readView(view -> findDueCalls(view, afterKey, nowMillis));
+              Step step =
+                  components.state().readView(view -> findDueCalls(view, afterKey, nowMillis));
               environment.getMainLoop().execute(() -> issueCalls(step));
             });
   }
@@ -99,10 +103,12 @@ public final class CallScheduler {
   private Step findDueCalls(StateView view, @Nullable RecordKey afterKey, long nowMillis) {
     List<RecordKey> dueKeys = new ArrayList<>();
     RecordKey position = afterKey;
-    for (int budget = MAX_STEP_RECORD_COUNT; budget > 0 && dueKeys.size() < MAX_BATCH_CALL_COUNT; ) {
+    for (int budget = MAX_STEP_RECORD_COUNT;
+        budget > 0 && dueKeys.size() < MAX_BATCH_CALL_COUNT; ) {
       try (StateCursor cursor =
           view.openCursor(
-              position == null ? ALL_CALLS : ALL_CALLS.startAfter(position), StateCursor.Direction.ASCENDING)) {
+              position == null ? ALL_CALLS : ALL_CALLS.startAfter(position),
+              StateCursor.Direction.ASCENDING)) {
         while (budget-- > 0 && dueKeys.size() < MAX_BATCH_CALL_COUNT) {
           Effect record = cursor.readNext();
           if (record == null) {
@@ -149,11 +155,13 @@ public final class CallScheduler {
           ScheduledCalls.createRunRequest(session, ++lastSequence, key)
               .withAcknowledgedSequence(acknowledgedSequence)
               .withCsns(csn, 0);
-      payload.writeBytes(Write.create(request, CALLER, Catalog.HEADQUARTERS, nowMillis).getEncoded());
+      payload.writeBytes(
+          Write.create(request, CALLER, Catalog.HEADQUARTERS, nowMillis).getEncoded());
     }
     components
         .forwarder()
-        .submitBatch(payload.toByteArray(), step.dueKeys().size(), results -> finishBatch(step, results));
+        .submitBatch(
+            payload.toByteArray(), step.dueKeys().size(), results -> finishBatch(step, results));
   }
 
   private void finishBatch(Step step, List<WriteResult> results) {

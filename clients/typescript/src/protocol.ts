@@ -40,6 +40,8 @@ export interface WriteReply<Result = Json> {
   status: "tentative" | "committed" | "rejected";
   outcome: "applied" | "merged" | "conflict" | "deferred";
   durability?: "replicated" | "single_disk";
+  /** While tentative. With `site`, no other site can change the outcome. */
+  conflict_scope?: "site" | "fleet";
   csn?: number;
   result?: Result;
   reason?: Reason;
@@ -61,7 +63,7 @@ export interface DryRunReply<Result = Json> extends Pick<
 }
 
 /** A committed or rejected write. An inline write has no `procedure`, and its body as `args`. */
-export interface LoggedWrite extends Omit<WriteReply, "durability"> {
+export interface LoggedWrite extends Omit<WriteReply, "durability" | "conflict_scope"> {
   csn: number;
   principal: string;
   site: string;

@@ -23,6 +23,9 @@ public final class WriteText {
     } else if (reply.durability() == WriteReply.Durability.SINGLE_DISK) {
       text.append(" on a single disk");
     }
+    if (reply.conflictScope() == WriteReply.ConflictScope.SITE) {
+      text.append(" with site scope");
+    }
     if (reply.reason() != null) {
       text.append(reply.hasVerdict() ? ", " : ", predicted conflict ");
       text.append(reply.reason().code()).append(": ").append(reply.reason().message());

@@ -135,6 +135,7 @@ final class CommandJob {
   CommandOutcome commitThrough(long maxCsn, Generation generation, ExecutionMetrics metrics) {
     records.endSpeculation();
     runner.prefetchExecutions(allWrites);
+    hintedBlocks.forEach(HintedBlock::prefetchResults);
     CommandPass pass = runFinalPasses(maxCsn);
     metrics.installedWrites().add(countInstalledWrites());
     Optional<HintAudit> audit =

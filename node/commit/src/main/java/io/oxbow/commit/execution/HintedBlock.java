@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import java.util.ArrayList;
@@ -92,6 +93,18 @@ final class HintedBlock {
   /** Returns how many writes the latest pass has installed. */
   int getInstalledWriteCount() {
     return installedWriteCount;
+  }
+
+  /** Loads what another processor decoded into this one's cache, overlapping the misses. */
+  void prefetchResults() {
+    long sum = 0;
+    for (Key key : keys) {
+      sum += Prefetching.loadBytes(key.baseValue) + Prefetching.loadBytes(key.lastValue);
+    }
+    for (HintedWrite write : writes) {
+      sum += write.sequence + write.csn + Prefetching.loadBytes(write.detail);
+    }
+    Prefetching.keepLoads(sum);
   }
 
   /** Forgets the previous pass, which may not have reached this block. */

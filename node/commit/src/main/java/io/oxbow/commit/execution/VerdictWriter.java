@@ -50,6 +50,9 @@ final class VerdictWriter {
     /** Whether it has a duplicate's verdict, or one that no section of its replica set logs. */
     private boolean isExplicit;
 
+    /** Whether it has a verdict that is no duplicate's, so that the session names its set. */
+    private boolean hasFirstVerdict;
+
     private OpenRun(
         Source source, SessionProgress session, long sequence, boolean expired, long timeMillis) {
       this.source = source;
@@ -99,7 +102,10 @@ final class VerdictWriter {
       Source source, CommandWrite write, SessionRecord record, Verdict verdict) {
     OpenRun run = extendRun(source, write, false, verdict.csn());
     run.builder.addVerdict(verdict);
-    record.addReplicaSet(source.replicaSet());
+    if (!run.hasFirstVerdict) {
+      run.hasFirstVerdict = true;
+      record.addReplicaSet(source.replicaSet());
+    }
     write.verdict = verdict;
     return run;
   }

@@ -1,4 +1,4 @@
-import type { Integer } from "./json.js";
+import type { Integer, Json } from "./json.js";
 import type { ProcedureCall } from "./protocol.js";
 
 export interface OrderLine {
@@ -69,6 +69,11 @@ export interface DockDay {
   bookings: { booking_id: string; start: string; end: string }[];
 }
 
+export interface Attributed {
+  /** The application's own fields, which the record stores under this name. */
+  attributes?: Record<string, Json>;
+}
+
 /** A single write's quantity is at most 10^12, so it is always a `number`. */
 export type GrantedQuantity = { quantity: number };
 export type GrantedLines = { lines: { partition: string; sku: string; quantity: number }[] };
@@ -83,11 +88,13 @@ export class Freight {
   }
 
   /** With `min_quantity`, a partial quantity is granted if the whole is not available. */
-  reserveStock(args: ReservationRequest) {
+  reserveStock(args: ReservationRequest & Attributed) {
     return this.#createCall<GrantedQuantity>("reserve_stock", args);
   }
 
-  reserveOrder(args: { reservation_id: string; lines: OrderLine[] } & ForSite & Expiry) {
+  reserveOrder(
+    args: { reservation_id: string; lines: OrderLine[] } & ForSite & Expiry & Attributed,
+  ) {
     return this.#createCall<GrantedLines>("reserve_order", args);
   }
 
@@ -109,7 +116,14 @@ export class Freight {
     return this.#createCall<GrantedQuantity>("transfer_stock", args);
   }
 
-  createPallet(args: { pallet_id: string; location: string }) {
+  createPallet(
+    args: {
+      pallet_id: string;
+      location: string;
+      sku?: string;
+      received_at?: string | Date;
+    } & Attributed,
+  ) {
     return this.#createCall<GrantedPallet>("create_pallet", args);
   }
 
@@ -142,6 +156,11 @@ export class Freight {
     return this.#createCall<GrantedPallet>("claim_pallet", args);
   }
 
+  /** Claims the free pallet of `sku` that was received first. Needs the freight index. */
+  reserveOldestPallet(args: { sku: string; holder: string } & ForSite) {
+    return this.#createCall<GrantedPallet>("reserve_oldest_pallet", args);
+  }
+
   releasePallet(args: PalletRequest) {
     return this.#createCall<GrantedPallet>("release_pallet", args);
   }
@@ -151,8 +170,27 @@ export class Freight {
     return this.#createCall<{ count: number }>("set_docks", args);
   }
 
-  bookDock(args: BookingRequest & ForSite) {
+  bookDock(args: BookingRequest & ForSite & Attributed) {
     return this.#createCall<DockSlot<string>>("book_dock", args);
+  }
+
+  /** Books the earliest free slot on one of `docks`, or without them on any listed dock. */
+  bookNextSlot(
+    args: {
+      booking_id: string;
+      earliest_start: string | Date;
+      latest_end: string | Date;
+      minutes: number;
+      docks?: string[];
+    } & ForSite &
+      Attributed,
+  ) {
+    return this.#createCall<DockSlot<string>>("book_next_slot", args);
+  }
+
+  /** Replaces the application's own attributes of the record with `key`. */
+  setAttributes(args: { key: string } & Required<Attributed>) {
+    return this.#createCall<undefined>("set_attributes", args);
   }
 
   rescheduleBooking(args: BookingRequest) {

@@ -56,6 +56,9 @@ public final class FreightPack {
           "claim_pallet",
           "book_dock",
           "count_stock",
+          "reserve_oldest_pallet",
+          "book_next_slot",
+          "set_attributes",
           "redirect_shipment",
           "ship_pallet",
           "receive_pallet",
@@ -71,6 +74,15 @@ public final class FreightPack {
     return PROCEDURE_NAMES.stream()
         .map(name -> Values.fromJava(Map.of("definition", expandObject(readResource(name)))))
         .toList();
+  }
+
+  /**
+   * Returns the arguments of {@code register_index} for the index that {@code
+   * reserve_oldest_pallet} needs. It is not registered with the procedures, because it makes every
+   * write of a pallet costlier (journal/indexes.md). Register it where that procedure is used.
+   */
+  public static Map<String, ?> getPalletIndexArgs() {
+    return readResource("pallets_by_sku");
   }
 
   /** Returns the registration writes, compiled once per process, as sequences 1 onwards. */

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.PartitionSet;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** One caller's freight writes over a map of records. JSON in tests uses single quotes. */
@@ -102,7 +105,33 @@ final class FreightStore {
   }
 
   private Execution applyWrite(Write write) {
-    Execution execution = executor.execute(catalog, write, records::get);
+    Execution execution = executor.execute(catalog, write, new SortedReader(records));
+    return applyEffects(execution);
+  }
+
+  /** Registers the pallets' index. It is built in one step, so call it before creating any. */
+  void registerPalletIndex() throws WriteRefusedException {
+    WriteRequest request =
+        WriteRequest.createCall("index", 1, "register_index", FreightPack.getPalletIndexArgs());
+    catalog = FreightPack.applyRequest(catalog, WriteValidator.compile(request), 1);
+    applyEffects(
+        new IndexStep(1, false, new byte[0], List.of(), new byte[0])
+            .execute(catalog, records::get));
+  }
+
+  private record SortedReader(Map<RecordKey, byte[]> records) implements RecordReader {
+    @Override
+    public byte[] read(RecordKey key) {
+      return records.get(key);
+    }
+
+    @Override
+    public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+      return new TreeSet<>(records.keySet()).subSet(start, end).stream().limit(limit).toList();
+    }
+  }
+
+  private Execution applyEffects(Execution execution) {
     catalog = catalog.withEffects(execution, SEQUENCE.incrementAndGet());
     for (int index = 0; index < execution.getEffectCount(); index++) {
       byte[] value = execution.getEffectValue(index);

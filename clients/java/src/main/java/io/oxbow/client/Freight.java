@@ -77,6 +77,21 @@ public final class Freight {
     return createCall("create_pallet", Map.of("pallet_id", palletId, "location", location));
   }
 
+  /** Creates a pallet that {@link #reserveOldestPallet} can find. */
+  public ProcedureCall createPallet(String palletId, String location, String sku) {
+    return createPallet(palletId, location).withArgument("sku", sku);
+  }
+
+  /** Claims the free pallet of {@code sku} that was received first. Needs the freight index. */
+  public ProcedureCall reserveOldestPallet(String sku, String holder) {
+    return createCall("reserve_oldest_pallet", Map.of("sku", sku, "holder", holder));
+  }
+
+  /** Replaces the application's own attributes of the record with {@code key}. */
+  public ProcedureCall setAttributes(String key, Map<String, ?> attributes) {
+    return createCall("set_attributes", Map.of("key", key, "attributes", attributes));
+  }
+
   public ProcedureCall movePallet(String palletId, String from, String to) {
     return createCall("move_pallet", Map.of("pallet_id", palletId, "from", from, "to", to));
   }
@@ -124,6 +139,24 @@ public final class Freight {
   /** Falls back to the first free slot of {@code alternatives}. */
   public ProcedureCall bookDock(String bookingId, DockSlot slot, DockSlot... alternatives) {
     return createDockCall("book_dock", bookingId, slot, List.of(alternatives));
+  }
+
+  /** Books the earliest free slot on one of {@code docks}, or without any on a listed dock. */
+  public ProcedureCall bookNextSlot(
+      String bookingId, Instant earliestStart, Instant latestEnd, int minutes, String... docks) {
+    ProcedureCall call =
+        createCall(
+            "book_next_slot",
+            Map.of(
+                "booking_id",
+                bookingId,
+                "earliest_start",
+                earliestStart.toString(),
+                "latest_end",
+                latestEnd.toString(),
+                "minutes",
+                minutes));
+    return docks.length == 0 ? call : call.withArgument("docks", List.of(docks));
   }
 
   public ProcedureCall rescheduleBooking(

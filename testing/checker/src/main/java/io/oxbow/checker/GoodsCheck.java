@@ -98,7 +98,7 @@ final class GoodsCheck {
           addGoods("pallet/" + arguments.get("pallet_id"), 1);
         }
       }
-      case "claim_pallet" -> addHolders(verdict, 1);
+      case "claim_pallet", "reserve_oldest_pallet" -> addHolders(verdict, 1);
       case "release_pallet" -> addHolders(verdict, -1);
       default -> {}
     }
@@ -179,7 +179,7 @@ final class GoodsCheck {
   private void checkIdReuse(Write write, Verdict verdict) {
     Map<String, Object> arguments = write.operation().arguments();
     switch (write.operation().procedure()) {
-      case "reserve_stock", "reserve_order", "book_dock" -> {
+      case "reserve_stock", "reserve_order", "book_dock", "book_next_slot" -> {
         int index = getFilterIndex(arguments);
         (usedIds.get(index) ? reusedIds : usedIds).set(index);
       }

@@ -77,7 +77,8 @@ final class ContendedWorkload {
     String pallet = random.nextInt(3) == 0 ? "p-" + partition : drawName("p", 4);
     String booking = drawName("b", 6);
     String holder = drawName("holder", 2);
-    return switch (random.nextInt(16)) {
+    return switch (random.nextInt(18)) {
+      case 16, 17 -> drawSearchOperation(partition, holder, booking);
       case 0 -> create("receive_stock", partition, "sku", sku, "quantity", drawQuantity(12));
       case 1, 2 ->
           create(
@@ -191,6 +192,45 @@ final class ContendedWorkload {
         };
     operation.arguments().put("pallet_id", pallet);
     return operation;
+  }
+
+  /** Returns an operation that searches for what it grants, or one that changes what it finds. */
+  private Operation drawSearchOperation(String partition, String holder, String booking) {
+    String pallet = drawName("s-" + partition, 6);
+    Instant time = FIRST_SLOT.plusSeconds(1800L * random.nextInt(4));
+    return switch (random.nextInt(7)) {
+      case 0, 1 ->
+          create(
+              "create_pallet",
+              partition,
+              "pallet_id",
+              pallet,
+              "location",
+              "bay-0",
+              "sku",
+              drawName("sku", 2),
+              "received_at",
+              time.toString(),
+              "attributes",
+              Map.of("carrier", holder));
+      case 2, 3 -> create("release_pallet", partition, "pallet_id", pallet, "holder", holder);
+      case 4, 5 ->
+          create("reserve_oldest_pallet", partition, "sku", drawName("sku", 2), "holder", holder);
+      default ->
+          create(
+              "book_next_slot",
+              partition,
+              "booking_id",
+              booking,
+              "earliest_start",
+              time.toString(),
+              "latest_end",
+              time.plusSeconds(3 * 3600).toString(),
+              "minutes",
+              30 * drawQuantity(3),
+              "docks",
+              List.of("dock-0", "dock-1"));
+    };
   }
 
   private Map<String, Object> drawSlot() {

@@ -5,6 +5,8 @@ import io.oxbow.checker.history.GoodsCounter;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.engine.IndexRecord;
+import io.oxbow.freight.FreightPack;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -157,8 +160,13 @@ public final class SimulationRun {
       administrator.addDepots();
     }
     SimulatedCluster.SITES.forEach(site -> administrator.putSite(site, false));
+    administrator.submitCall("register_index", FreightPack.getPalletIndexArgs(), _ -> {});
     simulation.getNodes().forEach(node -> cluster.startNode(node.getName()));
-    if (!waitUntil(() -> administrator.isIdle() && hasConverged(administrator.getLastCsn()))) {
+    if (!waitUntil(
+        () ->
+            administrator.isIdle()
+                && hasConverged(administrator.getLastCsn())
+                && areIndexesReady())) {
       reportStatuses("the cluster did not start");
       return;
     }
@@ -259,6 +267,13 @@ public final class SimulationRun {
       simulation.runFor(POLL_INTERVAL_MILLIS);
     }
     return false;
+  }
+
+  private boolean areIndexesReady() {
+    return cluster.getNodes().stream()
+        .map(node -> Objects.requireNonNull(cluster.findService(node.getName())).getCatalog())
+        .flatMap(catalog -> catalog.getIndexes().stream())
+        .allMatch(index -> index.state() == IndexRecord.State.READY);
   }
 
   private boolean hasConverged(long minimumCsn) {

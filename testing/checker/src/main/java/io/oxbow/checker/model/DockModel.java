@@ -2,6 +2,7 @@ package io.oxbow.checker.model;
 
 import static io.oxbow.checker.model.Fields.createRejection;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
@@ -81,6 +82,44 @@ final class DockModel {
     return state.getValue(partition, key) != null
         ? holders.rejectExisting(partition, key)
         : grantFirstFreeSlot(arguments, null);
+  }
+
+  /** Tries the window's start and the end of every booking, at which a gap can begin. */
+  ModelResult bookNextSlot(Fields arguments) {
+    String partition = arguments.getText("partition");
+    if (state.getValue(partition, getBookingKey(arguments)) != null) {
+      return holders.rejectExisting(partition, getBookingKey(arguments));
+    }
+    Map<String, Object> list = state.getValue(partition, DOCK_LIST_KEY);
+    List<?> listedDocks = list == null ? List.of() : new Fields(list).getList("docks");
+    List<?> docks = arguments.getList("docks").isEmpty() ? listedDocks : arguments.getList("docks");
+    Interval window =
+        new Interval(
+            parseTime(arguments.getText("earliest_start")),
+            parseTime(arguments.getText("latest_end")));
+    Slot best = null;
+    for (Object dock : docks) {
+      if (list != null && !listedDocks.contains(dock)) {
+        return createRejection("unknown_dock", partition, DOCK_LIST_KEY, "dock", dock);
+      }
+      List<Instant> starts = new ArrayList<>(List.of(window.start()));
+      for (String dayKey : new Slot((String) dock, window).getDayKeys()) {
+        getBookings(partition, dayKey).forEach(booking -> starts.add(parseInterval(booking).end()));
+      }
+      for (Instant start : starts) {
+        Instant end = start.plus(Duration.ofMinutes(arguments.getInteger("minutes")));
+        Slot slot = new Slot((String) dock, new Interval(start, end));
+        if (!start.isBefore(window.start())
+            && !end.isAfter(window.end())
+            && (best == null || start.isBefore(best.interval().start()))
+            && findConflict(arguments, slot) == null) {
+          best = slot;
+        }
+      }
+    }
+    return best == null
+        ? createRejection("no_free_slot", partition, DOCK_PREFIX, "dock_count", (long) docks.size())
+        : grantSlot(arguments, null, best, true);
   }
 
   ModelResult rescheduleBooking(Fields arguments) {

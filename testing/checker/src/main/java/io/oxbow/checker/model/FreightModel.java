@@ -85,6 +85,8 @@ public final class FreightModel {
       case "receive_pallet" -> handovers.receivePallet(arguments);
       case "redirect_shipment" -> handovers.redirectShipment(arguments);
       case "set_docks" -> docks.setDocks(arguments);
+      case "reserve_oldest_pallet" -> pallets.reserveOldestPallet(arguments);
+      case "book_next_slot" -> docks.bookNextSlot(arguments);
       case "book_dock" -> docks.bookDock(arguments);
       case "cancel_booking" -> docks.cancelBooking(arguments);
       case "reschedule_booking" -> docks.rescheduleBooking(arguments);

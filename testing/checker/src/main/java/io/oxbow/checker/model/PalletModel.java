@@ -3,11 +3,14 @@ package io.oxbow.checker.model;
 import static io.oxbow.checker.model.Fields.createMap;
 import static io.oxbow.checker.model.Fields.createRejection;
 
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,9 @@ final class PalletModel {
     if (findPallet(partition, key) != null || hasMarker(partition, palletId)) {
       return createRejection("already_exists", partition, key);
     }
-    putPallet(partition, key, new Fields(details), arguments.getText("location"), null, List.of());
+    Map<String, Object> fields = new HashMap<>(arguments.copyMap());
+    fields.putAll(details);
+    putPallet(partition, key, new Fields(fields), arguments.getText("location"), null, List.of());
     return ModelResult.createApplied(Map.of("pallet_id", palletId));
   }
 
@@ -106,6 +111,33 @@ final class PalletModel {
     return pallet != null && pallet.findText("holder") == null
         ? HandoverModel.rejectProvisional(partition, key, pallet)
         : rejectUnavailable(partition, key);
+  }
+
+  /**
+   * A history does not have the accepting node's clock, so it must give each {@code received_at}.
+   */
+  ModelResult reserveOldestPallet(Fields arguments) {
+    String partition = arguments.getText("partition");
+    String sku = arguments.getText("sku");
+    Map<String, Instant> receiptTimes = new TreeMap<>();
+    state.scanRecords(
+        partition,
+        PALLET_PREFIX,
+        (key, value) -> {
+          if (sku.equals(value.get("sku"))
+              && value.get("holder") == null
+              && !value.containsKey("provisional_receipt")) {
+            receiptTimes.put(key, Instant.parse(new Fields(value).getText("received_at")));
+          }
+        });
+    if (receiptTimes.isEmpty()) {
+      return createRejection("no_free_pallet", partition, PALLET_PREFIX, "sku", sku);
+    }
+    Map<String, Object> claim = arguments.copyMap();
+    String oldestKey =
+        Collections.min(receiptTimes.entrySet(), Map.Entry.comparingByValue()).getKey();
+    claim.put("pallet_id", oldestKey.substring(PALLET_PREFIX.length()));
+    return claimPallet(new Fields(claim));
   }
 
   ModelResult shipPallet(Fields arguments) {
@@ -229,6 +261,9 @@ final class PalletModel {
     Map<String, Object> value = createMap("location", location, "holder", holder);
     if (previous.map().containsKey(FreightModel.DETAILS_MARKER)) {
       value.put(FreightModel.DETAILS_MARKER, true);
+    }
+    for (String name : List.of("sku", "received_at", "attributes")) {
+      value.compute(name, (_, _) -> previous.map().get(name));
     }
     HandoverModel.copyReceipt(previous, value);
     if (candidates.size() > 1) {

@@ -1,5 +1,6 @@
 package io.oxbow.cli.data;
 
+import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
@@ -8,6 +9,7 @@ import io.oxbow.client.View;
 import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.IndexRecord;
+import io.oxbow.freight.FreightPack;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,26 +66,42 @@ public final class IndexCommand {
 
   @Command(name = "register", description = "Declares an index, and waits until it is built.")
   static final class Register implements Callable<Integer> {
-    @Parameters(index = "0", paramLabel = "NAME", description = "Such as pallets_by_location.")
-    private String name;
+    @Parameters(
+        index = "0",
+        arity = "0..1",
+        paramLabel = "NAME",
+        description = "Such as pallets_by_location.")
+    private String name = "";
 
-    @Parameters(index = "1", paramLabel = "PREFIX", description = "Of the keys, such as pallet/.")
-    private String prefix;
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "PREFIX",
+        description = "Of the keys, such as pallet/.")
+    private String prefix = "";
 
     @Parameters(
         index = "2..*",
-        arity = "1..*",
+        arity = "0..*",
         paramLabel = "FIELD",
         description = "Expressions, such as value.location.")
     private List<String> fields = new ArrayList<>();
+
+    @Option(names = "--freight", description = "Registers the index of reserve_oldest_pallet.")
+    private boolean isFreight;
 
     @Mixin private Change change;
 
     @Override
     public Integer call() throws InterruptedException {
+      if (isFreight ? !name.isEmpty() : fields.isEmpty()) {
+        throw new CommandException("give either NAME PREFIX FIELD... or --freight");
+      }
       change.commitChange(
           "register_index",
-          Map.of("name", name, "prefix", prefix, "fields", fields),
+          isFreight
+              ? FreightPack.getPalletIndexArgs()
+              : Map.of("name", name, "prefix", prefix, "fields", fields),
           IndexRecord.State.BUILDING);
       return ExitCode.OK;
     }

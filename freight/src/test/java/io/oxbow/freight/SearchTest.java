@@ -1,0 +1,136 @@
+package io.oxbow.freight;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteRefusedException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The procedures that find what they grant, and the attributes of records. */
+final class SearchTest {
+  private static final String RESERVE = "'sku': 'A', 'holder': 'ana'";
+  private static final String WINDOW =
+      "'earliest_start': '2027-03-01T22:00:00Z', 'latest_end': '2027-03-02T01:00:00Z', ";
+
+  private final FreightStore store = new FreightStore();
+
+  @Test
+  void oldestFreePalletOfTheSkuIsReserved() throws WriteRefusedException {
+    store.assertVerdict("reserve_oldest_pallet", RESERVE, "unknown_index");
+    store.registerPalletIndex();
+    createPallet("P1", "A", "2027-01-02T00:00:00.5Z");
+    createPallet("P2", "A", "2027-01-02T00:00:00Z");
+    createPallet("P3", "AB", "2027-01-01T00:00:00Z");
+    store.assertApplied("create_pallet", "'pallet_id': 'P0', 'location': 'yard'");
+
+    store.assertResult("reserve_oldest_pallet", RESERVE, Outcome.APPLIED, "{'pallet_id': 'P2'}");
+    store.assertResult("reserve_oldest_pallet", RESERVE, Outcome.APPLIED, "{'pallet_id': 'P1'}");
+    store.assertRejected(
+        "reserve_oldest_pallet",
+        RESERVE,
+        "no_free_pallet",
+        "{'partition': 'site', 'key': 'pallet/', 'sku': 'A'}");
+    store.assertApplied("release_pallet", "'pallet_id': 'P2', 'holder': 'ana'");
+    store.assertResult("reserve_oldest_pallet", RESERVE, Outcome.APPLIED, "{'pallet_id': 'P2'}");
+  }
+
+  @Test
+  void cutSiteGetsTheNextPalletIfAnotherTookTheOldest() throws WriteRefusedException {
+    store.registerPalletIndex();
+    store.assertApplied("create_pallet", "'pallet_id': 'P1', 'location': 'yard', 'sku': 'A'");
+    createPallet("P2", "A", "2027-01-01T00:00:00Z");
+    FreightStore cut = store.cutSite("second");
+    cut.assertResult("reserve_oldest_pallet", RESERVE, Outcome.APPLIED, "{'pallet_id': 'P1'}");
+    store.assertApplied("reserve_oldest_pallet", RESERVE);
+
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED");
+    assertThat(store.getRecord("site", "pallet/P2")).containsEntry("holder_site", "second");
+  }
+
+  @Test
+  void nextSlotIsTheEarliestOnAnyDock() throws WriteRefusedException {
+    store.assertVerdict(
+        "book_next_slot", WINDOW + "'booking_id': 'b', 'minutes': 1", "no_free_slot");
+    store
+        .connectCaller("site", Role.SUPERVISOR)
+        .assertApplied("set_docks", "'docks': ['D1', 'D2']");
+
+    assertSlot("b1", 90, "D1", "01T22:00", "01T23:30");
+    assertSlot("b2", 60, "D2", "01T22:00", "01T23:00");
+    assertSlot("b3", 90, "D2", "01T23:00", "02T00:30");
+    assertSlot("b4", 90, "D1", "01T23:30", "02T01:00");
+    store.assertVerdict(
+        "book_next_slot", WINDOW + "'booking_id': 'b', 'minutes': 31", "no_free_slot");
+    assertSlot("b5", 30, "D2", "02T00:30", "02T01:00");
+    store.assertApplied("cancel_booking", "'booking_id': 'b3'");
+    assertSlot("b6", 45, "D2", "01T23:00", "01T23:45");
+    store.assertVerdict(
+        "book_next_slot", WINDOW + "'booking_id': 'b6', 'minutes': 1", "already_exists");
+    store.assertVerdict(
+        "book_next_slot",
+        WINDOW + "'booking_id': 'b', 'minutes': 1, 'docks': ['D3']",
+        "unknown_dock");
+  }
+
+  @Test
+  void nextSlotSearchesTheMostDocksWithinTheLimits() throws WriteRefusedException {
+    List<String> docks = IntStream.range(0, 500).mapToObj(index -> "'D" + index + "'").toList();
+    store.assertApplied(
+        "book_next_slot", WINDOW + "'booking_id': 'b', 'minutes': 1, 'docks': " + docks);
+  }
+
+  @Test
+  void attributesOutlastOtherChanges() throws WriteRefusedException {
+    String attributes = ", 'attributes': {'carrier': 'DHL'}";
+    store.assertApplied("create_pallet", "'pallet_id': 'P', 'location': 'yard'" + attributes);
+    store.assertApplied("claim_pallet", "'pallet_id': 'P', 'holder': 'ana'");
+    store.assertApplied("release_pallet", "'pallet_id': 'P', 'holder': 'ana'");
+    store.assertApplied("move_pallet", "'pallet_id': 'P', 'from': 'yard', 'to': 'bin'");
+    store.assertApplied("receive_stock", "'sku': 'A', 'quantity': 9");
+    store.assertApplied("set_attributes", "'key': 'stock/A'" + attributes);
+    store.assertApplied(
+        "reserve_stock", "'sku': 'A', 'reservation_id': 'r', 'quantity': 2" + attributes);
+    store.assertApplied("pick_stock", "'reservation_id': 'r', 'quantity': 1");
+    store.assertApplied(
+        "reserve_order",
+        "'reservation_id': 'o', 'lines': [{'sku': 'A', 'quantity': 1}]" + attributes);
+    store.assertApplied("count_stock", "'sku': 'A', 'counted': 3");
+    store.assertApplied(
+        "book_next_slot", WINDOW + "'booking_id': 'b', 'minutes': 5, 'docks': ['D1']" + attributes);
+    store.assertApplied(
+        "reschedule_booking",
+        "'booking_id': 'b', 'dock': 'D2', 'start': '2027-03-01T08:00:00Z', 'end': '2027-03-01T09:00:00Z'");
+
+    for (String key :
+        List.of("pallet/P", "stock/A", "reservation/r", "reservation/o", "booking/b")) {
+      assertThat(store.getRecord("site", key))
+          .as(key)
+          .containsEntry("attributes", Map.of("carrier", "DHL"));
+    }
+    store
+        .connectCaller("second", Role.SCANNER)
+        .assertVerdict("set_attributes", "'key': 'booking/b'" + attributes, "not_holder");
+    store.assertVerdict("set_attributes", "'key': 'booking/absent'" + attributes, "unknown_record");
+  }
+
+  private void createPallet(String id, String sku, String receivedAt) throws WriteRefusedException {
+    store.assertApplied(
+        "create_pallet",
+        "'pallet_id': '%s', 'location': 'yard', 'sku': '%s', 'received_at': '%s'"
+            .formatted(id, sku, receivedAt));
+  }
+
+  private void assertSlot(String id, int minutes, String dock, String start, String end)
+      throws WriteRefusedException {
+    store.assertResult(
+        "book_next_slot",
+        WINDOW + "'booking_id': '%s', 'minutes': %d".formatted(id, minutes),
+        Outcome.APPLIED,
+        "{'dock': '%s', 'start': '2027-03-%s:00Z', 'end': '2027-03-%s:00Z'}"
+            .formatted(dock, start, end));
+  }
+}

@@ -47,8 +47,8 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
    */
   List<String> createCheckpoint(String directory);
 
-  /** While it is deferred, compaction waits for several times as many new table files and bytes. */
-  void setCompactionDeferred(boolean deferred);
+  /** While it is paused, no compaction starts, and no write is delayed or stopped for one. */
+  void setCompactionPaused(boolean paused);
 
   /** Returns the new table files, which a read may all have to probe. */
   long getLevel0FileCount();

@@ -1,16 +1,21 @@
 package io.oxbow.storage;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionPriority;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 
 /** The native option objects of one store, derived from its {@link StoreOptions}. */
 final class RocksConfiguration implements AutoCloseable {
@@ -24,10 +29,13 @@ final class RocksConfiguration implements AutoCloseable {
 
   private static final int AUTOMATIC_SHARD_BITS = -1;
   private static final double MEMTABLE_BLOOM_SIZE_RATIO = 0.02;
-  private static final int BASE_LEVEL_FILE_COUNT = 4;
-  private static final int DEFERRED_TRIGGER_FACTOR = 3;
-  private static final int DEFERRED_SIZE_FACTOR = 8;
   private static final long MAX_INFO_LOG_BYTES = 1 << 20;
+
+  /**
+   * A view always holds a snapshot, so RocksDB would write each file of the last level a second
+   * time once that is released, mostly only to clear its sequence numbers.
+   */
+  private static final Duration LAST_LEVEL_REWRITE_DELAY = Duration.ofDays(1);
 
   /** A smaller cache might evict a whole-file filter, and then read it again for each probe. */
   private static final long MIN_CACHE_BYTES_FOR_WHOLE_FILTERS = 256 << 20;
@@ -35,7 +43,7 @@ final class RocksConfiguration implements AutoCloseable {
   private final Cache cache;
   private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final Filter runFilter = new BloomFilter(RUN_BLOOM_BITS_PER_KEY);
-  private final Options options = new Options();
+  private final Options options = createBaseOptions();
   private final Options runOptions;
 
   RocksConfiguration(StoreOptions settings) {
@@ -65,15 +73,9 @@ final class RocksConfiguration implements AutoCloseable {
         // Most reads are of keys that the memtable lacks, and its skip list is slow to say so.
         .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_SIZE_RATIO)
         .setMemtableWholeKeyFiltering(true)
-        .setTargetFileSizeBase(settings.tableFileBytes())
         .setLevel0FileNumCompactionTrigger(settings.level0FileCount())
-        // Each ingestion lowers the delayed rate, down to 16 KiB/s, and is not delayed itself.
-        .setLevel0SlowdownWritesTrigger(
-            (settings.delaysWrites() ? 5 : 9) * settings.level0FileCount())
-        .setLevel0StopWritesTrigger(9 * settings.level0FileCount())
-        .setMaxBytesForLevelBase(BASE_LEVEL_FILE_COUNT * settings.tableFileBytes())
+        .setMaxBytesForLevelBase(settings.baseLevelBytes())
         .setMaxBackgroundJobs(settings.backgroundThreadCount())
-        .setMaxSubcompactions(Math.max(1, settings.backgroundThreadCount() / 2))
         .setMaxFileOpeningThreads(settings.backgroundThreadCount())
         // Write-back in small steps keeps a table file from delaying the log's syncs.
         .setBytesPerSync(1 << 20)
@@ -84,6 +86,10 @@ final class RocksConfiguration implements AutoCloseable {
         .setMaxLogFileSize(MAX_INFO_LOG_BYTES)
         .setKeepLogFileNum(2)
         .setCreateIfMissing(true);
+    switch (settings.writePath()) {
+      case MEMTABLE -> configureForMemtable(settings);
+      case INGESTION -> configureForIngestion(settings);
+    }
     // A read probes every ingested file, and a whole-file filter needs no index search.
     runOptions =
         new Options(options)
@@ -94,19 +100,50 @@ final class RocksConfiguration implements AutoCloseable {
                         settings.cacheBytes() < MIN_CACHE_BYTES_FOR_WHOLE_FILTERS));
   }
 
-  Options getOptions() {
-    return options;
+  private static Options createBaseOptions() {
+    // The Java API has no setter for this option.
+    Properties properties = new Properties();
+    properties.setProperty(
+        "bottommost_file_compaction_delay", Long.toString(LAST_LEVEL_REWRITE_DELAY.toSeconds()));
+    try (DBOptions database = new DBOptions();
+        ColumnFamilyOptions family =
+            ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
+      return new Options(database, family);
+    }
   }
 
-  MutableColumnFamilyOptions createCompactionTrigger(boolean deferred) {
-    int fileCount = options.level0FileNumCompactionTrigger();
-    return MutableColumnFamilyOptions.builder()
-        .setLevel0FileNumCompactionTrigger(
-            deferred ? DEFERRED_TRIGGER_FACTOR * fileCount : fileCount)
-        // Level 0 is also compacted once it has this size.
-        .setMaxBytesForLevelBase(
-            (deferred ? DEFERRED_SIZE_FACTOR : 1) * options.maxBytesForLevelBase())
-        .build();
+  private void configureForMemtable(StoreOptions settings) {
+    options
+        .setTargetFileSizeBase(settings.baseLevelBytes() / 4)
+        .setLevel0SlowdownWritesTrigger(5 * settings.level0FileCount())
+        .setLevel0StopWritesTrigger(9 * settings.level0FileCount());
+  }
+
+  /** journal/compaction.md has the effect of each option. */
+  private void configureForIngestion(StoreOptions settings) {
+    int stopFileCount = 32 * settings.level0FileCount();
+    options
+        // A compaction of level 0 takes the files of one key range. The default order can pass over
+        // a range for ever; its files then hold level 0 at the trigger, and each new file of
+        // another range is compacted alone.
+        .setCompactionPriority(CompactionPriority.OldestSmallestSeqFirst)
+        // A subcompaction has at least one file's bytes. Each lower level doubles the size.
+        .setTargetFileSizeBase(settings.baseLevelBytes() / 16)
+        .setTargetFileSizeMultiplier(2)
+        .setMaxSubcompactions(settings.backgroundThreadCount())
+        // Each ingestion lowers the delayed rate, down to 16 KiB/s, and is not delayed itself.
+        .setLevel0SlowdownWritesTrigger(stopFileCount)
+        .setLevel0StopWritesTrigger(stopFileCount)
+        // Without this limit, RocksDB also runs compactions in parallel before it has fallen
+        // behind.
+        .setSoftPendingCompactionBytesLimit(0)
+        .setHardPendingCompactionBytesLimit(0);
+    // The process's stores share this pool.
+    options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
+  }
+
+  Options getOptions() {
+    return options;
   }
 
   /** Returns the options for writing a table file that will be ingested. */

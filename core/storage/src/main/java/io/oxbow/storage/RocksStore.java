@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -37,7 +38,7 @@ final class RocksStore implements KeyValueStore {
   private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private final CountDownLatch freed = new CountDownLatch(1);
   private final RocksReader reader;
-  private boolean compactionDeferred;
+  private boolean compactionPaused;
 
   private RocksStore(LocalDisk disk, RocksConfiguration configuration, RocksDB database) {
     this.disk = disk;
@@ -116,11 +117,10 @@ final class RocksStore implements KeyValueStore {
           try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
             database.ingestExternalFile(paths, options.setMoveFiles(true));
           }
-          // A store that only ingests can miss its compactions, and level 0 then grows to hundreds
-          // of files. Setting this option makes RocksDB look for one again.
-          database.enableAutoCompaction(List.of(database.getDefaultColumnFamily()));
         });
     runs.forEach(PreparedRun::close);
+    // A store that only ingests can miss its compactions. Setting an option schedules them.
+    applyCompactionPause();
   }
 
   @Override
@@ -168,11 +168,17 @@ final class RocksStore implements KeyValueStore {
   }
 
   @Override
-  public synchronized void setCompactionDeferred(boolean deferred) {
-    if (deferred != compactionDeferred) {
-      compactionDeferred = deferred;
-      runNative(() -> database.setOptions(configuration.createCompactionTrigger(deferred)));
+  public synchronized void setCompactionPaused(boolean paused) {
+    if (paused != compactionPaused) {
+      compactionPaused = paused;
+      applyCompactionPause();
     }
+  }
+
+  private synchronized void applyCompactionPause() {
+    MutableColumnFamilyOptions change =
+        MutableColumnFamilyOptions.builder().setDisableAutoCompactions(compactionPaused).build();
+    runNative(() -> database.setOptions(change));
   }
 
   @Override

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class RocksStoreFaultTest {
   private static final StoreOptions OPTIONS =
-      new StoreOptions(1 << 20, 64 << 10, 1 << 20, 4, /* delaysWrites= */ true, 2);
+      new StoreOptions(1 << 20, 64 << 10, 4 << 20, 4, StoreOptions.WritePath.MEMTABLE, 2);
   private static final int KEYS_PER_BATCH = 20;
 
   @TempDir Path directory;

@@ -125,7 +125,7 @@ final class MemoryStore implements KeyValueStore {
   }
 
   @Override
-  public void setCompactionDeferred(boolean deferred) {}
+  public void setCompactionPaused(boolean paused) {}
 
   @Override
   public long getLevel0FileCount() {

@@ -26,7 +26,6 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.Disk;
-import io.oxbow.storage.StoreOptions;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -60,9 +59,6 @@ public final class ExecutionPipeline {
 
   /** A generation with this many large blocks belongs to a drain, even if it did not fill up. */
   private static final int MIN_BACKLOG_BLOCK_COUNT = 256;
-
-  /** Backlog waits beyond this, well before the store stops all writes, live ones included. */
-  private static final int MAX_LEVEL0_FILE_COUNT = 6 * StoreOptions.COMMIT_NODE_LEVEL0_FILE_COUNT;
 
   private final Clock clock;
   private final PipelineSettings settings;
@@ -137,8 +133,7 @@ public final class ExecutionPipeline {
   /** Returns whether flushing or compaction lags, so that backlog should wait. Any thread. */
   public boolean isStorageLagging() {
     return unflushedBytes >= getMaxUnflushedBytes() - settings.getGenerationLimitBytes() / 4
-        || flusher.getCompactionDebtBytes() > settings.maxCompactionDebtBytes()
-        || flusher.getLevel0FileCount() > MAX_LEVEL0_FILE_COUNT;
+        || flusher.isCompactionLagging();
   }
 
   /** Any thread may call this. */

@@ -28,6 +28,7 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.KeyValueStore;
+import io.oxbow.storage.StoreOptions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,8 +53,14 @@ final class GenerationFlusher {
   /** More parts would flush no faster than execution fills generations, and add table files. */
   private static final int MAX_PART_COUNT = 2;
 
-  /** The number of files in level 0, more than their size, decides whether compaction keeps up. */
+  /** Each part adds files to level 0, and their number starts compactions. */
   private static final long MIN_PART_BYTES = 32 << 20;
+
+  /** A deferral ends here, since a read may probe every file of level 0. */
+  private static final int MAX_DEFERRED_FILE_COUNT = 4 * StoreOptions.COMMIT_NODE_LEVEL0_FILE_COUNT;
+
+  /** Backlog waits beyond this, a quarter of the count at which the store stops live writes too. */
+  private static final int MAX_LEVEL0_FILE_COUNT = 2 * MAX_DEFERRED_FILE_COUNT;
 
   private final Clock clock;
   private final StoreClock storeClock;
@@ -131,8 +138,9 @@ final class GenerationFlusher {
     return logger;
   }
 
-  long getLevel0FileCount() {
-    return level0FileCount;
+  boolean isCompactionLagging() {
+    return compactionDebtBytes > settings.maxCompactionDebtBytes()
+        || level0FileCount > MAX_LEVEL0_FILE_COUNT;
   }
 
   long getCompactionDebtBytes() {
@@ -156,7 +164,7 @@ final class GenerationFlusher {
               deferred
                   ? clock.getMonotonicMillis() + settings.compactionDeferralMillis()
                   : Long.MIN_VALUE;
-          updateCompactionDeferral();
+          updateCompaction();
         });
   }
 
@@ -296,13 +304,18 @@ final class GenerationFlusher {
       reportDurable(end.index());
     }
     feedLog.truncate(nowMillis);
-    sampleCompaction();
+    updateCompaction();
   }
 
-  private void sampleCompaction() {
+  /** Samples what compaction has to do, and pauses it while a deferral has room. */
+  private void updateCompaction() {
     KeyValueStore store = state.getStore().getKeyValueStore();
     compactionDebtBytes = store.getCompactionDebtBytes();
     level0FileCount = store.getLevel0FileCount();
+    store.setCompactionPaused(
+        clock.getMonotonicMillis() < compactionDeferredUntilMillis
+            && level0FileCount < MAX_DEFERRED_FILE_COUNT
+            && compactionDebtBytes < settings.maxCompactionDebtBytes() / 2);
   }
 
   private void reportDurable(long index) {
@@ -311,15 +324,7 @@ final class GenerationFlusher {
     state.getWriteLog().truncatePrefix();
   }
 
-  private void updateCompactionDeferral() {
-    state
-        .getStore()
-        .getKeyValueStore()
-        .setCompactionDeferred(clock.getMonotonicMillis() < compactionDeferredUntilMillis);
-  }
-
   private void runUpkeep() {
-    updateCompactionDeferral();
     CommittedStore store = state.getStore();
     StoreMetadata metadata = StoreMetadata.decode(store.getMetadata());
     if (clock.getMonotonicMillis() - lastDurableMillis >= settings.durableMillis()) {
@@ -328,7 +333,7 @@ final class GenerationFlusher {
     }
     long nowMillis = storeClock.getMillis(store);
     feedLog.truncate(nowMillis);
-    sampleCompaction();
+    updateCompaction();
     boolean hasMore =
         store.sweepTombstones(
             metadata.findCsnOlderThan(nowMillis, retention.tombstoneMillis()),

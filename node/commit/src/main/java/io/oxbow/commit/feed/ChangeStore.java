@@ -37,7 +37,7 @@ final class ChangeStore implements AutoCloseable {
     store =
         disk.openStore(
             FeedLog.CHANGES_DIRECTORY,
-            new StoreOptions(16 << 20, 32 << 20, 64 << 20, 4, /* delaysWrites= */ true, 2));
+            new StoreOptions(16 << 20, 32 << 20, 256 << 20, 4, StoreOptions.WritePath.MEMTABLE, 2));
   }
 
   Map<String, CsnRange> readRanges() {

@@ -22,8 +22,8 @@ import io.oxbow.runtime.Setting;
  * @param durableMillis the interval at which the memtable is made durable, which lets the Raft log
  *     be truncated
  * @param maxCompactionDebtBytes backlog is not admitted while compaction lags by more than this
- * @param compactionDeferralMillis for this long after a generation has filled up, compaction starts
- *     only at three times as many table files
+ * @param compactionDeferralMillis for this long after a generation has filled up, compaction is
+ *     paused, until level 0 has 128 files or the debt is half of its limit
  * @param minEpochMillis the least interval at which changes are handed to the feed
  * @param maxEpochMillis that interval while commands are queued, when coalescing pays
  * @param smallSectionBytes a block up to this compressed size is speculated without waiting for the

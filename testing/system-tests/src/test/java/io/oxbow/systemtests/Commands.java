@@ -51,7 +51,7 @@ public final class Commands {
   }
 
   /** Runs a command that must fail with a one-line explanation, and returns that line. */
-  static String runForError(String template, Object... values) {
+  public static String runForError(String template, Object... values) {
     Result result = runCommand(template, values);
     assertThat(result.exitCode()).as("%s: %s", template, result).isNotZero();
     assertThat(result.errors()).startsWith("oxbow: ").hasLineCount(1);

@@ -34,8 +34,9 @@ public record Explanation(
     List<String> sentences = new ArrayList<>(List.of(describeVerdict(entry)));
     if (winningSite != null) {
       sentences.add(
-          (winningSite.equals(Catalog.HEADQUARTERS) ? "Headquarters" : "Site " + winningSite)
-              + " won.");
+          "The winner was "
+              + (winningSite.equals(Catalog.HEADQUARTERS) ? "headquarters" : winningSite)
+              + ".");
     }
     entry.causes().forEach(cause -> sentences.add("Note: " + getMessage(cause) + "."));
     return new Explanation(

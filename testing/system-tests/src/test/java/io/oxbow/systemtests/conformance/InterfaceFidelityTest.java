@@ -1,5 +1,6 @@
 package io.oxbow.systemtests.conformance;
 
+import static io.oxbow.systemtests.Commands.runForError;
 import static io.oxbow.systemtests.Commands.runForJson;
 import static io.oxbow.systemtests.Commands.waitUntil;
 import static io.oxbow.systemtests.conformance.ClientDriver.DEFAULT_FAILOVER_TIMEOUT;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class InterfaceFidelityTest {
   private static final long SEED = 20270108;
+  private static final int EXCEPTION_COUNT = 3_000;
 
   @TempDir private static Path directory;
   private static Path clusterDirectory;
@@ -93,12 +96,17 @@ class InterfaceFidelityTest {
   }
 
   @Test
-  void dashboardClearsOnlyTheExceptionsThatWereClicked() throws Exception {
+  void supervisorClearsUpAfterAnOutage() throws Exception {
     assumeTrue(ClientRuntime.findChromium().isPresent(), "Chromium is not installed");
-    createExceptions(51);
+    createExceptions();
+    fixture.cluster.cut(SITE);
+    URI commitUrl = fixture.cluster.getNodes("hq").getFirst().url();
     Process process =
         ClientRuntime.createScriptProcess(
-                "check-dashboard.js", directory.toString(), getSiteUrl().toString())
+                "check-dashboard.js",
+                directory.toString(),
+                getSiteUrl().toString(),
+                commitUrl.toString())
             .redirectErrorStream(true)
             .start();
     try {
@@ -110,7 +118,39 @@ class InterfaceFidelityTest {
     } finally {
       ClientDriver.killProcessTree(process);
     }
-    assertThat(countExceptions()).isEqualTo(49);
+    fixture.endFaults();
+    waitUntil(
+        "both lists have all resolutions",
+        () -> countOpenExceptions("--site " + SITE) == 18 && countOpenExceptions("--fleet") == 18);
+    checkRetryAndBulkCommands();
+  }
+
+  private static void checkRetryAndBulkCommands() {
+    String options = " --site " + SITE + " --dir %s";
+    JsonNode page = runForJson("exceptions list --limit 1" + options, clusterDirectory);
+    assertThat(page.path("has_more").asBoolean()).isTrue();
+    assertThat(page.at("/exceptions/0/explanation/goods/0").asText()).isEqualTo("pallet P1");
+    long csn = page.path("next").asLong();
+    runForJson(
+        "write put_records partition=global records={\"pallet/P1\":null} --wait 60s" + options,
+        clusterDirectory);
+
+    assertThat(
+            runForJson("exceptions retry %s" + options, csn, clusterDirectory)
+                .path("outcome")
+                .asText())
+        .isEqualTo("applied");
+    assertThat(runForError("exceptions retry %s" + options, csn, clusterDirectory))
+        .contains("already resolved");
+    assertThat(
+            runForJson("exceptions reopen --all" + options, clusterDirectory).path("count").asInt())
+        .as("all resolved entries but the retried one")
+        .isEqualTo(2_982);
+    assertThat(
+            runForJson("exceptions resolve --all --note done" + options, clusterDirectory)
+                .path("count")
+                .asInt())
+        .isEqualTo(EXCEPTION_COUNT - 1);
   }
 
   /**
@@ -163,38 +203,42 @@ class InterfaceFidelityTest {
     return numbers;
   }
 
-  /** The first write loses to headquarters, and all the others require it. */
-  private static void createExceptions(int count) {
+  /** Some pallets lose to headquarters, and each of the other writes requires its predecessor. */
+  private static void createExceptions() {
     OxbowClient site =
         new OxbowClient(new ClientOptions(List.of(getSiteUrl()), fixture.cluster.getAdminToken()));
     site.sendWrite(ProcedureCall.of("noop", Map.of()), Duration.ofMinutes(1));
     fixture.cluster.cut(SITE);
-    ProcedureCall create = new Freight("global").createPallet("P1", "yard");
-    ProcedureCall dependent =
-        ProcedureCall.of(
-                "put_record",
-                Map.of(
-                    "partition",
-                    SITE,
-                    "key",
-                    "label",
-                    "value",
-                    Map.of("barcode", 376104250021234569L)))
-            .withDependency(1);
-    site.sendBatch(
-        IntStream.rangeClosed(1, count)
-            .mapToObj(index -> (index == 1 ? create : dependent).toBody("exceptions", index, 0))
-            .toList(),
-        Duration.ZERO);
-    fixture.cluster.createAdminClient().sendWrite(create, Duration.ofMinutes(1));
+    List<ProcedureCall> creations =
+        IntStream.range(0, 22)
+            .mapToObj(index -> new Freight("global").createPallet("P" + index, "yard"))
+            .toList();
+    Map<String, ?> label =
+        Map.of("partition", SITE, "key", "label", "value", Map.of("barcode", 376104250021234569L));
+    List<ProcedureCall> calls = new ArrayList<>(creations.subList(0, 1));
+    while (calls.size() <= EXCEPTION_COUNT - creations.size()) {
+      calls.add(ProcedureCall.of("put_record", label).withDependency(calls.size()));
+    }
+    calls.addAll(creations.subList(1, creations.size()));
+    sendCalls(site, "exceptions", calls);
+    sendCalls(fixture.cluster.createAdminClient(), "winners", creations);
     fixture.endFaults();
-    waitUntil("the exceptions are listed", () -> countExceptions() == count);
+    waitUntil(
+        "the exceptions are listed",
+        () -> countOpenExceptions("--site " + SITE) == EXCEPTION_COUNT);
   }
 
-  private static int countExceptions() {
-    return runForJson("exceptions list --site %s --dir %s", SITE, clusterDirectory)
-        .path("exceptions")
-        .size();
+  private static void sendCalls(OxbowClient client, String session, List<ProcedureCall> calls) {
+    IntStream.range(0, calls.size())
+        .mapToObj(index -> calls.get(index).toBody(session, index + 1L, 0))
+        .gather(Gatherers.windowFixed(1000))
+        .forEach(batch -> client.sendBatch(batch, Duration.ZERO));
+  }
+
+  private static int countOpenExceptions(String listOption) {
+    return runForJson("exceptions groups --limit 1 --dir %s " + listOption, clusterDirectory)
+        .path("open_count")
+        .asInt();
   }
 
   private static String fetchBody(String path) throws Exception {

@@ -1,142 +1,193 @@
-// The supervisor's list of exceptions, one page at a time.
-import { createBadge, createElement, createNotice, createPanel, createTable, updateChildren } from "./elements.js";
+// The supervisor's list of exceptions: groups by root cause, or the entries of one group.
+import { createElement, createNotice, createPanel, formatCount } from "./elements.js";
+import { ActionBar, formatPath } from "./exception-actions.js";
+import { createCard, formatExceptionCount } from "./exception-card.js";
 
-const PAGE_SIZE = 50;
+const PAGE_SIZE = 20;
+const SEARCH_DELAY_MILLIS = 300;
 
-const OUTCOMES = {
-  applied: { tone: "good", label: "As requested" },
-  merged: { tone: "warning", label: "Alternative" },
-  conflict: { tone: "bad", label: "Rejected" },
-  deferred: { tone: "neutral", label: "No prediction" },
-};
+/** Counting reads every exception, so polls pause for this multiple of the last one's duration. */
+const POLL_PAUSE_FACTOR = 20;
 
-function createFields(fields) {
-  const formatValue = (value) => (typeof value === "string" ? value : JSON.stringify(value));
-  const lines =
-    typeof fields === "object" && !JSON.isRawJSON(fields)
-      ? Object.entries(fields ?? {}).map(([name, value]) => `${name}: ${formatValue(value)}`)
-      : [formatValue(fields ?? "")];
-  return createElement("div", { className: "fields" }, ...lines.map((line) => createElement("div", {}, line)));
+function createField(label, control) {
+  return createElement("label", {}, createElement("span", { className: "muted" }, label), control);
 }
 
-function createDecision({ outcome, result, reason }) {
-  return createElement(
-    "div",
-    {},
-    createBadge(OUTCOMES[outcome].tone, OUTCOMES[outcome].label),
-    reason ? createElement("div", { className: "user-text" }, reason.message) : null,
-    createFields(reason ? { code: reason.code, ...reason.details } : result),
-  );
+/** Changes whenever the list would. */
+function formatVersion(summary) {
+  return [summary.open_count, summary.resolved_count, summary.last_csn].join();
 }
 
-function createHeadedFields(heading, fields) {
-  return createElement("div", {}, createElement("strong", { className: "user-text" }, heading), createFields(fields));
-}
-
-function createVerdict({ verdict, causes = [] }) {
-  const createCause = ({ message }) => createElement("div", { className: "user-text" }, message);
-  return createElement("div", {}, createDecision(verdict), ...causes.map(createCause));
-}
-
-/**
- * A row keeps its position until the user changes the page, also after it is cleared. Otherwise the
- * next entry's button would move under the pointer.
- */
+/** Only the user changes the rows. A poll updates the counts, so that no button moves under the pointer. */
 export class ExceptionList {
   element;
   #callApi;
-  #table = createElement("div", { className: "exceptions" });
+  #state = createElement("select", { onchange: () => this.#openPage([0]) }, new Option("Open", "open"), new Option("Resolved", "resolved"));
+  #site = createElement("select", { onchange: () => this.#openGroup(undefined) }, new Option("All sites", "*"));
+  #siteField = createField("Site", this.#site);
+  #search = createElement("input", { type: "search", placeholder: "Pallet, SKU, scanner, reason or note" });
+  #note = createElement("input", { type: "text", maxLength: 160, placeholder: "What was done about it" });
+  #counts = createElement("span", { className: "exception-counts" });
+  #refreshButton = createElement("button", { className: "concealed", onclick: () => this.#openPage(this.#pageCursors) }, "Update list");
+  #content = createElement("div", {});
   #error = createElement("p", { className: "notice bad", role: "alert", hidden: true });
+  #groupId = undefined;
   /** The `after` of each page up to the one that is shown. */
   #pageCursors = [0];
-  /** The page's {entry, state, failure} by CSN. A state is the label of the row's button. */
-  #rows = new Map();
-  #hasNextPage = false;
+  #shownVersion = null;
+  #hasRows = false;
+  /** Identifies the latest load, since responses can overtake one another. */
+  #loadCount = 0;
+  #nextPollMillis = 0;
+  #searchTimer;
 
   constructor(callApi) {
     this.#callApi = callApi;
-    const explanation = "Writes that need a supervisor's attention, oldest first. Clear each one when it has been dealt with.";
-    this.element = createPanel("Exceptions", createElement("p", { className: "muted" }, explanation), this.#table, this.#error);
+    this.#siteField.hidden = true;
+    this.#search.addEventListener("input", () => {
+      clearTimeout(this.#searchTimer);
+      this.#searchTimer = setTimeout(() => this.#openPage([0]), SEARCH_DELAY_MILLIS);
+    });
+    this.element = createPanel(
+      "Exceptions",
+      createElement("div", { className: "exception-heading" }, this.#counts, this.#refreshButton),
+      createElement(
+        "div",
+        { className: "exception-filters" },
+        createField("Show", this.#state),
+        this.#siteField,
+        createField("Search", this.#search),
+        createField("Note", this.#note),
+      ),
+      this.#content,
+      this.#error,
+    );
+    this.#keepPositionUnderPointer();
   }
 
   async refreshPage() {
-    const rows = this.#rows;
+    const startMillis = performance.now();
+    if (startMillis < this.#nextPollMillis) return;
+    await (this.#hasRows ? this.#refreshCounts() : this.#openPage(this.#pageCursors));
+    this.#nextPollMillis = performance.now() + POLL_PAUSE_FACTOR * (this.#error.hidden ? performance.now() - startMillis : 0);
+  }
+
+  /** A warning that appears above the list would otherwise push it down. */
+  #keepPositionUnderPointer() {
+    let top = 0;
+    const recordPosition = () => (top = this.element.getBoundingClientRect().top);
+    addEventListener("scroll", recordPosition, { passive: true });
+    new ResizeObserver(() => {
+      if (this.element.matches(":hover")) scrollBy(0, this.element.getBoundingClientRect().top - top);
+      recordPosition();
+    }).observe(document.body);
+  }
+
+  #getFilter() {
+    return { site: this.#site.value, group: this.#groupId, search: this.#search.value.trim() };
+  }
+
+  #fetchPage(resource, after, limit) {
+    return this.#callApi(formatPath(resource, { ...this.#getFilter(), state: this.#state.value, after, limit }));
+  }
+
+  async #reportErrors(action) {
     try {
-      const { exceptions } = await this.#callApi(`/v1/exceptions?after=${this.#pageCursors.at(-1)}&limit=${PAGE_SIZE + 1}`);
-      if (rows !== this.#rows) return;
-      if (exceptions.length === 0 && rows.size === 0 && this.#pageCursors.length > 1) {
-        return await this.#openPage(this.#pageCursors.slice(0, -1));
-      }
-      this.#mergeEntries(exceptions);
+      await action();
       this.#error.hidden = true;
-      this.#renderPage();
     } catch (error) {
       this.#error.textContent = `The list is not available: ${error.message}.`;
       this.#error.hidden = false;
     }
   }
 
+  #refreshCounts() {
+    const loadCount = this.#loadCount;
+    return this.#reportErrors(async () => {
+      const summary = await this.#fetchPage("/groups", 0, 1);
+      if (loadCount === this.#loadCount) this.#renderCounts(summary);
+    });
+  }
+
+  #openGroup(groupId) {
+    this.#groupId = groupId;
+    return this.#turnPage([0]);
+  }
+
+  async #turnPage(pageCursors) {
+    await this.#openPage(pageCursors);
+    if (this.element.getBoundingClientRect().top < 0) this.element.scrollIntoView();
+  }
+
   #openPage(pageCursors) {
-    this.#pageCursors = pageCursors;
-    this.#rows = new Map();
-    this.#table.replaceChildren();
-    return this.refreshPage();
+    const loadCount = ++this.#loadCount;
+    this.#content.inert = true;
+    return this.#reportErrors(async () => {
+      const after = pageCursors.at(-1);
+      const [summary, entries] = await Promise.all([
+        this.#fetchPage("/groups", after, PAGE_SIZE),
+        this.#groupId && this.#fetchPage("", after, PAGE_SIZE),
+      ]).finally(() => (this.#content.inert = loadCount !== this.#loadCount && this.#content.inert));
+      if (loadCount !== this.#loadCount) return;
+      const rowCount = (entries?.exceptions ?? summary.groups).length;
+      if (rowCount === 0 && pageCursors.length > 1) return this.#openPage(pageCursors.slice(0, -1));
+      this.#pageCursors = pageCursors;
+      this.#hasRows = rowCount > 0;
+      this.#shownVersion = formatVersion(summary);
+      this.#renderCounts(summary);
+      this.#renderSites(summary.counts_by_replica_set);
+      this.#renderPage(summary, entries);
+    });
   }
 
-  #mergeEntries(entries) {
-    const listedCsns = new Set(entries.map((entry) => entry.csn));
-    for (const [csn, row] of this.#rows) {
-      if (!listedCsns.has(csn)) row.state = "Cleared";
-    }
-    for (const entry of entries) {
-      if (!this.#rows.has(entry.csn) && this.#rows.size < PAGE_SIZE) {
-        this.#rows.set(entry.csn, { entry, state: "Clear", failure: null });
-      }
-    }
-    this.#hasNextPage = entries.some((entry) => !this.#rows.has(entry.csn));
+  #renderCounts(summary) {
+    this.#counts.textContent = `${formatCount(summary.open_count)} open · ${formatCount(summary.resolved_count)} resolved`;
+    this.#refreshButton.classList.toggle("concealed", formatVersion(summary) === this.#shownVersion);
   }
 
-  #renderPage() {
-    const columns = [
-      { title: "Accepted", renderCell: ({ entry }) => new Date(entry.accepted_at).toLocaleString() },
-      { title: "Scanner", renderCell: ({ entry: { principal, session, sequence, site } }) => createHeadedFields(principal, { session, sequence, site }) },
-      { title: "Write", renderCell: ({ entry }) => createHeadedFields(entry.procedure ?? "inline write", entry.args) },
-      { title: "The scanner was told", renderCell: ({ entry }) => createDecision(entry.predicted) },
-      { title: "Verdict", renderCell: ({ entry }) => createVerdict(entry) },
-      { title: "", renderCell: (row) => this.#createClearButton(row) },
-    ];
-    const rows = [...this.#rows.values()];
-    const createPageButton = (label, cursors) =>
-      createElement("button", { value: cursors.join(), onclick: () => this.#openPage(cursors) }, label);
-    updateChildren(
-      this.#table,
-      rows.length === 0 ? createNotice("good", "No exceptions.") : createTable(columns, rows),
+  #renderSites(countsBySite) {
+    if (this.#site.value !== "*" || this.#groupId) return;
+    const options = Object.entries(countsBySite).map(([site, count]) => new Option(`${site} (${formatCount(count)})`, site));
+    this.#site.replaceChildren(this.#site.options[0], ...options);
+    this.#site.value = "*";
+    this.#siteField.hidden &&= options.length < 2;
+  }
+
+  #renderPage(summary, entries) {
+    const isResolved = this.#state.value === "resolved";
+    const verb = isResolved ? "Reopen" : "Resolve";
+    const filter = this.#getFilter();
+    const context = { callApi: this.#callApi, getNote: () => this.#note.value.trim(), onChange: () => this.#refreshCounts() };
+    const createButton = (label, onclick) => createElement("button", { onclick }, label);
+    const createEntryCard = (entry) => {
+      const selection = { filter: { site: entry.replica_set }, csns: [entry.csn], count: 1 };
+      return createCard(entry, 1, new ActionBar(context, verb, selection, isResolved, entry).element);
+    };
+    const createGroupCard = ({ id, count, last_csn: through, first }) => {
+      if (count === 1) return createEntryCard(first);
+      const selection = { filter: { ...filter, site: first.replica_set, group: id, through }, count };
+      const entriesButton = createButton("Show all", () => this.#openGroup(id));
+      return createCard(first, count, new ActionBar(context, `${verb} ${formatCount(count)}`, selection, isResolved, first, entriesButton).element);
+    };
+    const count = isResolved ? summary.resolved_count : summary.open_count;
+    const cards = entries ? entries.exceptions.map(createEntryCard) : summary.groups.map(createGroupCard);
+    const backButton = entries ? createButton("All groups", () => this.#openGroup(undefined)) : null;
+    const selection = { filter: { ...filter, through: summary.last_csn }, count };
+    const bulkActions = new ActionBar(context, `${verb} all ${formatCount(count)}`, selection, isResolved, null, backButton);
+    bulkActions.element.classList.add("bulk");
+    const absence = filter.search || filter.group ? "No exceptions match." : `No ${this.#state.value} exceptions.`;
+    const page = entries ?? summary;
+    const groupCount = entries ? "" : ` in ${formatCount(summary.group_count)} ${summary.group_count === 1 ? "group" : "groups"}`;
+    this.#content.replaceChildren(
+      cards.length > 0 || entries ? bulkActions.element : "",
+      cards.length > 0 ? createElement("div", { className: "exception-cards" }, ...cards) : createNotice("good", absence),
       createElement(
         "div",
         { className: "toolbar" },
-        this.#pageCursors.length > 1 ? createPageButton("Older", this.#pageCursors.slice(0, -1)) : null,
-        this.#hasNextPage ? createPageButton("Newer", [...this.#pageCursors, rows.at(-1).entry.csn]) : null,
-        rows.some((row) => row.state === "Cleared") ? createPageButton("Hide cleared", this.#pageCursors) : null,
+        this.#pageCursors.length > 1 ? createButton("Older", () => this.#turnPage(this.#pageCursors.slice(0, -1))) : null,
+        page.has_more ? createButton("Newer", () => this.#turnPage([...this.#pageCursors, page.next])) : null,
+        count > 0 ? createElement("span", { className: "muted" }, `Page ${this.#pageCursors.length} · ${formatExceptionCount(count)}${groupCount}`) : null,
       ),
     );
-  }
-
-  #createClearButton(row) {
-    const properties = { className: "clear", value: row.entry.csn, disabled: row.state !== "Clear", onclick: () => this.#clearException(row) };
-    return createElement("div", {}, createElement("button", properties, row.state), row.failure && createNotice("bad", row.failure));
-  }
-
-  /** The entry stays in the node's list until the clearing write commits. */
-  async #clearException(row) {
-    Object.assign(row, { state: "Clearing…", failure: null });
-    this.#renderPage();
-    try {
-      const write = await this.#callApi(`/v1/exceptions/${row.entry.csn}?wait_ms=1000`, "DELETE");
-      if (write.status === "rejected") throw new Error(write.reason.message);
-    } catch (error) {
-      Object.assign(row, { state: "Clear", failure: `Not cleared: ${error.message}.` });
-      this.#renderPage();
-    }
-    await this.refreshPage();
   }
 }

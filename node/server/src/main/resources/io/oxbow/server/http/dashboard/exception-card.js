@@ -1,0 +1,66 @@
+// One exception, or one group of them, in plain words. All times are in UTC, like those in verdicts.
+import { createBadge, createElement, formatCount } from "./elements.js";
+
+const OUTCOMES = {
+  applied: { tone: "neutral", label: "Done" },
+  merged: { tone: "warning", label: "Alternative" },
+  conflict: { tone: "bad", label: "Rejected" },
+};
+
+function formatTime(time) {
+  return `${time.slice(0, 10)} ${time.slice(11, 19)} UTC`;
+}
+
+export function formatExceptionCount(count) {
+  return `${formatCount(count)} ${count === 1 ? "exception" : "exceptions"}`;
+}
+
+function describeResolution({ resolution, tentative }) {
+  const verb = resolution.retry_session ? "Retried" : "Resolved";
+  const note = resolution.note && `: ${resolution.note}`;
+  return `${verb} by ${resolution.principal}, ${formatTime(resolution.resolved_at)}${tentative ? " (not yet at headquarters)" : ""}${note}`;
+}
+
+function createFacts(entry, count) {
+  const { explanation } = entry;
+  const facts = [
+    ["Goods", explanation.goods.join(", ")],
+    ["Scanner was told", explanation.told],
+    ["What happened", explanation.happened],
+    ["Also affected", count > 1 && `${formatCount(count - 1)} later ${count === 2 ? "write" : "writes"} with the same cause`],
+    ["Resolution", entry.resolution && describeResolution(entry)],
+  ];
+  const createFact = ([label, text]) => [createElement("dt", {}, label), createElement("dd", {}, text)];
+  return createElement("dl", {}, ...facts.filter(([, text]) => text).flatMap(createFact));
+}
+
+function createArguments(entry) {
+  const { csn, session, sequence, code, args } = entry;
+  const text = JSON.stringify({ csn, session, sequence, code, args }, null, 2);
+  return createElement("details", {}, createElement("summary", {}, "Details"), createElement("pre", {}, text));
+}
+
+/** `entry` is the first of `count` exceptions. */
+export function createCard(entry, count, actionBar) {
+  const { tone, label } = OUTCOMES[entry.verdict.outcome];
+  const list = entry.replica_set === entry.site ? "" : ` · listed at ${entry.replica_set}`;
+  return createElement(
+    "article",
+    { className: "exception" },
+    createElement(
+      "div",
+      {},
+      createElement(
+        "h3",
+        {},
+        createBadge(tone, label),
+        createElement("span", {}, (entry.procedure ?? "inline write").replaceAll("_", " ")),
+        count > 1 ? createBadge("neutral", formatExceptionCount(count)) : null,
+      ),
+      createElement("p", { className: "muted" }, `${entry.principal} at ${entry.site} · ${formatTime(entry.accepted_at)}${list}`),
+      createFacts(entry, count),
+      createArguments(entry),
+    ),
+    actionBar,
+  );
+}

@@ -79,16 +79,7 @@ final class ProcedureSuite {
   /** Returns the first mismatch, or null. */
   private static @Nullable String runTest(MemoryDatabase database, ValueNode test) {
     listRecords(test.getField("records"))
-        .forEach(
-            (key, record) ->
-                database.commitAdminCall(
-                    record.getPath(),
-                    "put_records",
-                    Values.fromJava(
-                        Map.of(
-                            "partition", key.getPartition(),
-                            "records", Collections.singletonMap(key.getKey(), record.value()),
-                            "allow_unknown_partition", true))));
+        .forEach((key, record) -> putRecord(database, key, record));
     for (ValueNode call : test.getField("calls").getElements()) {
       call.checkFieldNames(
           "procedure", "args", "site", "principal", "role", "accept_time", "expect");
@@ -109,6 +100,19 @@ final class ProcedureSuite {
       }
     }
     return null;
+  }
+
+  /** Imports one record, also into a partition that a site owns. */
+  private static void putRecord(MemoryDatabase database, RecordKey key, ValueNode record) {
+    Map<String, Object> args =
+        Map.of(
+            "partition", key.getPartition(),
+            "records", Collections.singletonMap(key.getKey(), record.value()),
+            "allow_unknown_partition", true);
+    database.commitAdminCall(
+        record.getPath(),
+        "override_owner",
+        Values.fromJava(Map.of("procedure", "put_records", "args", args)));
   }
 
   private static Map<String, @Nullable Object> runCall(MemoryDatabase database, ValueNode call) {

@@ -60,7 +60,7 @@ class OfflineProcedureCommandsTest {
     String suite =
         """
         {"setup": [
-          {"procedure": "put_site", "args": {"site": "s", "subscriptions": ["p"], "writable_partitions": ["p"]}},
+          {"procedure": "put_site", "args": {"site": "s", "subscriptions": ["p"], "writable_partitions": ["p"], "owned_partitions": ["p"]}},
           {"procedure": "register_procedure", "args": {"definition": {
             "name": "list_bin", "parameters": {"partition": "partition"},
             "update": [{"result": {"ids": "lookup(partition, 'by_bin', ['b1'], 9).map(row, row.id)"}}]}}}],

@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
-"""Measures a merge of two tails, a listing of cleared exceptions, and a scan over a slow uplink."""
+"""Measures a merge of two tails, a grouping of exceptions, a listing of cleared ones, and a scan over a slow uplink."""
 
 import argparse
 import json
 import secrets
+import statistics
 import time
 import urllib.error
+from concurrent.futures import ThreadPoolExecutor
 
 from local_cluster import DEFAULT_COMMAND, Cluster, Json, Node, start_cluster
 
@@ -55,6 +57,24 @@ def measure_merge(cluster: Cluster, write_count: int) -> Json:
     return {"merge_seconds": round(seconds, 1)}
 
 
+def measure_grouping(node: Node) -> Json:
+    """Times three groupings, and the acknowledgements of one client's writes during them."""
+    grouping_millis: list[int] = []
+    acknowledgement_millis: list[float] = []
+    with ThreadPoolExecutor(1) as executor:
+        for _ in range(3):
+            start = time.monotonic()
+            grouping = executor.submit(node.send_request, "/v1/exceptions/groups")
+            while not grouping.done():
+                write_start = time.monotonic()
+                node.send_request("/v1/writes", {"procedure": "noop"})
+                acknowledgement_millis.append(1000 * (time.monotonic() - write_start))
+            grouping.result()
+            grouping_millis.append(round(1000 * (time.monotonic() - start)))
+    percentiles = statistics.quantiles(acknowledgement_millis, n=100)
+    return {"grouping_ms": grouping_millis, "ack_p50_ms": round(percentiles[49], 1), "ack_p99_ms": round(percentiles[98], 1)}
+
+
 def measure_cleared_exceptions(cluster: Cluster, exception_count: int) -> Json:
     node = cluster.nodes[f"{SITE}-a"]
     send_calls(node, "pallet", [create_call("create_pallet", pallet_id="P", location="L1")])
@@ -64,8 +84,9 @@ def measure_cleared_exceptions(cluster: Cluster, exception_count: int) -> Json:
     send_calls(cluster.nodes["hq-1"], "winner", [create_call("move_pallet", pallet_id="P", to="L2", **{"from": "L1"})])
     cluster.run_command("fault", "heal", SITE)
     wait_until_drained(node)
+    report = measure_grouping(node)
     csns = [0]
-    while page := node.send_request(f"/v1/exceptions?after={csns[-1]}&limit=1000")["exceptions"]:
+    while page := node.send_request(f"/v1/exceptions?state=all&after={csns[-1]}&limit=1000")["exceptions"]:
         csns += [entry["csn"] for entry in page]
     send_calls(node, "clearing", [{"procedure": "clear_exception", "args": {"csn": csn}} for csn in csns[1:]])
     wait_until_drained(node)
@@ -75,7 +96,7 @@ def measure_cleared_exceptions(cluster: Cluster, exception_count: int) -> Json:
         if node.send_request("/v1/exceptions")["exceptions"]:
             raise RuntimeError("a cleared exception is still listed")
         millis.append(round(1000 * (time.monotonic() - start)))
-    return {"cleared_exceptions": len(csns) - 1, "listing_ms": millis}
+    return report | {"cleared_exceptions": len(csns) - 1, "listing_ms": millis}
 
 
 def measure_slow_scan(cluster: Cluster) -> Json:

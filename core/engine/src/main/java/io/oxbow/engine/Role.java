@@ -4,11 +4,11 @@ import java.util.Locale;
 
 /** What a credential may do. Each role includes the ones before it. */
 public enum Role {
-  /** Reads records, status and metrics. No write can have this role. */
+  /** Reads records, status, metrics and exceptions. No write can have this role. */
   READER(-1),
-  /** Also calls stored procedures. */
+  /** Also calls stored procedures, but sees no other principal's writes. */
   SCANNER(0),
-  /** Also lists and clears the site's exceptions. */
+  /** Also resolves and retries the site's exceptions. */
   SUPERVISOR(1),
   /** Also sends inline writes, imports records and changes the catalog. */
   ADMIN(2);

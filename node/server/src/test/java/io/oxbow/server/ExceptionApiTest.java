@@ -1,0 +1,128 @@
+package io.oxbow.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.Dependencies;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.Verdict;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The groups, filters, texts and rights of the exception list. */
+final class ExceptionApiTest extends FleetTestBase {
+  private FakeService service;
+  private TestClient supervisor;
+
+  @BeforeEach
+  void addExceptions() throws Exception {
+    service = startSiteNode();
+    supervisor = createClient("sam", Role.SUPERVISOR);
+    Map<String, ?> details = Map.of("partition", "global", "key", "pallet/P1", "site", "site-002");
+    byte[] held = Execution.createConflict("pallet_held", "P1 is held", details).getDetail();
+    addException(createCall(1, "claim_pallet", "P1"), Outcome.CONFLICT, held);
+    addException(
+        createCall(2, "claim_pallet", "P2"),
+        Outcome.MERGED,
+        Values.fromJava(Map.of("pallet_id", "P3")));
+    addException(
+        createCall(3, "move_pallet", "P9").withRequires(List.of(1L)),
+        Outcome.CONFLICT,
+        Dependencies.createRejection(null, 1).getDetail());
+    addException(createCall(4, "move_pallet", "P1"), Outcome.CONFLICT, held);
+  }
+
+  @Test
+  void groupsDependentWritesAndThoseThatOneRecordStopped() throws Exception {
+    JsonNode groups = fetchJson(supervisor, "/groups").path("groups");
+
+    assertThat(groups).extracting(group -> group.path("count").asInt()).containsExactly(3, 1);
+    assertThat(listCsns(supervisor, "?group=" + groups.at("/0/id").asText()))
+        .containsExactly(1, 3, 4);
+    assertThat(listCsns(supervisor, "?after=1&group=" + groups.at("/0/id").asText()))
+        .containsExactly(3, 4);
+    assertThat(groups.at("/0/first/explanation/happened").asText())
+        .isEqualTo("Rejected, and nothing was changed: P1 is held. The winner was site-002.");
+    assertThat(groups.at("/1/first/explanation/happened").asText())
+        .startsWith("Done with an alternative (pallet P3), because pallet P2 was not available");
+  }
+
+  @Test
+  void pagesOfGroupsRepeatNoGroup() throws Exception {
+    JsonNode first = fetchJson(supervisor, "/groups?limit=1");
+    JsonNode second = fetchJson(supervisor, "/groups?limit=1&after=" + first.path("next"));
+
+    assertThat(first.path("has_more").asBoolean()).isTrue();
+    assertThat(first.at("/groups/0/count").asInt()).isEqualTo(3);
+    assertThat(second.at("/groups/0/first/csn").asInt()).isEqualTo(2);
+    assertThat(second.path("has_more").asBoolean()).isFalse();
+  }
+
+  @Test
+  void appliesEachFilter() throws Exception {
+    assertThat(listCsns(supervisor, "?code=pallet_held")).containsExactly(1, 4);
+    assertThat(listCsns(supervisor, "?procedure=move_pallet&through=3")).containsExactly(3);
+    assertThat(listCsns(supervisor, "?search=p3")).containsExactly(2);
+    assertThat(listCsns(supervisor, "?principal=ben")).isEmpty();
+    assertThat(listCsns(supervisor, "?state=resolved")).isEmpty();
+    supervisor.get("/v1/exceptions?group=1").assertProblem(ErrorCode.INVALID);
+  }
+
+  @Test
+  void readerListsButCannotSearchABuiltInProcedureOrResolve() throws Exception {
+    addException(createCall(5, "block_device", "secret").withVersion(0), Outcome.APPLIED, null);
+    TestClient reader = createClient("rita", Role.READER);
+
+    assertThat(listCsns(reader, "")).containsExactly(1, 2, 3, 4, 5);
+    assertThat(listCsns(reader, "?search=secret")).isEmpty();
+    assertThat(listCsns(supervisor, "?search=secret")).containsExactly(5);
+    reader.post("/v1/exceptions/resolve", "{\"csns\":[1]}").assertProblem(ErrorCode.FORBIDDEN);
+    scanner.get("/v1/exceptions/groups").assertProblem(ErrorCode.FORBIDDEN);
+  }
+
+  @Test
+  void bulkResolutionLeavesLaterExceptionsOpen() throws Exception {
+    supervisor.post("/v1/exceptions/resolve", "{}").assertProblem(ErrorCode.INVALID);
+    supervisor.post("/v1/exceptions/resolve?through=2", "{\"note\":\"done\"}");
+
+    assertThat(service.submissions)
+        .extracting(submission -> Values.toJson(submission.request().args()))
+        .containsExactly("{\"csns\":[1,2],\"note\":\"done\",\"replica_set\":\"site-001\"}");
+  }
+
+  private static WriteRequest createCall(long sequence, String procedure, String palletId) {
+    return WriteRequest.createCall("s", sequence, procedure, Map.of("pallet_id", palletId))
+        .withVersion(1);
+  }
+
+  private void addException(WriteRequest request, Outcome outcome, byte[] detail) {
+    Caller caller = new Caller("ana", "id", Role.SCANNER, TestFleet.SITE);
+    service.exceptions.add(
+        new ExceptionRecord(
+            Write.create(request, caller, TestFleet.SITE, 1000),
+            new Verdict(request.sequence(), request.sequence(), outcome, detail, 0),
+            List.of()));
+  }
+
+  private static JsonNode fetchJson(TestClient client, String suffix) throws Exception {
+    return client.get("/v1/exceptions" + suffix).parseBody(JsonNode.class);
+  }
+
+  private static List<Integer> listCsns(TestClient client, String query) throws Exception {
+    return fetchJson(client, query)
+        .path("exceptions")
+        .valueStream()
+        .map(entry -> entry.path("csn").asInt())
+        .toList();
+  }
+}

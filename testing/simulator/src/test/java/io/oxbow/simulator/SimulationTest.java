@@ -5,16 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 40;
 
+  /** A running seed holds about 100 MB of the heap. */
+  private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
+
   @Test
   void fixedSeedsKeepEveryPromiseAndReachTheRarePaths() {
-    List<RunResult> results =
-        LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(SimulationTest::runSeed).toList();
+    List<RunResult> results;
+    try (ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
+      List<CompletableFuture<RunResult>> runs =
+          LongStream.rangeClosed(1, SEED_COUNT)
+              .mapToObj(seed -> CompletableFuture.supplyAsync(() -> runSeed(seed), threads))
+              .toList();
+      results = runs.stream().map(CompletableFuture::join).toList();
+    }
 
     Map<String, Long> totals = new TreeMap<>();
     for (RunResult result : results) {

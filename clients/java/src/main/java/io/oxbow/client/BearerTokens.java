@@ -1,30 +1,30 @@
 package io.oxbow.client;
 
 import io.oxbow.api.ApiJson;
-import io.oxbow.client.core.Credential;
+import io.oxbow.client.core.BearerCredential;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the principal of the application's current token. Guarded by the {@link CoreLock}. */
-final class BearerTokens implements Supplier<Credential> {
+final class BearerTokens implements Supplier<BearerCredential> {
   private final Supplier<String> tokens;
-  private Credential latest = new Credential(null, "");
+  private BearerCredential latest = new BearerCredential(null, "");
 
   BearerTokens(Supplier<String> tokens) {
     this.tokens = tokens;
   }
 
   @Override
-  public Credential get() {
+  public BearerCredential get() {
     String token = tokens.get().trim();
     if (!token.equals(latest.bearerToken())) {
       // The HTTP client's own error could print the token.
       if (!token.chars().allMatch(character -> character > ' ' && character < 0x7f)) {
         throw new IllegalArgumentException("the bearer token must be one line of printable ASCII");
       }
-      latest = new Credential(findSubject(token), token);
+      latest = new BearerCredential(findSubject(token), token);
     }
     return latest;
   }

@@ -2,8 +2,8 @@ package io.oxbow.client;
 
 import io.oxbow.api.Problem;
 import io.oxbow.api.Protocol;
+import io.oxbow.client.core.BearerCredential;
 import io.oxbow.client.core.Cancellable;
-import io.oxbow.client.core.Credential;
 import io.oxbow.client.core.Request;
 import io.oxbow.client.core.Response;
 import io.oxbow.client.core.Transport;
@@ -95,7 +95,7 @@ final class OkHttpTransport implements Transport {
   public <T> Attempt sendRequest(
       int nodeIndex,
       Request<T> request,
-      Credential credential,
+      BearerCredential credential,
       List<String> sessionTokens,
       Consumer<Response<T>> onResponse) {
     HttpCall<T> call = HttpCodec.encodeRequest(request);
@@ -113,7 +113,7 @@ final class OkHttpTransport implements Transport {
       int nodeIndex,
       String session,
       long afterSequence,
-      Credential credential,
+      BearerCredential credential,
       List<String> sessionTokens,
       StreamHandler handler) {
     HttpCall<?> call = HttpCodec.createVerdictsCall(session, afterSequence);
@@ -130,7 +130,7 @@ final class OkHttpTransport implements Transport {
   private OpenCall createCall(
       int nodeIndex,
       HttpCall<?> call,
-      Credential credential,
+      BearerCredential credential,
       List<String> sessionTokens,
       String acceptedType) {
     Transfer transfer = new Transfer();

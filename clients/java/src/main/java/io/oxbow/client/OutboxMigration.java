@@ -8,10 +8,10 @@ import io.oxbow.api.ApiJson;
 import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
+import io.oxbow.client.core.ChainPosition;
 import io.oxbow.client.core.Json;
 import io.oxbow.client.core.OutboxRecord;
 import io.oxbow.client.core.StoredWrite;
-import io.oxbow.client.core.WriteLink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -56,8 +56,8 @@ final class OutboxMigration {
       throw new IOException("an outbox of release 0.1.0 must first be opened with a valid token");
     }
     long finishedSequence = last.finishedSequence();
-    WriteLink link =
-        new WriteLink(
+    ChainPosition link =
+        new ChainPosition(
             1,
             finishedSequence == 0 ? null : new WriteReference(last.session(), finishedSequence),
             List.of());

@@ -1,6 +1,7 @@
 package io.oxbow.replication;
 
 import com.github.luben.zstd.ZstdException;
+import io.oxbow.replication.compression.ZstdCodec;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.MalformedDataException;

@@ -37,7 +37,7 @@ final class CheckpointTransfers {
 
   private final MemberContext context;
   private final long historyId;
-  private final PeerLinks links;
+  private final GroupLinks links;
   private final CheckpointSource source;
 
   // Owned by the checkpoint loop.
@@ -61,7 +61,7 @@ final class CheckpointTransfers {
     this.host = host;
     this.senders = new SenderSelector(peerReports);
     this.links =
-        new PeerLinks(context, Channel.CATCH_UP, context.checkpointLoop(), this::handleMessage);
+        new GroupLinks(context, Channel.CATCH_UP, context.checkpointLoop(), this::handleMessage);
     this.source = new CheckpointSource(context, host, this::sendMessage);
   }
 

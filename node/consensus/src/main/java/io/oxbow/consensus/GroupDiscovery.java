@@ -27,7 +27,7 @@ final class GroupDiscovery {
 
   private final String name;
   private final MetadataFile metadata;
-  private final PeerLinks links;
+  private final GroupLinks links;
   private final boolean hasState;
 
   /** The latest report or join request of each connected peer. */
@@ -40,7 +40,7 @@ final class GroupDiscovery {
    *
    * @param hasState whether the disk holds a restored state, which fits no other history
    */
-  GroupDiscovery(String name, MetadataFile metadata, PeerLinks links, boolean hasState) {
+  GroupDiscovery(String name, MetadataFile metadata, GroupLinks links, boolean hasState) {
     this.name = name;
     this.metadata = metadata;
     this.links = links;

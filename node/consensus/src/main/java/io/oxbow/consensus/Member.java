@@ -39,14 +39,14 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private final Delivery delivery;
   private final ReadIndexRequests readIndexRequests;
   private final CheckpointTransfers checkpoints;
-  private final CatchUp catchUp;
+  private final CheckpointCatchUp catchUp;
   private final ProgressSupervisor supervisor;
   private final RetentionHolds holds = new RetentionHolds();
   private final PeerReports peerReports = new PeerReports();
   private final ReplacementConfirmations confirmations = new ReplacementConfirmations();
 
   private RaftCore core;
-  private @Nullable Leadership leadership;
+  private @Nullable LeaderRole leadership;
   private int announcedTerm;
   private @Nullable String announcedLeader;
   private long stateDurableIndex;
@@ -61,7 +61,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   Member(
       MemberContext context,
       MetadataFile metadata,
-      PeerLinks links,
+      GroupLinks links,
       long appliedIndex,
       Consumer<LogStatus> statusSink) {
     this.context = context;
@@ -82,7 +82,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     this.readIndexRequests = new ReadIndexRequests(context, messenger, () -> core);
     this.checkpoints = new CheckpointTransfers(context, group.getHistoryId(), peerReports, this);
     this.catchUp =
-        new CatchUp(context, metadata, log, delivery, checkpoints, this::scheduleAdvance);
+        new CheckpointCatchUp(context, metadata, log, delivery, checkpoints, this::scheduleAdvance);
     this.supervisor = new ProgressSupervisor(context, log, messenger, peerReports);
     this.core = new RaftCore(context, metadata, log, this);
   }
@@ -233,7 +233,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       announcedLeader = leader;
       endLeadership();
       if (core.isLeader()) {
-        leadership = new Leadership(context, core, log, messenger, peerReports);
+        leadership = new LeaderRole(context, core, log, messenger, peerReports);
         catchUp.handleElection();
         context.incrementCounter("consensus_elections_won", "Terms that this member has led");
       }

@@ -26,7 +26,7 @@ final class MemberHost implements ReplicatedLog {
   private final MemberContext context;
   private final MetadataFile metadata;
   private final long appliedIndex;
-  private final PeerLinks links;
+  private final GroupLinks links;
   private final GroupDiscovery discovery;
   private final Set<String> foreignPeers = new HashSet<>();
   private @Nullable Member member;
@@ -42,7 +42,8 @@ final class MemberHost implements ReplicatedLog {
     this.context = context;
     this.metadata = metadata;
     this.appliedIndex = appliedIndex;
-    this.links = new PeerLinks(context, Channel.CONSENSUS, context.raftLoop(), this::handleMessage);
+    this.links =
+        new GroupLinks(context, Channel.CONSENSUS, context.raftLoop(), this::handleMessage);
     this.discovery = new GroupDiscovery(context.name(), metadata, links, appliedIndex > 0);
     this.status = createDiscoveryStatus();
   }

@@ -1,6 +1,6 @@
 package io.oxbow.server;
 
-import io.oxbow.replication.ZstdCodec;
+import io.oxbow.replication.compression.ZstdCodec;
 import io.oxbow.server.config.ConfigurationException;
 import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.ServerSettings;

@@ -8,8 +8,8 @@ import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
 import io.oxbow.checker.history.HistoryEvent.SessionSite;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
-import io.oxbow.checker.history.Outcome;
 import io.oxbow.checker.history.RecordDigest;
+import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.checker.model.FreightModel;
 import io.oxbow.checker.model.ModelResult;
 import io.oxbow.checker.model.ModelState;
@@ -126,7 +126,7 @@ final class CommitOrderCheck implements AutoCloseable {
     if (verdict.isCommitted()) {
       result.incrementCount(Counter.COMMITTED_WRITES);
     }
-    if (verdict.outcome() == Outcome.MERGED) {
+    if (verdict.outcome() == RecordedOutcome.MERGED) {
       result.incrementCount(Counter.MERGED_WRITES);
     }
     ModelResult rejection = linkCheck.findRejection(write, verdict, isDependencyRejected);

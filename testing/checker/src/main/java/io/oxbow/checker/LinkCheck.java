@@ -5,7 +5,7 @@ import io.oxbow.checker.history.HistoryEvent.Requirement;
 import io.oxbow.checker.history.HistoryEvent.Skip;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
-import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.checker.model.ModelResult;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ final class LinkCheck {
   private static final int OUTCOME_RING_SIZE = 1024;
 
   private static final ModelResult DEPENDENCY_UNKNOWN =
-      new ModelResult(Outcome.CONFLICT, Map.of("code", "dependency_unknown"));
+      new ModelResult(RecordedOutcome.CONFLICT, Map.of("code", "dependency_unknown"));
 
   private record WriteId(String session, long sequence) {}
 

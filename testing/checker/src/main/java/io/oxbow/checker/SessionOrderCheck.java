@@ -6,7 +6,7 @@ import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.SessionContext;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
-import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -184,8 +184,8 @@ final class SessionOrderCheck implements AutoCloseable {
       }
       openVerdict = verdict;
       encodedVerdict = encoded;
-      if (verdict.outcome() == Outcome.DEFERRED
-          || verdict.isCommitted() == (verdict.outcome() == Outcome.CONFLICT)) {
+      if (verdict.outcome() == RecordedOutcome.DEFERRED
+          || verdict.isCommitted() == (verdict.outcome() == RecordedOutcome.CONFLICT)) {
         result.addViolation(Check.EXACTLY_ONE_VERDICT, "status contradicts outcome: " + verdict);
       }
     }

@@ -8,7 +8,7 @@ import io.oxbow.checker.history.HistoryEvent.Submission;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordedOutcome;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -81,7 +81,7 @@ final class GoodsCheckTest {
             sequence,
             sequence,
             isCommitted,
-            isCommitted ? Outcome.APPLIED : Outcome.CONFLICT,
+            isCommitted ? RecordedOutcome.APPLIED : RecordedOutcome.CONFLICT,
             detail,
             false));
   }

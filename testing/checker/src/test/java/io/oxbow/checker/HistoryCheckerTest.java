@@ -22,8 +22,8 @@ import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.checker.history.HistoryWriter;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.checker.history.Outcome;
 import io.oxbow.checker.history.RecordDigest;
+import io.oxbow.checker.history.RecordedOutcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +48,8 @@ final class HistoryCheckerTest {
 
   private final List<HistoryEvent> events = new ArrayList<>();
   private final Verdict winner = createGrant("ann", 2, 20, 4);
-  private final Verdict loser = new Verdict("bob", 1, 25, false, Outcome.CONFLICT, SHORTAGE, false);
+  private final Verdict loser =
+      new Verdict("bob", 1, 25, false, RecordedOutcome.CONFLICT, SHORTAGE, false);
 
   /**
    * Ann and Bob compete for stock A. Only Kim writes the stocks K1 and K2: both hold 10 after her
@@ -63,7 +64,7 @@ final class HistoryCheckerTest {
     events.add(loser);
     events.add(new Write("bob", 2, createReceipt("A", 1), List.of(1L), false));
     Map<String, Object> dependency = Map.of("code", "dependency_rejected", "details", Map.of());
-    events.add(new Verdict("bob", 2, 26, false, Outcome.CONFLICT, dependency, false));
+    events.add(new Verdict("bob", 2, 26, false, RecordedOutcome.CONFLICT, dependency, false));
     events.add(new Acknowledgement("bob", 2));
     addReceipt("kim", 1, 30, "K1", 10);
     addReceipt("kim", 2, 31, "K2", 10);
@@ -136,7 +137,7 @@ final class HistoryCheckerTest {
   void detectsRetryWithSecondCsn() {
     assertOnlyFailure(
         Check.AT_MOST_ONCE,
-        new Verdict("ann", 2, 55, true, Outcome.APPLIED, winner.detail(), true));
+        new Verdict("ann", 2, 55, true, RecordedOutcome.APPLIED, winner.detail(), true));
   }
 
   @Test
@@ -172,7 +173,8 @@ final class HistoryCheckerTest {
     events.remove(loser);
     Map<String, Object> reason = Map.of("code", "insufficient_stock", "details", Map.of());
     assertOnlyFailure(
-        Check.SERIAL_EXECUTION, new Verdict("bob", 1, 25, false, Outcome.CONFLICT, reason, false));
+        Check.SERIAL_EXECUTION,
+        new Verdict("bob", 1, 25, false, RecordedOutcome.CONFLICT, reason, false));
   }
 
   @Test
@@ -312,7 +314,8 @@ final class HistoryCheckerTest {
     events.add(
         new Write("kim", sequence, new Operation("reserve_order", arguments), List.of(), true));
     events.add(
-        new Verdict("kim", sequence, csn, true, Outcome.APPLIED, Map.of("lines", lines), false));
+        new Verdict(
+            "kim", sequence, csn, true, RecordedOutcome.APPLIED, Map.of("lines", lines), false));
   }
 
   private static Operation createReceipt(String sku, long quantity) {
@@ -328,7 +331,7 @@ final class HistoryCheckerTest {
 
   private static Verdict createGrant(String session, long sequence, long csn, long quantity) {
     Map<String, Object> result = Map.of("quantity", quantity);
-    return new Verdict(session, sequence, csn, true, Outcome.APPLIED, result, false);
+    return new Verdict(session, sequence, csn, true, RecordedOutcome.APPLIED, result, false);
   }
 
   private static Read createStockRead(

@@ -12,7 +12,7 @@ import io.oxbow.checker.history.HistoryEvent.Skip;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
@@ -81,12 +81,13 @@ class LinkCheckTest {
 
   private void addCommittedWrite(String session, long sequence, long csn) {
     addWrite(session, sequence);
-    events.add(new Verdict(session, sequence, csn, true, Outcome.APPLIED, Map.of(), false));
+    events.add(new Verdict(session, sequence, csn, true, RecordedOutcome.APPLIED, Map.of(), false));
   }
 
   private void addRejection(String session, long sequence, long csn, String code) {
     events.add(
-        new Verdict(session, sequence, csn, false, Outcome.CONFLICT, Map.of("code", code), false));
+        new Verdict(
+            session, sequence, csn, false, RecordedOutcome.CONFLICT, Map.of("code", code), false));
   }
 
   private Set<Check> findViolations() {

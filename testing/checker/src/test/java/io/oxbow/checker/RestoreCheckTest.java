@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordedOutcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +85,7 @@ final class RestoreCheckTest {
         1,
         csn,
         true,
-        Outcome.APPLIED,
+        RecordedOutcome.APPLIED,
         Map.of("counted", session.equals("ann") ? 1L : 3L, "difference", difference),
         false);
   }

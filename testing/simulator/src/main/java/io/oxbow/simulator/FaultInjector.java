@@ -59,7 +59,7 @@ final class FaultInjector implements Participant {
   private final FaultActions actions;
   private final DiskFaults diskFaults;
   private final ExcessDiskLosses excessLosses;
-  private final MemberReplacement replacement;
+  private final MemberReplacementScenario replacement;
   private final List<Kind> kinds = new ArrayList<>();
   private final int meanGapMillis;
 
@@ -72,7 +72,7 @@ final class FaultInjector implements Participant {
     actions = new FaultActions(run);
     diskFaults = new DiskFaults(run, actions);
     excessLosses = new ExcessDiskLosses(run, actions, diskFaults);
-    replacement = new MemberReplacement(run, actions, diskFaults);
+    replacement = new MemberReplacementScenario(run, actions, diskFaults);
     kinds.add(Kind.SITE_CUT);
     for (Kind kind : Kind.values()) {
       if (random.nextBoolean()) {

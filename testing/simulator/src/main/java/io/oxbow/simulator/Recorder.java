@@ -4,8 +4,8 @@ import io.oxbow.checker.Check;
 import io.oxbow.checker.CheckResult;
 import io.oxbow.checker.HistoryChecker;
 import io.oxbow.checker.history.HistoryEvent;
-import io.oxbow.checker.history.Outcome;
 import io.oxbow.checker.history.RecordDigest;
+import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.WriteStatus;
@@ -50,7 +50,7 @@ final class Recorder implements AutoCloseable {
             status.sequence(),
             status.csn(),
             !status.isRejected(),
-            Outcome.valueOf(status.outcome().name()),
+            RecordedOutcome.valueOf(status.outcome().name()),
             getDetail(status),
             isRetryResponse));
   }

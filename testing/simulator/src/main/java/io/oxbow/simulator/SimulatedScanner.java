@@ -7,8 +7,8 @@ import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
+import io.oxbow.client.core.BearerCredential;
 import io.oxbow.client.core.BlockedDependencyException;
-import io.oxbow.client.core.Credential;
 import io.oxbow.client.core.Failure;
 import io.oxbow.client.core.MemoryOutbox;
 import io.oxbow.client.core.NodePool;
@@ -88,7 +88,7 @@ final class SimulatedScanner implements SessionObserver {
             nodeNames,
             transport,
             transport,
-            () -> new Credential(launch.principal(), launch.principal()),
+            () -> new BearerCredential(launch.principal(), launch.principal()),
             NodePool.DEFAULT_FAILOVER_TIMEOUT,
             NodePool.DEFAULT_REQUEST_TIMEOUT);
     workload = createWorkload(random);

@@ -1,7 +1,7 @@
 package io.oxbow.simulator;
 
+import io.oxbow.client.core.BearerCredential;
 import io.oxbow.client.core.Cancellable;
-import io.oxbow.client.core.Credential;
 import io.oxbow.client.core.Request;
 import io.oxbow.client.core.Response;
 import io.oxbow.client.core.Scheduler;
@@ -71,7 +71,7 @@ final class SimulatedTransport implements Transport, Scheduler {
   public <T> Attempt sendRequest(
       int nodeIndex,
       Request<T> request,
-      Credential credential,
+      BearerCredential credential,
       List<String> sessionTokens,
       Consumer<Response<T>> onResponse) {
     String node = nodeNames.get(nodeIndex);
@@ -100,7 +100,7 @@ final class SimulatedTransport implements Transport, Scheduler {
       int nodeIndex,
       String session,
       long afterSequence,
-      Credential credential,
+      BearerCredential credential,
       List<String> sessionTokens,
       StreamHandler handler) {
     VerdictStream stream = new VerdictStream(nodeNames.get(nodeIndex), handler);
@@ -172,7 +172,8 @@ final class SimulatedTransport implements Transport, Scheduler {
     };
   }
 
-  private static RequestContext createContext(Credential credential, List<String> sessionTokens) {
+  private static RequestContext createContext(
+      BearerCredential credential, List<String> sessionTokens) {
     return new RequestContext(
         RunContext.createCaller(credential.bearerToken()),
         ApiConversions.mergeTokens(sessionTokens));

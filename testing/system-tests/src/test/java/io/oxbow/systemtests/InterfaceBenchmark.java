@@ -11,7 +11,7 @@ import io.oxbow.client.Freight;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.NodeStatus;
+import io.oxbow.cluster.ProbedStatus;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -212,7 +212,7 @@ class InterfaceBenchmark {
   }
 
   private long getCommittedCsn() {
-    return cluster.getStatus("hq").stream().mapToLong(NodeStatus::csn).max().orElseThrow();
+    return cluster.getStatus("hq").stream().mapToLong(ProbedStatus::csn).max().orElseThrow();
   }
 
   private void waitUntilSiteIsCurrent() {

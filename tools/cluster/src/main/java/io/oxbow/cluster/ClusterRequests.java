@@ -5,6 +5,7 @@ import io.oxbow.api.ApiJson;
 import io.oxbow.api.StatusReply;
 import io.oxbow.cluster.proxy.ConditionChange;
 import io.oxbow.cluster.proxy.ControlEndpoint;
+import io.oxbow.cluster.proxy.UplinkTraffic;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -34,8 +35,8 @@ final class ClusterRequests {
   }
 
   /** Never fails: a node that does not answer is not ready. */
-  CompletableFuture<NodeStatus> fetchStatus(ClusterNode node, @Nullable Long pid) {
-    NodeStatus silent = new NodeStatus(node, pid, false, false, 0, 0);
+  CompletableFuture<ProbedStatus> fetchStatus(ClusterNode node, @Nullable Long pid) {
+    ProbedStatus silent = new ProbedStatus(node, pid, false, false, 0, 0);
     if (pid == null) {
       return CompletableFuture.completedFuture(silent);
     }
@@ -48,7 +49,7 @@ final class ClusterRequests {
         .thenApply(
             response -> {
               StatusReply reply = parseReply(response, new TypeReference<StatusReply>() {});
-              return new NodeStatus(
+              return new ProbedStatus(
                   node, pid, reply.ready(), reply.leader(), reply.csn(), reply.tentativeCount());
             })
         .exceptionally(_ -> silent);

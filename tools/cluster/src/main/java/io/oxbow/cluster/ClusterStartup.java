@@ -119,7 +119,7 @@ final class ClusterStartup {
       waitUntil(
           node.name() + " (log: " + node.logFile() + ")",
           () -> {
-            NodeStatus status = cluster.getRequests().fetchStatus(node, pid).join();
+            ProbedStatus status = cluster.getRequests().fetchStatus(node, pid).join();
             return status.ready() && status.csn() >= minimumCsn;
           });
     }

@@ -9,6 +9,7 @@ import io.oxbow.cluster.fleet.NodeLauncher;
 import io.oxbow.cluster.fleet.Polling;
 import io.oxbow.cluster.fleet.ProcessGroup;
 import io.oxbow.cluster.proxy.ConditionChange;
+import io.oxbow.cluster.proxy.UplinkTraffic;
 import io.oxbow.engine.Role;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
@@ -189,16 +190,17 @@ public final class LocalCluster implements AutoCloseable {
     return pids;
   }
 
-  public List<NodeStatus> getStatus() {
+  public List<ProbedStatus> getStatus() {
     return fetchStatus(getNodes());
   }
 
-  public List<NodeStatus> getStatus(String target) {
+  public List<ProbedStatus> getStatus(String target) {
     return fetchStatus(getNodes(target));
   }
 
   public void waitUntilReady(String target, Duration timeout) {
-    if (!Polling.waitUntil(timeout, () -> getStatus(target).stream().allMatch(NodeStatus::ready))) {
+    if (!Polling.waitUntil(
+        timeout, () -> getStatus(target).stream().allMatch(ProbedStatus::ready))) {
       throw new ClusterException(target + " is not ready after " + timeout.toSeconds() + " s");
     }
   }
@@ -384,9 +386,9 @@ public final class LocalCluster implements AutoCloseable {
         directory.getLogFile());
   }
 
-  private List<NodeStatus> fetchStatus(List<ClusterNode> nodes) {
+  private List<ProbedStatus> fetchStatus(List<ClusterNode> nodes) {
     Map<String, Long> pids = getProcessIds();
-    List<CompletableFuture<NodeStatus>> replies =
+    List<CompletableFuture<ProbedStatus>> replies =
         nodes.stream().map(node -> requests.fetchStatus(node, pids.get(node.name()))).toList();
     return replies.stream().map(CompletableFuture::join).toList();
   }

@@ -30,8 +30,8 @@ final class BatchSender {
     STOPPED
   }
 
-  private record Batch(List<PendingWrite> writes, long bytes) {
-    PendingWrite getFirst() {
+  private record Batch(List<ChainedWrite> writes, long bytes) {
+    ChainedWrite getFirst() {
       return writes.get(0);
     }
 
@@ -92,7 +92,7 @@ final class BatchSender {
       budget.recordIdle();
       return;
     }
-    Credential credential = queue.findCredential();
+    BearerCredential credential = queue.findCredential();
     if (credential == null) {
       startBackoff(WriteQueue.POLL_INTERVAL_NANOS);
       return;
@@ -109,9 +109,9 @@ final class BatchSender {
   }
 
   private Batch takeBatch() throws IOException {
-    List<PendingWrite> writes = new ArrayList<>(1);
+    List<ChainedWrite> writes = new ArrayList<>(1);
     long bytes = 0;
-    for (PendingWrite write = chain.findWriteAfter(nextSequence - 1);
+    for (ChainedWrite write = chain.findWriteAfter(nextSequence - 1);
         write != null && writes.size() < Protocol.MAX_BATCH_WRITES;
         write = chain.findWriteAfter(write.sequence)) {
       if (write.isResolved || dropIfDependencyRefused(write)) {
@@ -127,7 +127,7 @@ final class BatchSender {
     return new Batch(writes, bytes);
   }
 
-  private boolean dropIfDependencyRefused(PendingWrite write) throws IOException {
+  private boolean dropIfDependencyRefused(ChainedWrite write) throws IOException {
     for (long required : write.stored.requires()) {
       if (queue.state.wasRefused(required) && !write.mayBeHeld()) {
         String detail = "required sequence " + required + " was refused";
@@ -141,10 +141,10 @@ final class BatchSender {
     return false;
   }
 
-  private void sendBatch(Batch batch, Credential credential) {
+  private void sendBatch(Batch batch, BearerCredential credential) {
     List<OutgoingWrite> writes = new ArrayList<>(batch.writes().size());
     long acknowledgedSequence = chain.getOldestSequence() - 1;
-    for (PendingWrite write : batch.writes()) {
+    for (ChainedWrite write : batch.writes()) {
       writes.add(new OutgoingWrite(write.stored, acknowledgedSequence));
     }
     int unansweredNode =
@@ -208,7 +208,7 @@ final class BatchSender {
 
   /** A proxy may have answered in place of the node, or changed its answer. */
   private void handleMalformedReply(Batch batch, int nodeIndex) {
-    batch.writes().forEach(PendingWrite::markOutcomeUnknown);
+    batch.writes().forEach(ChainedWrite::markOutcomeUnknown);
     queue.markHeld(batch.getLastSequence());
     rewindTo(batch.getFirst().sequence);
     pool.switchToNextNode(nodeIndex);
@@ -221,7 +221,7 @@ final class BatchSender {
       throws IOException {
     int firstErrorIndex = -1;
     for (int index = 0; index < batch.writes().size(); index++) {
-      PendingWrite write = chain.findUnresolvedWrite(batch.writes().get(index).sequence);
+      ChainedWrite write = chain.findUnresolvedWrite(batch.writes().get(index).sequence);
       Problem problem = results.get(index).error();
       if (problem != null && firstErrorIndex < 0) {
         firstErrorIndex = index;
@@ -243,7 +243,7 @@ final class BatchSender {
       return;
     }
     // The later errors follow from the first.
-    PendingWrite write = batch.writes().get(firstErrorIndex);
+    ChainedWrite write = batch.writes().get(firstErrorIndex);
     rewindTo(write.sequence);
     budget.recordRefusedWrite();
     if (chain.findUnresolvedWrite(write.sequence) != null) {
@@ -251,7 +251,7 @@ final class BatchSender {
     }
   }
 
-  private void handleProblem(PendingWrite write, Problem problem, int nodeIndex)
+  private void handleProblem(ChainedWrite write, Problem problem, int nodeIndex)
       throws IOException {
     if (Refusals.isAboutWrite(problem)) {
       handleRefusal(write, problem, nodeIndex);
@@ -264,7 +264,7 @@ final class BatchSender {
     }
   }
 
-  private void handleRefusal(PendingWrite write, Problem problem, int nodeIndex)
+  private void handleRefusal(ChainedWrite write, Problem problem, int nodeIndex)
       throws IOException {
     budget.recordRefusedWrite();
     write.recordRefusal(nodeIndex, problem, pool.scheduler.getNanos());
@@ -285,7 +285,7 @@ final class BatchSender {
     startBackoff(MAX_BLOCKED_BACKOFF_NANOS);
   }
 
-  private void handleReusedId(PendingWrite write, Problem problem) throws IOException {
+  private void handleReusedId(ChainedWrite write, Problem problem) throws IOException {
     Problem noopCause = write.stored.noopCause();
     if (noopCause != null && write.verdict == null) {
       // The noop may be tentative here while the write commits elsewhere. The verdict decides.
@@ -298,7 +298,7 @@ final class BatchSender {
   }
 
   /** Returns false if the outbox has no earlier write that could fill the gap. */
-  private boolean rewindToGap(PendingWrite write, Problem problem) {
+  private boolean rewindToGap(ChainedWrite write, Problem problem) {
     long sequence = Objects.requireNonNull(chain.findFirstUnresolved()).sequence;
     Long expectedSequence = problem.expectedSequence();
     if (expectedSequence != null && "sequence".equals(problem.field())) {

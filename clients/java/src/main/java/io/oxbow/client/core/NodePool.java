@@ -34,10 +34,10 @@ public final class NodePool {
   final FailoverTimeout failoverTimeout;
   final long requestTimeoutNanos;
 
-  private final Supplier<Credential> credentials;
+  private final Supplier<BearerCredential> credentials;
   private final long probeTimeoutNanos;
   private final Map<@Nullable String, SessionTokens> tokensByPrincipal = new HashMap<>();
-  private final Queue<Exchange<?>> waitingExchanges = new ArrayDeque<>();
+  private final Queue<RequestAttempts<?>> waitingExchanges = new ArrayDeque<>();
   private final int[] lateAttemptCounts;
   private @Nullable String lastPrincipal;
   private int runningCount;
@@ -48,7 +48,7 @@ public final class NodePool {
       List<String> nodeNames,
       Transport transport,
       Scheduler scheduler,
-      Supplier<Credential> credentials,
+      Supplier<BearerCredential> credentials,
       Duration failoverTimeout,
       Duration requestTimeout) {
     this.nodeNames = nodeNames;
@@ -78,10 +78,10 @@ public final class NodePool {
   }
 
   /** Returns the current token. An unreadable one gets the last readable one's principal. */
-  public Credential fetchCredential() {
-    Credential credential = credentials.get();
+  public BearerCredential fetchCredential() {
+    BearerCredential credential = credentials.get();
     if (credential.principal() == null) {
-      return new Credential(lastPrincipal, credential.bearerToken());
+      return new BearerCredential(lastPrincipal, credential.bearerToken());
     }
     lastPrincipal = credential.principal();
     return credential;
@@ -92,9 +92,13 @@ public final class NodePool {
   }
 
   <T> Cancellable sendRequest(
-      Request<T> request, Credential credential, int firstIndex, Consumer<Result<T>> onResult) {
+      Request<T> request,
+      BearerCredential credential,
+      int firstIndex,
+      Consumer<Result<T>> onResult) {
     probePreferredNodes(credential);
-    Exchange<T> exchange = new Exchange<>(this, request, credential, firstIndex, onResult);
+    RequestAttempts<T> exchange =
+        new RequestAttempts<>(this, request, credential, firstIndex, onResult);
     if (runningCount < MAX_CONCURRENT_REQUESTS) {
       runningCount++;
       exchange.start();
@@ -106,7 +110,7 @@ public final class NodePool {
 
   /** Passes an ended exchange's permit to the next one. */
   void releasePermit() {
-    Exchange<?> next = waitingExchanges.poll();
+    RequestAttempts<?> next = waitingExchanges.poll();
     if (next == null) {
       runningCount--;
     } else {
@@ -152,7 +156,7 @@ public final class NodePool {
     nextProbeNanos = nowNanos + Math.max(nextProbeNanos - nowNanos, delayNanos);
   }
 
-  private void probePreferredNodes(Credential credential) {
+  private void probePreferredNodes(BearerCredential credential) {
     if (currentIndex == 0 || scheduler.getNanos() - nextProbeNanos < 0) {
       return;
     }

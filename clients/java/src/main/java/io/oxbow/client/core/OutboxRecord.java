@@ -18,7 +18,7 @@ public record OutboxRecord(
     String name,
     String principal,
     long nextSequence,
-    WriteLink nextLink,
+    ChainPosition nextLink,
     long attemptedSequence,
     List<String> sessionTokens,
     List<StoredWrite> writes,

@@ -16,7 +16,7 @@ public record OutgoingWrite(StoredWrite write, long acknowledgedSequence) {
     if (acknowledgedSequence > 0) {
       json.append(",\"acknowledged_sequence\":").append(acknowledgedSequence);
     }
-    WriteLink link = write.link();
+    ChainPosition link = write.link();
     WriteReference previous = link.previous();
     if (previous == null) {
       json.append(",\"first\":true");

@@ -22,7 +22,7 @@ final class QueueState {
   private final NavigableMap<Long, String> sessions = new TreeMap<>();
   private final NavigableSet<Long> refusedSequences = new TreeSet<>();
   private long nextSequence = 1;
-  private WriteLink nextLink = WriteLink.startChain(1);
+  private ChainPosition nextLink = ChainPosition.startChain(1);
   private long attemptedSequence;
   private List<String> sessionTokens = List.of();
   private long loggedBytes;
@@ -75,7 +75,7 @@ final class QueueState {
     return nextSequence;
   }
 
-  WriteLink getNextLink() {
+  ChainPosition getNextLink() {
     return nextLink;
   }
 

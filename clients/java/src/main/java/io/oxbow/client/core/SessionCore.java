@@ -116,7 +116,7 @@ public final class SessionCore {
 
   /** Returns how many writes of the current principal, or of all if none is known, are stored. */
   public int getPendingCount() {
-    Credential credential = pool.fetchCredential();
+    BearerCredential credential = pool.fetchCredential();
     int count = 0;
     for (WriteQueue queue : queues.values()) {
       count += queue.acceptsCredential(credential) ? queue.state.getWrites().size() : 0;

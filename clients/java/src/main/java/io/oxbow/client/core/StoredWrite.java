@@ -23,14 +23,14 @@ public record StoredWrite(
     String principal,
     String session,
     long sequence,
-    WriteLink link,
+    ChainPosition link,
     List<Long> requires,
     String body,
     @Nullable Problem refusal,
     @Nullable Problem noopCause) {
   /** Encodes {@code body}, which must have a session and a sequence. */
   public static StoredWrite create(
-      String principal, WriteLink link, WriteBody body, @Nullable Problem noopCause) {
+      String principal, ChainPosition link, WriteBody body, @Nullable Problem noopCause) {
     List<Long> requires =
         body.dependencies() == null
             ? List.of()
@@ -58,15 +58,15 @@ public record StoredWrite(
 
   /** Returns the link of the write that follows this one. */
   @JsonIgnore
-  public WriteLink getNextLink() {
-    return new WriteLink(link.chain(), toReference(), List.of());
+  public ChainPosition getNextLink() {
+    return new ChainPosition(link.chain(), toReference(), List.of());
   }
 
   public StoredWrite withRefusal(Problem problem) {
     return new StoredWrite(principal, session, sequence, link, requires, body, problem, noopCause);
   }
 
-  StoredWrite withLink(WriteLink changed) {
+  StoredWrite withLink(ChainPosition changed) {
     return new StoredWrite(
         principal, session, sequence, changed, requires, body, refusal, noopCause);
   }

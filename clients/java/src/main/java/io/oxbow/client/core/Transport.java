@@ -15,7 +15,7 @@ public interface Transport {
   <T> Attempt sendRequest(
       int nodeIndex,
       Request<T> request,
-      Credential credential,
+      BearerCredential credential,
       List<String> sessionTokens,
       Consumer<Response<T>> onResponse);
 
@@ -24,7 +24,7 @@ public interface Transport {
       int nodeIndex,
       String session,
       long afterSequence,
-      Credential credential,
+      BearerCredential credential,
       List<String> sessionTokens,
       StreamHandler handler);
 

@@ -45,10 +45,10 @@ final class VerdictFollower {
 
   /** Opens the streams that the acknowledged or blocked writes need. */
   void followWrites() {
-    PendingWrite first = chain.findFirstUnresolved();
+    ChainedWrite first = chain.findFirstUnresolved();
     if (first != null && first.awaitsVerdict() && queue.core.areVerdictsFollowed()) {
-      PendingWrite acknowledged = chain.findLastAcknowledged();
-      PendingWrite last = acknowledged == null ? first : acknowledged;
+      ChainedWrite acknowledged = chain.findLastAcknowledged();
+      ChainedWrite last = acknowledged == null ? first : acknowledged;
       closeStreams(
           stream ->
               (!stream.carriesWrite(first) && !stream.carriesWrite(last))
@@ -89,7 +89,7 @@ final class VerdictFollower {
     closeStreams(
         stream -> !hasCredential || stream.hasEnded || stream.silentCheckCount > MAX_SILENT_CHECKS);
     followWrites();
-    PendingWrite first = chain.findFirstUnresolved();
+    ChainedWrite first = chain.findFirstUnresolved();
     if (first == null || !first.awaitsVerdict()) {
       return;
     }
@@ -102,13 +102,13 @@ final class VerdictFollower {
     }
   }
 
-  private void lookUpWrite(PendingWrite write) {
+  private void lookUpWrite(ChainedWrite write) {
     sendLookup(
         new Request.GetWrite(write.stored.session(), write.sequence),
         result -> handleLookup(write, result));
   }
 
-  private void handleLookup(PendingWrite write, Result<WriteReply> result) {
+  private void handleLookup(ChainedWrite write, Result<WriteReply> result) {
     if (chain.findUnresolvedWrite(write.sequence) == null) {
       return;
     }
@@ -126,7 +126,7 @@ final class VerdictFollower {
       }
       return;
     }
-    PendingWrite next =
+    ChainedWrite next =
         write.isResolved ? chain.findFirstUnresolved() : chain.findLastAcknowledged();
     if (next != null && next.sequence > write.sequence && next.mayBeHeld()) {
       lookUpWrite(next);
@@ -154,7 +154,7 @@ final class VerdictFollower {
   }
 
   private <T> void sendLookup(Request<T> request, Consumer<Result<T>> onResult) {
-    Credential credential = lookup == null ? queue.findCredential() : null;
+    BearerCredential credential = lookup == null ? queue.findCredential() : null;
     if (credential != null) {
       lookup =
           pool.sendRequest(
@@ -168,13 +168,13 @@ final class VerdictFollower {
     }
   }
 
-  private void openStream(PendingWrite write) {
+  private void openStream(ChainedWrite write) {
     for (VerdictStream stream : streams) {
       if (stream.carriesWrite(write)) {
         return;
       }
     }
-    Credential credential = queue.findCredential();
+    BearerCredential credential = queue.findCredential();
     if (credential != null) {
       streams.add(
           new VerdictStream(
@@ -200,14 +200,14 @@ final class VerdictFollower {
     boolean hasEnded;
     boolean hasStalePredictions = true;
 
-    VerdictStream(String session, long afterSequence, Credential credential) {
+    VerdictStream(String session, long afterSequence, BearerCredential credential) {
       this.session = session;
       this.handle =
           pool.transport.openStream(
               nodeIndex, session, afterSequence, credential, coveredTokens.tokens(), this);
     }
 
-    boolean carriesWrite(PendingWrite write) {
+    boolean carriesWrite(ChainedWrite write) {
       return session.equals(write.stored.session());
     }
 

@@ -18,7 +18,7 @@ final class WriteChain {
   final VerdictFollower follower;
 
   private final SessionObserver observer;
-  private final NavigableMap<Long, PendingWrite> writes = new TreeMap<>();
+  private final NavigableMap<Long, ChainedWrite> writes = new TreeMap<>();
 
   /** The observer has the outcome of every write through this sequence. */
   private long reportedSequence;
@@ -32,7 +32,7 @@ final class WriteChain {
     this.follower = new VerdictFollower(queue, this);
   }
 
-  void addWrite(PendingWrite write) {
+  void addWrite(ChainedWrite write) {
     writes.put(write.sequence, write);
   }
 
@@ -48,27 +48,27 @@ final class WriteChain {
     return writes.firstKey();
   }
 
-  @Nullable PendingWrite findUnresolvedWrite(long sequence) {
-    PendingWrite write = writes.get(sequence);
+  @Nullable ChainedWrite findUnresolvedWrite(long sequence) {
+    ChainedWrite write = writes.get(sequence);
     return write == null || write.isResolved ? null : write;
   }
 
-  @Nullable PendingWrite findWriteAfter(long sequence) {
-    Map.Entry<Long, PendingWrite> entry = writes.higherEntry(sequence);
+  @Nullable ChainedWrite findWriteAfter(long sequence) {
+    Map.Entry<Long, ChainedWrite> entry = writes.higherEntry(sequence);
     return entry == null ? null : entry.getValue();
   }
 
-  @Nullable PendingWrite findFirstUnresolved() {
+  @Nullable ChainedWrite findFirstUnresolved() {
     return findWriteAfter(reportedSequence);
   }
 
-  @Nullable PendingWrite findLastAcknowledged() {
+  @Nullable ChainedWrite findLastAcknowledged() {
     return findUnresolvedWrite(lastAcknowledgedSequence);
   }
 
   /** Returns the sequence of the first unreported write of {@code member}'s session. */
-  long getFirstSequenceOfSession(PendingWrite member) {
-    for (PendingWrite write : writes.tailMap(reportedSequence, false).values()) {
+  long getFirstSequenceOfSession(ChainedWrite member) {
+    for (ChainedWrite write : writes.tailMap(reportedSequence, false).values()) {
       if (write.stored.session().equals(member.stored.session())) {
         return write.sequence;
       }
@@ -77,7 +77,7 @@ final class WriteChain {
   }
 
   /** Takes the answer to sending {@code write}, which proves that the id is this write's. */
-  void applyAcknowledgement(PendingWrite write, WriteReply reply) {
+  void applyAcknowledgement(ChainedWrite write, WriteReply reply) {
     markAcknowledged(write, reply);
     if (reply.hasVerdict()) {
       write.verdict = reply;
@@ -89,7 +89,7 @@ final class WriteChain {
 
   /** Takes a prediction or verdict that was not the answer to sending the write. */
   void applyStatus(WriteReply status) {
-    PendingWrite write = findUnresolvedWrite(status.sequence());
+    ChainedWrite write = findUnresolvedWrite(status.sequence());
     if (write == null || !write.stored.session().equals(status.session())) {
       return;
     }
@@ -109,13 +109,13 @@ final class WriteChain {
     }
   }
 
-  void applyExpiry(PendingWrite write, Problem problem) {
+  void applyExpiry(ChainedWrite write, Problem problem) {
     write.expiry = problem;
     resolveWrite(write);
   }
 
   void reportOutcomes() {
-    for (PendingWrite write = findFirstUnresolved();
+    for (ChainedWrite write = findFirstUnresolved();
         write != null && write.isResolved;
         write = findFirstUnresolved()) {
       reportedSequence = write.sequence;
@@ -133,12 +133,12 @@ final class WriteChain {
   }
 
   /** An id without a random suffix is from release 0.1.0, where another write may have it too. */
-  private boolean isOwnId(PendingWrite write) {
+  private boolean isOwnId(ChainedWrite write) {
     return !write.stored.session().equals(queue.core.name)
         || (write.awaitsVerdict() && write.stored.noopCause() == null);
   }
 
-  private void markAcknowledged(PendingWrite write, WriteReply reply) {
+  private void markAcknowledged(ChainedWrite write, WriteReply reply) {
     write.blockingProblem = null;
     if (!write.isAcknowledged) {
       write.isAcknowledged = true;
@@ -148,12 +148,12 @@ final class WriteChain {
     }
   }
 
-  private void resolveWrite(PendingWrite write) {
+  private void resolveWrite(ChainedWrite write) {
     write.isResolved = true;
     reportOutcomes();
   }
 
-  private void updatePrediction(PendingWrite write, WriteReply prediction) {
+  private void updatePrediction(ChainedWrite write, WriteReply prediction) {
     WriteReply previous = write.prediction;
     write.prediction = prediction;
     if (previous != null

@@ -46,7 +46,7 @@ final class WriteQueue {
     state.getSessionTokens().forEach(tokens::addToken);
     for (StoredWrite write : state.getWrites()) {
       if (write.refusal() == null) {
-        getChain(write.link()).addWrite(new PendingWrite(write, write.sequence() <= heldSequence));
+        getChain(write.link()).addWrite(new ChainedWrite(write, write.sequence() <= heldSequence));
       } else {
         core.scheduleTask(0, () -> reportRefusal(write));
       }
@@ -56,7 +56,7 @@ final class WriteQueue {
 
   List<StoredWrite> submitWrites(List<WriteBody> calls) throws IOException {
     long firstSequence = state.getNextSequence();
-    WriteLink link = state.getNextLink();
+    ChainPosition link = state.getNextLink();
     List<StoredWrite> writes = new ArrayList<>(calls.size());
     for (WriteBody call : calls) {
       StoredWrite write = createWrite(call, firstSequence + writes.size(), link);
@@ -67,15 +67,15 @@ final class WriteQueue {
     // A lone write that is sent at once then needs no second record.
     long sentSequence = writes.size() == 1 && chain.sender.isIdle() ? firstSequence : 0;
     storeChange(firstSequence + writes.size(), link, sentSequence, writes, List.of());
-    writes.forEach(write -> chain.addWrite(new PendingWrite(write, false)));
+    writes.forEach(write -> chain.addWrite(new ChainedWrite(write, false)));
     chain.sender.sendNextBatch();
     return writes;
   }
 
   String reserveSequence() throws IOException {
     long sequence = state.getNextSequence();
-    WriteLink link =
-        new WriteLink(
+    ChainPosition link =
+        new ChainPosition(
             state.getNextLink().chain(),
             new WriteReference(getOrCreateSession(), sequence),
             List.of());
@@ -90,15 +90,15 @@ final class WriteQueue {
     }
   }
 
-  boolean acceptsCredential(Credential credential) {
+  boolean acceptsCredential(BearerCredential credential) {
     // No node accepts an unreadable token, and its refusal tells the application why.
     return credential.principal() == null || credential.principal().equals(principal);
   }
 
   /** Returns the token to send, or null while the client has none for this principal. */
-  @Nullable Credential findCredential() {
+  @Nullable BearerCredential findCredential() {
     try {
-      Credential credential = core.pool.fetchCredential();
+      BearerCredential credential = core.pool.fetchCredential();
       return acceptsCredential(credential) ? credential : null;
     } catch (RuntimeException e) {
       core.observer.onError(Failure.ofCause(e));
@@ -125,8 +125,8 @@ final class WriteQueue {
   void dropWrite(StoredWrite write, Problem problem, boolean isSkipped) throws IOException {
     WriteChain chain = getChain(write.link());
     StoredWrite refused = write.withRefusal(problem);
-    PendingWrite successor = isSkipped ? chain.findWriteAfter(write.sequence()) : null;
-    WriteLink nextLink = isSkipped ? state.getNextLink().skipWrite(write) : state.getNextLink();
+    ChainedWrite successor = isSkipped ? chain.findWriteAfter(write.sequence()) : null;
+    ChainPosition nextLink = isSkipped ? state.getNextLink().skipWrite(write) : state.getNextLink();
     if (successor == null) {
       storeChange(state.getNextSequence(), nextLink, 0, List.of(refused), List.of());
     } else {
@@ -143,7 +143,7 @@ final class WriteQueue {
   void closeChain(StoredWrite blocked) throws IOException {
     if (blocked.link().chain() == state.getNextLink().chain()) {
       long nextSequence = state.getNextSequence();
-      storeChange(nextSequence, WriteLink.startChain(nextSequence), 0, List.of(), List.of());
+      storeChange(nextSequence, ChainPosition.startChain(nextSequence), 0, List.of(), List.of());
       session = null;
     }
   }
@@ -165,7 +165,7 @@ final class WriteQueue {
 
   @Nullable Problem findBlockingProblem(StoredWrite write) {
     WriteChain chain = chains.get(write.link().chain());
-    PendingWrite pending = chain == null ? null : chain.findUnresolvedWrite(write.sequence());
+    ChainedWrite pending = chain == null ? null : chain.findUnresolvedWrite(write.sequence());
     return pending == null ? null : pending.blockingProblem;
   }
 
@@ -230,7 +230,7 @@ final class WriteQueue {
     return session;
   }
 
-  private StoredWrite createWrite(WriteBody call, long sequence, WriteLink link) {
+  private StoredWrite createWrite(WriteBody call, long sequence, ChainPosition link) {
     List<WriteReference> dependencies = null;
     if (call.dependencies() != null) {
       dependencies = new ArrayList<>();
@@ -255,7 +255,7 @@ final class WriteQueue {
     return StoredWrite.create(principal, link, body, null);
   }
 
-  private WriteReference resolveDependency(long sequence, WriteLink link) {
+  private WriteReference resolveDependency(long sequence, ChainPosition link) {
     StoredWrite required = state.findWrite(sequence);
     if (required != null
         && required.refusal() == null
@@ -267,13 +267,13 @@ final class WriteQueue {
     return new WriteReference(Objects.equals(owner, session) ? null : owner, sequence);
   }
 
-  private WriteChain getChain(WriteLink link) {
-    return chains.computeIfAbsent(link.chain(), unused -> new WriteChain(this));
+  private WriteChain getChain(ChainPosition link) {
+    return chains.computeIfAbsent(link.chain(), chainId -> new WriteChain(this));
   }
 
   private void storeChange(
       long nextSequence,
-      WriteLink nextLink,
+      ChainPosition nextLink,
       long sentSequence,
       List<StoredWrite> writes,
       List<Long> finishedSequences)

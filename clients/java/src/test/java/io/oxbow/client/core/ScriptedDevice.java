@@ -39,7 +39,7 @@ final class ScriptedDevice implements SessionObserver {
             List.of("a", "b", "c"),
             site,
             site,
-            () -> new Credential(principal, ""),
+            () -> new BearerCredential(principal, ""),
             NodePool.DEFAULT_FAILOVER_TIMEOUT,
             NodePool.DEFAULT_REQUEST_TIMEOUT);
     core = SessionCore.open("scanner", outbox, pool, random::nextLong, this);

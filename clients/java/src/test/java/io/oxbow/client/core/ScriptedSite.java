@@ -102,7 +102,7 @@ final class ScriptedSite implements Transport, Scheduler {
   public <T> Attempt sendRequest(
       int nodeIndex,
       Request<T> request,
-      Credential credential,
+      BearerCredential credential,
       List<String> sessionTokens,
       Consumer<Response<T>> onResponse) {
     if (request instanceof Request.SubmitWrites submit) {
@@ -138,7 +138,7 @@ final class ScriptedSite implements Transport, Scheduler {
       int nodeIndex,
       String session,
       long afterSequence,
-      Credential credential,
+      BearerCredential credential,
       List<String> sessionTokens,
       StreamHandler handler) {
     Subscription subscription = new Subscription(session, handler);

@@ -129,7 +129,7 @@ class WriteIdentityTest {
 
   @Test
   void abandonedWriteHasUnknownOutcomeAndReleasesItsChain() throws IOException {
-    var unused = carryWritesToOtherSite();
+    carryWritesToOtherSite();
     assertThatThrownBy(() -> device.core.abandonWrite(2))
         .hasMessageContaining("not a blocked write");
 
@@ -226,7 +226,7 @@ class WriteIdentityTest {
   @Test
   void verdictDecidesBetweenOldNoopAndItsWrite() throws IOException {
     List<StoredWrite> writes = new ArrayList<>();
-    WriteLink link = WriteLink.startChain(1);
+    ChainPosition link = ChainPosition.startChain(1);
     for (long sequence = 1; sequence <= 2; sequence++) {
       writes.add(
           StoredWrite.create(

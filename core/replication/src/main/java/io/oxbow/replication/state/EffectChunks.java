@@ -4,7 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.replication.ZstdCodec;
+import io.oxbow.replication.compression.ZstdCodec;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;

@@ -1,8 +1,8 @@
 package io.oxbow.commit.admission;
 
 import io.oxbow.commit.execution.BlockPreparer;
-import io.oxbow.commit.execution.Command;
 import io.oxbow.commit.execution.CommandResult;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.Readiness;
@@ -49,7 +49,7 @@ public final class Admission {
   /** The links of other members. One has no session until this member is ready to lead. */
   private final Map<MessageLink, @Nullable MemberSession> sessionsByLink = new LinkedHashMap<>();
 
-  private @Nullable Leadership leadership;
+  private @Nullable AdmissionTerm leadership;
   private long leaderTerm;
 
   public Admission(
@@ -135,7 +135,7 @@ public final class Admission {
   }
 
   public void onLeaderReady(long term) {
-    Leadership started = new Leadership(environment, term, settings, components, reports);
+    AdmissionTerm started = new AdmissionTerm(environment, term, settings, components, reports);
     leadership = started;
     leaderTerm = term;
     sessionsByLink.replaceAll((link, _) -> started.openSession(link.getPeerName(), link::send));
@@ -176,7 +176,7 @@ public final class Admission {
   private final class Loopback {
     private final MemberSession session;
 
-    Loopback(Leadership started) {
+    Loopback(AdmissionTerm started) {
       session =
           started.openSession(
               components.nodeName(),

@@ -1,7 +1,7 @@
 package io.oxbow.commit.admission;
 
 import io.oxbow.commit.cache.Generation;
-import io.oxbow.commit.execution.Command;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.IndexEntries;
 import io.oxbow.engine.IndexRecord;

@@ -1,8 +1,8 @@
 package io.oxbow.commit.admission;
 
 import io.oxbow.commit.admission.SubmissionQueue.Submission;
-import io.oxbow.commit.execution.Command;
 import io.oxbow.commit.execution.CommandResult.Status;
+import io.oxbow.commit.log.Command;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.ForwardedBlock;
 import io.oxbow.replication.wire.LeaderReply;
@@ -32,7 +32,7 @@ final class MemberSession {
 
   private final Environment environment;
   private final String memberName;
-  private final Leadership leadership;
+  private final AdmissionTerm leadership;
   private final Consumer<Envelope.Builder> sender;
   private final Map<Long, Upload> uploadsById = new LinkedHashMap<>();
   private LeaderReply.Builder reply = LeaderReply.newBuilder();
@@ -111,7 +111,7 @@ final class MemberSession {
   MemberSession(
       Environment environment,
       String memberName,
-      Leadership leadership,
+      AdmissionTerm leadership,
       Consumer<Envelope.Builder> sender) {
     this.environment = environment;
     this.memberName = memberName;

@@ -2,9 +2,9 @@ package io.oxbow.commit.admission;
 
 import io.oxbow.commit.admission.PipelineBudget.Round;
 import io.oxbow.commit.admission.SubmissionQueue.Submission;
-import io.oxbow.commit.execution.Command;
 import io.oxbow.commit.execution.CommandResult.SectionResult;
 import io.oxbow.commit.execution.CommandResult.Status;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;

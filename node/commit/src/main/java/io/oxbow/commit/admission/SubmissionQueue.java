@@ -1,8 +1,8 @@
 package io.oxbow.commit.admission;
 
-import io.oxbow.commit.execution.Command;
 import io.oxbow.commit.execution.CommandResult.SectionResult;
 import io.oxbow.commit.execution.CommandResult.Status;
+import io.oxbow.commit.log.Command;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;

@@ -1,6 +1,6 @@
 package io.oxbow.commit.admission;
 
-import io.oxbow.commit.execution.Command;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.RunReference;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.CommitState;

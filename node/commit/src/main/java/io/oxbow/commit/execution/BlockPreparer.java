@@ -2,6 +2,7 @@ package io.oxbow.commit.execution;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.commit.execution.HintProducer.Preparation;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;

@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.RecordKey;

@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.log.BatchWriter;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.LoggedSection;
 import io.oxbow.commit.log.RunReference;
 import io.oxbow.commit.state.CommitState;

@@ -5,6 +5,7 @@ import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.log.BatchWriter;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.LoggedSection;
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.settings.PipelineSettings;

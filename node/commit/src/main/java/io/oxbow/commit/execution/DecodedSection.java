@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.oxbow.commit.log.Command;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
@@ -93,36 +94,13 @@ sealed interface DecodedSection {
       ByteReader input = new ByteReader(section.payload());
       return switch (section.kind()) {
         case UPLOAD -> decodeUpload(source, Block.parseFrom(section.payload()), prepare, openHint);
-        case DIRECT -> new Direct(source, prepareWrites(decodeDirectWrites(input), prepare));
+        case DIRECT -> new Direct(source, prepareWrites(section.decodeWrites(), prepare));
         case EXPIRY -> decodeExpiry(input);
         case INDEX -> new Indexing(IndexStep.decode(input));
         case RECOVERY -> decodeRecovery(source, RecoveryStep.parseFrom(section.payload()), prepare);
       };
     } catch (InvalidProtocolBufferException | MalformedDataException e) {
       return new Malformed(source, String.valueOf(e.getMessage()));
-    }
-  }
-
-  /**
-   * Returns the writes that {@link #decode} finds, or throws where that gives {@link Malformed}.
-   */
-  static List<Write> decodeWrites(Command.Section section) {
-    try {
-      return switch (section.kind()) {
-        case UPLOAD ->
-            Blocks.decodeEntries(Block.parseFrom(section.payload())).stream()
-                .<Write>mapMulti((entry, sink) -> entry.decodeWellFormedWrites().forEach(sink))
-                .toList();
-        case DIRECT -> decodeDirectWrites(new ByteReader(section.payload()));
-        case EXPIRY, INDEX -> List.of();
-        case RECOVERY ->
-            RecoveryStep.parseFrom(section.payload()).getReplay().getWritesList().stream()
-                .map(report -> Write.wrap(report.getWrite().toByteArray()))
-                .toList();
-      };
-    } catch (InvalidProtocolBufferException e) {
-      throw new MalformedDataException(
-          "a section of kind " + section.kind() + " holds no message", e);
     }
   }
 
@@ -169,15 +147,6 @@ sealed interface DecodedSection {
               ReportCodec.decodeVerdict(pending.sequence, report.getVerdict())));
     }
     return new Recovery(source, step, stagedWrites, writes);
-  }
-
-  private static List<Write> decodeDirectWrites(ByteReader input) {
-    List<Write> writes = new ArrayList<>();
-    while (input.hasRemaining()) {
-      int length = input.readLength();
-      writes.add(Write.wrap(input.getBuffer(), input.skip(length), length));
-    }
-    return writes;
   }
 
   private static List<PendingWrite> prepareWrites(

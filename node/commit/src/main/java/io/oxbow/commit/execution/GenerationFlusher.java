@@ -339,7 +339,12 @@ final class GenerationFlusher {
             metadata.findCsnOlderThan(nowMillis, retention.tombstoneMillis()),
             retention.sweepRecordCount());
     hasMore |= store.sweepReplacedBodies(feedLog.getStartCsn(), retention.sweepRecordCount());
-    hasMore |= inliner.inlineExpiredRuns(state.getWriteLog(), store, nowMillis);
+    hasMore |=
+        inliner.inlineExpiredRuns(
+            state.getWriteLog(),
+            store,
+            nowMillis,
+            range -> StoreMetadata.decode(store.getMetadata()).withWriteLogRange(range).encode());
     KeyFilter keyFilter = state.getKeyFilter();
     if (keyFilter.isLoading()) {
       try (StateView stored = store.openView()) {

@@ -3,6 +3,7 @@ package io.oxbow.commit.execution;
 import com.google.protobuf.ByteString;
 import io.oxbow.commit.hints.HintStore;
 import io.oxbow.commit.hints.HintStore.HeldHint;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.runtime.ByteReader;

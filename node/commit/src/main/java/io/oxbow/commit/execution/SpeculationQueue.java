@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import com.google.protobuf.ByteString;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.CommittedEntry;

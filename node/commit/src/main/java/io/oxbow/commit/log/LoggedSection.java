@@ -1,6 +1,5 @@
 package io.oxbow.commit.log;
 
-import io.oxbow.commit.execution.Command;
 import io.oxbow.replication.LoggedWrite;
 import io.oxbow.replication.VerdictDeltas;
 import io.oxbow.runtime.ByteReader;

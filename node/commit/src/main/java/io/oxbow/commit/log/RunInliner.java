@@ -1,13 +1,13 @@
 package io.oxbow.commit.log;
 
 import io.oxbow.commit.log.IndexedLog.Batch;
-import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +37,16 @@ public final class RunInliner {
             "Verdict runs that outlived their part of the write log");
   }
 
-  /** Makes a bounded step, and returns whether it found work. A restart repeats a batch's steps. */
-  public boolean inlineExpiredRuns(WriteLog log, CommittedStore store, long nowMillis) {
+  /**
+   * Makes a bounded step, and returns whether it found work. A restart repeats a batch's steps.
+   *
+   * @param encodeMetadata returns the store's metadata with the given range of the write log
+   */
+  public boolean inlineExpiredRuns(
+      WriteLog log,
+      CommittedStore store,
+      long nowMillis,
+      Function<WriteLog.Range, byte[]> encodeMetadata) {
     IndexedLog batches = log.getBatches();
     Batch batch = batches.findBatchAfter(log.getRange().startCsn());
     if (batch == null
@@ -58,10 +66,7 @@ public final class RunInliner {
       Batch next = Objects.requireNonNull(batches.findBatchAfter(batch.toCsn()));
       range = new WriteLog.Range(next.fromCsn(), range.endCsn());
     }
-    store.apply(
-        runs,
-        store.getPosition(),
-        StoreMetadata.decode(store.getMetadata()).withWriteLogRange(range).encode());
+    store.apply(runs, store.getPosition(), encodeMetadata.apply(range));
     log.setRange(range);
     inlinedRuns.add(runs.size());
     return true;

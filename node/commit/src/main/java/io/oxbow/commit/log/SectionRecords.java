@@ -1,7 +1,7 @@
 package io.oxbow.commit.log;
 
 import com.github.luben.zstd.Zstd;
-import io.oxbow.replication.ZstdCodec;
+import io.oxbow.replication.compression.ZstdCodec;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;

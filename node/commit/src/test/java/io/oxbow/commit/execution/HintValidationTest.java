@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.hints.HintStore.HeldHint;
+import io.oxbow.commit.log.Command;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.CommittedStore;

@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.log.Command;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Role;

@@ -5,6 +5,7 @@ import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.SpeculationQueue.QueuedCommand;
 import io.oxbow.commit.hints.HintStore;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.commit.state.AppliedState;

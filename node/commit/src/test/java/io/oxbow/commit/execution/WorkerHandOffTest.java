@@ -3,6 +3,7 @@ package io.oxbow.commit.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.hints.HintStore.HeldHint;
+import io.oxbow.commit.log.Command;
 import io.oxbow.storage.LocalDisk;
 import io.oxbow.testkit.SimulatedDisk;
 import java.nio.file.Path;

@@ -2,7 +2,6 @@ package io.oxbow.commit.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.commit.execution.Command;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.runtime.Metrics;

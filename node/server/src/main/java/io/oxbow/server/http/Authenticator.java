@@ -77,7 +77,7 @@ final class Authenticator implements CallerVerifier {
         onRefusal);
   }
 
-  /** Throws {@link RefusedException} unless the token is valid at this node now. */
+  /** Throws {@link ProblemException} unless the token is valid at this node now. */
   void checkValidity(Identity identity) {
     checkValidityAt(identity, api.self().site());
     // A verdict stream outlives the key set that verified its token.
@@ -117,7 +117,7 @@ final class Authenticator implements CallerVerifier {
     }
   }
 
-  /** {@code check} throws {@link RefusedException} for an identity that must not be reported. */
+  /** {@code check} throws {@link ProblemException} for an identity that must not be reported. */
   private void resolveIdentity(
       String header,
       String budgetOwner,
@@ -178,7 +178,7 @@ final class Authenticator implements CallerVerifier {
     try {
       identity = source.get();
       check.accept(identity);
-    } catch (RefusedException e) {
+    } catch (ProblemException e) {
       onRefusal.accept(e.getRefusal());
       return;
     }
@@ -208,8 +208,8 @@ final class Authenticator implements CallerVerifier {
     return identity;
   }
 
-  private static RefusedException createUnauthorized(String message) {
-    return new RefusedException(ErrorCode.UNAUTHORIZED, FIELD, message);
+  private static ProblemException createUnauthorized(String message) {
+    return new ProblemException(ErrorCode.UNAUTHORIZED, FIELD, message);
   }
 
   private static <V> Map<String, V> createLruCache() {

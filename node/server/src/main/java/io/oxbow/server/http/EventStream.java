@@ -100,7 +100,7 @@ final class EventStream {
     exchange.getConnection().recordProgress();
     try {
       authenticator.checkValidity(exchange.getIdentity());
-    } catch (RefusedException e) {
+    } catch (ProblemException e) {
       sendError(e.getRefusal());
       return;
     }

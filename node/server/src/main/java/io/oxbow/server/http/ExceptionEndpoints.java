@@ -104,14 +104,14 @@ final class ExceptionEndpoints {
         query.createScan(csn - 1, found::add),
         () -> {
           if (found.isEmpty()) {
-            throw new RefusedException(
+            throw new ProblemException(
                 ErrorCode.NOT_FOUND,
                 "csn",
                 "site " + api.self().site() + " has no exception with CSN " + csn);
           }
           String obstacle = found.getFirst().findRetryObstacle(api.self().site());
           if (obstacle != null) {
-            throw new RefusedException(
+            throw new ProblemException(
                 ErrorCode.FAILED_PRECONDITION,
                 null,
                 "exception " + csn + " cannot be retried: " + obstacle);
@@ -151,7 +151,7 @@ final class ExceptionEndpoints {
     NavigableSet<Long> csns = body.csns();
     ExceptionFilter filter = ExceptionRequests.parseFilter(exchange.getQuery(), state);
     if (csns == null && exchange.getQuery().getText("through") == null) {
-      throw RefusedException.createInvalid(
+      throw ProblemException.createInvalid(
           "through", "pass csns or through, so that no exception changes that you have not seen");
     }
     ExceptionSelection selection = new ExceptionSelection();
@@ -196,7 +196,7 @@ final class ExceptionEndpoints {
       Exchange exchange, ExceptionSelection selection, List<WriteStatus> statuses) {
     for (WriteStatus status : statuses) {
       if (status.outcome() == Outcome.CONFLICT) {
-        throw new RefusedException(
+        throw new ProblemException(
             ErrorCode.FAILED_PRECONDITION,
             null,
             "the write was rejected: "
@@ -238,7 +238,7 @@ final class ExceptionEndpoints {
             result ->
                 switch (result) {
                   case WriteStatus status -> status;
-                  case Refusal refusal -> throw new RefusedException(refusal);
+                  case Refusal refusal -> throw new ProblemException(refusal);
                 })
         .toList();
   }

@@ -1,7 +1,7 @@
 package io.oxbow.server.http;
 
-import static io.oxbow.server.http.RefusedException.createInvalid;
-import static io.oxbow.server.http.RefusedException.quoteText;
+import static io.oxbow.server.http.ProblemException.createInvalid;
+import static io.oxbow.server.http.ProblemException.quoteText;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
@@ -22,7 +22,7 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the requests of {@link ExceptionEndpoints}, or throws {@link RefusedException}. */
+/** Parses the requests of {@link ExceptionEndpoints}, or throws {@link ProblemException}. */
 final class ExceptionRequests {
   static final String ALL_SITES = "*";
 
@@ -38,7 +38,7 @@ final class ExceptionRequests {
   ExceptionQuery createQuery(Exchange exchange, ExceptionFilter filter) {
     // As in the write log, a reader sees every write and a scanner no other principal's.
     if (exchange.getCaller().role() == Role.SCANNER) {
-      throw new RefusedException(
+      throw new ProblemException(
           ErrorCode.FORBIDDEN, null, "/v1/exceptions needs the reader or supervisor role");
     }
     return new ExceptionQuery(
@@ -71,7 +71,7 @@ final class ExceptionRequests {
         || catalog.isReplicaSetRetired(selected)) {
       return List.of(selected);
     }
-    throw new RefusedException(
+    throw new ProblemException(
         ErrorCode.NOT_FOUND, "site", "no site or replica set is named " + quoteText(selected));
   }
 

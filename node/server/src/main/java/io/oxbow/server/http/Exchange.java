@@ -166,7 +166,7 @@ final class Exchange {
           continue;
         }
         if (++tokenCount > MAX_SESSION_TOKENS) {
-          throw RefusedException.createInvalid(
+          throw ProblemException.createInvalid(
               Protocol.SESSION_TOKEN_HEADER, "more than " + MAX_SESSION_TOKENS + " session tokens");
         }
         SessionToken decoded = decodeSessionToken(text.strip());
@@ -176,7 +176,7 @@ final class Exchange {
     }
     if (textLength > SessionToken.MAX_REQUEST_TEXT_LENGTH
         && merged.encode().length() > SessionToken.MAX_REQUEST_TEXT_LENGTH) {
-      throw RefusedException.createInvalid(
+      throw ProblemException.createInvalid(
           Protocol.SESSION_TOKEN_HEADER,
           "the merged session token exceeds "
               + SessionToken.MAX_REQUEST_TEXT_LENGTH
@@ -240,7 +240,7 @@ final class Exchange {
   /** Answers with the exception of a step that precedes the service call. */
   void sendFailure(RuntimeException cause) {
     sendProblem(
-        cause instanceof RefusedException refused ? refused.getRefusal() : reportDefect(cause));
+        cause instanceof ProblemException refused ? refused.getRefusal() : reportDefect(cause));
   }
 
   void sendJson(HttpResponseStatus status, JsonBody body) {
@@ -394,7 +394,7 @@ final class Exchange {
     try {
       return SessionToken.decode(text);
     } catch (MalformedDataException e) {
-      throw RefusedException.createInvalid(
+      throw ProblemException.createInvalid(
           Protocol.SESSION_TOKEN_HEADER, "invalid session token: " + e.getMessage());
     }
   }

@@ -73,14 +73,14 @@ final class LogEndpoint {
   void readHistory(Exchange exchange) {
     Role role = exchange.getCaller().role();
     if (role == Role.SCANNER) {
-      throw new RefusedException(
+      throw new ProblemException(
           ErrorCode.FORBIDDEN,
           null,
           "a history shows other principals' writes, which the scanner role may not read");
     }
     RecordKey key = RecordEndpoints.parseRecordKey(exchange);
     if (key.isInternal()) {
-      throw RefusedException.createInvalid(
+      throw ProblemException.createInvalid(
           "partition", "the records of an internal partition have no history");
     }
     QueryParameters query = exchange.getQuery();
@@ -103,14 +103,14 @@ final class LogEndpoint {
     Caller caller = exchange.getCaller();
     String principal = query.getText("principal");
     if (caller.role() == Role.SCANNER && !caller.principal().equals(principal)) {
-      throw new RefusedException(
+      throw new ProblemException(
           ErrorCode.FORBIDDEN,
           "principal",
           "the scanner role may read only its own writes, with principal=" + caller.principal());
     }
     String partition = query.getText("partition");
     if (Catalog.SYSTEM_PARTITION.equals(partition)) {
-      throw RefusedException.createInvalid(
+      throw ProblemException.createInvalid(
           "partition", "the log cannot be filtered by an internal partition");
     }
     return new LogFilter(

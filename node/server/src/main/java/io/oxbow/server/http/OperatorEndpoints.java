@@ -52,7 +52,7 @@ final class OperatorEndpoints {
     if (!status.ready()) {
       Object reason =
           status.details().getOrDefault("not_ready_reason", "this node has not caught up yet");
-      throw new RefusedException(ErrorCode.NOT_READY, null, reason.toString());
+      throw new ProblemException(ErrorCode.NOT_READY, null, reason.toString());
     }
     exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, Map.of("ready", true)));
   }
@@ -129,7 +129,7 @@ final class OperatorEndpoints {
   void runAdminCommand(Exchange exchange) {
     ApiContext.AdminCommands commands = api.adminCommands();
     if (commands == null) {
-      throw new RefusedException(
+      throw new ProblemException(
           ErrorCode.FAILED_PRECONDITION, null, "only commit nodes run admin commands");
     }
     String command = exchange.getPathParameter(0);

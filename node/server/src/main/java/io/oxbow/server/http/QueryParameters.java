@@ -1,7 +1,7 @@
 package io.oxbow.server.http;
 
-import static io.oxbow.server.http.RefusedException.createInvalid;
-import static io.oxbow.server.http.RefusedException.quoteText;
+import static io.oxbow.server.http.ProblemException.createInvalid;
+import static io.oxbow.server.http.ProblemException.quoteText;
 
 import io.oxbow.api.Protocol;
 import io.oxbow.service.View;
@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A request's query string. Every method throws {@link RefusedException} for a bad value. */
+/** A request's query string. Every method throws {@link ProblemException} for a bad value. */
 final class QueryParameters {
   /** The query parameter that every route takes. */
   static final String DROP_READ_GUARANTEES = "drop_read_guarantees";
@@ -88,7 +88,7 @@ final class QueryParameters {
     return value;
   }
 
-  static RefusedException createRangeError(String field, long minimum, long maximum) {
+  static ProblemException createRangeError(String field, long minimum, long maximum) {
     return createInvalid(field, field + " must be an integer from " + minimum + " to " + maximum);
   }
 

@@ -125,13 +125,13 @@ final class RecordEndpoints {
         || partition.isEmpty()
         || partition.indexOf(0) >= 0
         || countBytes(partition) > RecordKey.MAX_PARTITION_BYTES) {
-      throw RefusedException.createInvalid(
+      throw ProblemException.createInvalid(
           "partition", "partition must be 1 to " + RecordKey.MAX_PARTITION_BYTES + " bytes");
     }
     boolean isAdminCatalogRead =
         partition.equals(Catalog.SYSTEM_PARTITION) && exchange.getCaller().isAdmin();
     if (partition.startsWith("_") && !isAdminCatalogRead) {
-      throw new RefusedException(
+      throw new ProblemException(
           ErrorCode.FORBIDDEN, "partition", "partition " + partition + " is internal");
     }
     return partition;
@@ -139,7 +139,7 @@ final class RecordEndpoints {
 
   private static String checkKeyLength(String key, String field) {
     if (countBytes(key) > RecordKey.MAX_KEY_BYTES) {
-      throw RefusedException.createInvalid(
+      throw ProblemException.createInvalid(
           field, field + " exceeds " + RecordKey.MAX_KEY_BYTES + " bytes");
     }
     return key;

@@ -150,7 +150,7 @@ final class RequestDispatcher {
 
   private void serveRequest(Exchange exchange, Route route) {
     if (onDrained != null) {
-      throw new RefusedException(ErrorCode.NOT_READY, null, "this node is stopping");
+      throw new ProblemException(ErrorCode.NOT_READY, null, "this node is stopping");
     }
     if (route == Route.LIST_CHANGES
         || route == Route.LIST_EXCEPTIONS
@@ -196,7 +196,7 @@ final class RequestDispatcher {
   private static Route.Match matchRoute(Exchange exchange, String path) {
     try {
       return Route.matchRequest(exchange.getRequest().head().method().name(), path);
-    } catch (RefusedException e) {
+    } catch (ProblemException e) {
       if (e.getRefusal().code() == ErrorCode.METHOD_NOT_ALLOWED) {
         exchange.setResponseHeader(HttpHeaderNames.ALLOW, Route.findAllowedMethod(path));
       }
@@ -207,7 +207,7 @@ final class RequestDispatcher {
   private static void checkRole(Authenticator.Identity identity, Route route, Role role) {
     if (!identity.caller().role().includes(role)) {
       String roleName = role.name().toLowerCase(Locale.ROOT);
-      throw new RefusedException(
+      throw new ProblemException(
           ErrorCode.FORBIDDEN, null, route.template + " needs the " + roleName + " role");
     }
   }
@@ -223,12 +223,12 @@ final class RequestDispatcher {
         || (route == Route.LIST_CHANGES && exchange.getQuery().getWaitMillis() == 0);
   }
 
-  private static RefusedException createOverloaded(String setting, long limit) {
+  private static ProblemException createOverloaded(String setting, long limit) {
     return createOverloaded(HttpBudgets.createRefusal(setting, limit).message());
   }
 
-  private static RefusedException createOverloaded(String message) {
-    return new RefusedException(ErrorCode.OVERLOADED, null, message);
+  private static ProblemException createOverloaded(String message) {
+    return new ProblemException(ErrorCode.OVERLOADED, null, message);
   }
 
   private static void sendPreflightResponse(Exchange exchange) {

@@ -35,21 +35,21 @@ final class RequestJson {
       // Jackson decodes overlong UTF-8 sequences without an error.
       ValueValidator.validateUtf8(request.body(), 0, request.bodyLength());
       if (parser.nextToken() != JsonToken.START_OBJECT) {
-        throw RefusedException.createInvalid(null, "the body must be a JSON object");
+        throw ProblemException.createInvalid(null, "the body must be a JSON object");
       }
       T value = reader.readObject(parser);
       if (parser.nextToken() != null) {
-        throw RefusedException.createInvalid(null, "the body has more input after its object");
+        throw ProblemException.createInvalid(null, "the body has more input after its object");
       }
       return value;
     } catch (StreamConstraintsException e) {
-      throw RefusedException.createInvalid(
+      throw ProblemException.createInvalid(
           null,
           "the body is nested deeper than " + MAX_DEPTH + ", or has an overlong name or number");
     } catch (JsonProcessingException e) {
-      throw RefusedException.createInvalid(null, "malformed JSON: " + e.getOriginalMessage());
+      throw ProblemException.createInvalid(null, "malformed JSON: " + e.getOriginalMessage());
     } catch (IOException | MalformedDataException e) {
-      throw RefusedException.createInvalid(null, "malformed JSON: " + e.getMessage());
+      throw ProblemException.createInvalid(null, "malformed JSON: " + e.getMessage());
     }
   }
 }

@@ -74,7 +74,7 @@ enum Route {
         .toArray(String[]::new);
   }
 
-  /** Finds the route of a request, or throws {@link RefusedException}. */
+  /** Finds the route of a request, or throws {@link ProblemException}. */
   static Match matchRequest(String method, String path) {
     Route otherMethodRoute = null;
     List<String> parameters = new ArrayList<>(2);
@@ -89,15 +89,15 @@ enum Route {
       }
     }
     if (otherMethodRoute != null) {
-      throw new RefusedException(
+      throw new ProblemException(
           ErrorCode.METHOD_NOT_ALLOWED,
           null,
           otherMethodRoute.template + " takes only " + otherMethodRoute.method);
     }
-    throw new RefusedException(
+    throw new ProblemException(
         ErrorCode.NOT_FOUND,
         "path",
-        "no endpoint has the path " + RefusedException.quoteText(path));
+        "no endpoint has the path " + ProblemException.quoteText(path));
   }
 
   /** Returns the method of the route with this {@code path}, for the {@code Allow} header. */

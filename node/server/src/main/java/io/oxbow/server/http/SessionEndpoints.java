@@ -24,7 +24,7 @@ final class SessionEndpoints {
 
   static String checkSessionName(String session) {
     if (!SessionKey.isValidSession(session)) {
-      throw RefusedException.createInvalid(
+      throw ProblemException.createInvalid(
           "session", "session must be " + SessionKey.SESSION_DESCRIPTION);
     }
     return session;

@@ -58,8 +58,8 @@ final class StaticFiles {
     return contentByResource.computeIfAbsent(resource, StaticFiles::readResource);
   }
 
-  private static RefusedException createNotFoundException() {
-    return new RefusedException(ErrorCode.NOT_FOUND, "path", "the dashboard has no such file");
+  private static ProblemException createNotFoundException() {
+    return new ProblemException(ErrorCode.NOT_FOUND, "path", "the dashboard has no such file");
   }
 
   private static byte[] readResource(String resource) {

@@ -1,6 +1,5 @@
 package io.oxbow.server.http;
 
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -44,7 +43,7 @@ final class WatchEndpoint {
     QueryParameters query = exchange.getQuery();
     String partition = RecordEndpoints.checkPartition(exchange, exchange.getPathParameter(0));
     if (query.getView() == View.LATEST) {
-      throw RefusedException.createInvalid("view", "view must be tentative or committed");
+      throw ProblemException.createInvalid("view", "view must be tentative or committed");
     }
     String cursor = EventStream.getResumeText(exchange);
     try {
@@ -54,7 +53,7 @@ final class WatchEndpoint {
           cursor == null ? null : WatchCursor.decode(cursor),
           query.getWaitMillis());
     } catch (MalformedDataException e) {
-      throw RefusedException.createInvalid(
+      throw ProblemException.createInvalid(
           "after", "after is not the cursor of a watch: " + e.getMessage());
     }
   }

@@ -1,7 +1,7 @@
 package io.oxbow.server.http;
 
-import static io.oxbow.server.http.RefusedException.createInvalid;
-import static io.oxbow.server.http.RefusedException.quoteText;
+import static io.oxbow.server.http.ProblemException.createInvalid;
+import static io.oxbow.server.http.ProblemException.quoteText;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
@@ -125,7 +125,7 @@ final class WriteParser {
     List<ParsedWrite> writes = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       if (writes.size() == Protocol.MAX_BATCH_WRITES) {
-        throw new RefusedException(
+        throw new ProblemException(
             ErrorCode.TOO_LARGE, "writes", "a batch holds at most " + writes.size() + " writes");
       }
       writes.add(readWrite(parser));
@@ -142,7 +142,7 @@ final class WriteParser {
       parser.nextToken();
       try {
         readField(name);
-      } catch (RefusedException e) {
+      } catch (ProblemException e) {
         recordRefusal(e);
       } catch (MalformedDataException e) {
         String path =
@@ -158,7 +158,7 @@ final class WriteParser {
     if (refusal == null) {
       try {
         return ParsedWrite.fromSubmission(createSubmission());
-      } catch (RefusedException e) {
+      } catch (ProblemException e) {
         recordRefusal(e);
       } catch (MalformedDataException e) {
         recordRefusal(createInvalid(null, String.valueOf(e.getMessage())));
@@ -178,7 +178,7 @@ final class WriteParser {
             : "." + context.getCurrentName());
   }
 
-  private void recordRefusal(RefusedException cause) {
+  private void recordRefusal(ProblemException cause) {
     if (refusal == null) {
       refusal = cause.getRefusal();
     }
@@ -299,7 +299,7 @@ final class WriteParser {
   private String readProcedureName(String name) throws IOException {
     String text = readString(name);
     if (text.isEmpty() || text.length() > SessionKey.MAX_NAME_BYTES) {
-      throw new RefusedException(
+      throw new ProblemException(
           ErrorCode.UNKNOWN_PROCEDURE, name, "unknown procedure " + quoteText(text));
     }
     return text;

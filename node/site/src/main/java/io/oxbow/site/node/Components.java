@@ -63,7 +63,7 @@ final class Components implements AutoCloseable {
   final DiskWatchdog watchdog;
   final PacingPolicy policy;
   final SiteTracer tracer;
-  final Readiness readiness;
+  final SiteReadiness readiness;
   final DemandMonitor demand;
   final RequestWaiters waiters;
   final PredictionWatchers watchers = new PredictionWatchers();
@@ -164,7 +164,7 @@ final class Components implements AutoCloseable {
             settings,
             requestRound);
     queries = new CommitQueries(environment, identity, uplink::isSiteConnected);
-    readiness = new Readiness(clock, membership, catchUp, watchdog);
+    readiness = new SiteReadiness(clock, membership, catchUp, watchdog);
     demand = new DemandMonitor(readiness, waiters, peerLinks, handoff);
     salvage =
         new TailSalvage(

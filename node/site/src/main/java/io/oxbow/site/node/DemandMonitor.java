@@ -10,7 +10,7 @@ final class DemandMonitor {
   /** How long a request counts as recent. */
   private static final long RECENT_MILLIS = 10_000;
 
-  private final Readiness readiness;
+  private final SiteReadiness readiness;
   private final RequestWaiters waiters;
   private final PeerLinks peerLinks;
   private final SnapshotHandoff handoff;
@@ -18,7 +18,10 @@ final class DemandMonitor {
   private long remainingRecordMillis;
 
   DemandMonitor(
-      Readiness readiness, RequestWaiters waiters, PeerLinks peerLinks, SnapshotHandoff handoff) {
+      SiteReadiness readiness,
+      RequestWaiters waiters,
+      PeerLinks peerLinks,
+      SnapshotHandoff handoff) {
     this.readiness = readiness;
     this.waiters = waiters;
     this.peerLinks = peerLinks;

@@ -47,7 +47,7 @@ import io.oxbow.site.request.SessionReads;
 import io.oxbow.site.request.WatchReads;
 import io.oxbow.site.request.WriteAcceptance;
 import io.oxbow.site.request.WriteLookup;
-import io.oxbow.site.request.WriteReply;
+import io.oxbow.site.request.WriteReplyCollector;
 import io.oxbow.storage.Disk;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +73,7 @@ public final class SiteNode implements NodeService {
   private final WatchReads watchReads;
   private final SessionReads sessionReads;
   private final WriteValidator validator = new WriteValidator();
-  private final WriteReply.Counters writeCounters;
+  private final WriteReplyCollector.Counters writeCounters;
   private final AcceptanceQueue acceptanceQueue;
 
   /** Recovers the node's state from {@code disk}, and starts to reconcile it. */
@@ -105,7 +105,7 @@ public final class SiteNode implements NodeService {
     watchReads =
         new WatchReads(support, recordReads, replica.getViewChanges(), replica.getOriginId());
     sessionReads = new SessionReads(support);
-    writeCounters = new WriteReply.Counters(environment.getMetrics());
+    writeCounters = new WriteReplyCollector.Counters(environment.getMetrics());
     registerGauges(environment.getMetrics());
   }
 
@@ -136,7 +136,8 @@ public final class SiteNode implements NodeService {
       long waitMillis,
       Responder<List<WriteResult>> responder) {
     if (admitViewRequest(responder) && admitWrites(responder)) {
-      WriteReply reply = new WriteReply(support, writeCounters, context, waitMillis, responder);
+      WriteReplyCollector reply =
+          new WriteReplyCollector(support, writeCounters, context, waitMillis, responder);
       acceptanceQueue.addRequest(
           new WriteAcceptance(support, validator, context, submissions, acceptanceQueue, reply));
     }

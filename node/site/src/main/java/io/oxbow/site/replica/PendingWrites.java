@@ -22,7 +22,7 @@ final class PendingWrites {
   private static final int PREVIOUS_NODE = ROW_COUNT + 4;
   private static final int NEXT_NODE = PREVIOUS_NODE + 4;
   private static final int SAVED_STATE = NEXT_NODE + 4;
-  private static final int KEY_LENGTH = SAVED_STATE + Session.STATE_LONGS * Long.BYTES;
+  private static final int KEY_LENGTH = SAVED_STATE + SessionState.STATE_LONGS * Long.BYTES;
   private static final int KEY = KEY_LENGTH + 4;
 
   // Offsets in a row.

@@ -51,7 +51,7 @@ public final class PublishedView {
     return replica.subtractCommitted(vector);
   }
 
-  public Session getSession(SessionKey key) {
+  public SessionState getSession(SessionKey key) {
     return replica.getSession(key);
   }
 

@@ -136,7 +136,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return (batch == null ? prefix : batch.prefix()).getCatalog();
   }
 
-  public Session getSession(SessionKey key) {
+  public SessionState getSession(SessionKey key) {
     return sessions.getSession(key);
   }
 
@@ -246,7 +246,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   }
 
   @Override
-  public int acceptWrite(Session session, Write write, Execution execution) {
+  public int acceptWrite(SessionState session, Write write, Execution execution) {
     long timestamp = Math.max(tail.getLastTimestamp(), lastCommittedTimestamp) + 1;
     lastStamp = new Stamp(timestamp, originId, openWrites.size());
     Write accepted = write.withPrediction(execution);
@@ -332,7 +332,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       }
       for (int index = 0; index < writes.size(); index++) {
         Write write = writes.get(index);
-        Session session = sessions.getSession(write.getSessionKey());
+        SessionState session = sessions.getSession(write.getSessionKey());
         lastStamp = entry.getStamp(index);
         if (write.getSequence() > session.getVerdictSequence()
             && session.findStamp(write.getSequence()) == null) {
@@ -481,7 +481,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       for (int index = 0; index < writes.size(); index++) {
         Write write = writes.get(index);
         Stamp stamp = entry.getStamp(index);
-        Session session = sessions.getSession(write.getSessionKey());
+        SessionState session = sessions.getSession(write.getSessionKey());
         Stamp otherCopy = session.findStamp(write.getSequence());
         if (write.getSequence() <= session.getNextVerdictSequence()
             || (otherCopy != null && otherCopy.compareTo(stamp) < 0)) {

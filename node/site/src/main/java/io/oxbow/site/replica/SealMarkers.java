@@ -47,7 +47,7 @@ public final class SealMarkers {
     if (!seal.needsMarker(catalog, site.replicaSet(), identity.nodeName())) {
       return;
     }
-    Session session = replica.getSession(sessionKey);
+    SessionState session = replica.getSession(sessionKey);
     long sequence = session.getLastSequence() + 1;
     if (session.getPendingCount() == 0 && session.isSettled(sequence)) {
       WriteRequest request =

@@ -34,7 +34,7 @@ public final class SessionTable {
   private final PendingWrites pending;
 
   /** Oldest first. */
-  private final SequencedMap<SessionKey, Session> cachedSessions = new LinkedHashMap<>();
+  private final SequencedMap<SessionKey, SessionState> cachedSessions = new LinkedHashMap<>();
 
   private final ArrayDeque<Iterator<SessionKey>> keyScans = new ArrayDeque<>();
   private CommittedPrefix published;
@@ -48,10 +48,10 @@ public final class SessionTable {
   }
 
   /** Returns the session, which stays valid until the replica's next step. */
-  Session getSession(SessionKey key) {
-    Session session = findSession(key);
+  SessionState getSession(SessionKey key) {
+    SessionState session = findSession(key);
     if (session == null) {
-      session = new Session(key, pending, published.readVerdictSequence(key));
+      session = new SessionState(key, pending, published.readVerdictSequence(key));
       cachedSessions.put(key, session);
     }
     refreshSession(session);
@@ -90,7 +90,7 @@ public final class SessionTable {
       if (key == null) {
         return true;
       }
-      Session session = findSession(key);
+      SessionState session = findSession(key);
       if (session != null) {
         refreshSession(session);
       }
@@ -106,7 +106,7 @@ public final class SessionTable {
 
   /** Saves or loads the sessions, while no rebase and no scan is running. */
   void transferState(Archive archive) {
-    cachedSessions.values().forEach(Session::saveState);
+    cachedSessions.values().forEach(SessionState::saveState);
     epoch = archive.transferLong(epoch);
     pending.transferState(archive);
   }
@@ -129,17 +129,17 @@ public final class SessionTable {
   }
 
   /** Returns a session that is cached or has tentative writes, possibly of an earlier epoch. */
-  private @Nullable Session findSession(SessionKey key) {
-    Session session = cachedSessions.get(key);
+  private @Nullable SessionState findSession(SessionKey key) {
+    SessionState session = cachedSessions.get(key);
     int node = session == null ? pending.findNode(key) : NULL;
     if (node != NULL) {
-      session = Session.load(key, pending, node);
+      session = SessionState.load(key, pending, node);
       cachedSessions.put(key, session);
     }
     return session;
   }
 
-  private void refreshSession(Session session) {
+  private void refreshSession(SessionState session) {
     if (session.getEpoch() == epoch) {
       return;
     }

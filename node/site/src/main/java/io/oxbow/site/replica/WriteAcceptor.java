@@ -12,7 +12,7 @@ public interface WriteAcceptor {
    * Accepts the write that was just predicted, and returns how many the open entry holds. The
    * caller closes the entry before it is full, and before the loop's task ends.
    */
-  int acceptWrite(Session session, Write write, Execution execution);
+  int acceptWrite(SessionState session, Write write, Execution execution);
 
   /** Appends the accepted writes to the tail as one entry. */
   void closeEntry();

@@ -9,7 +9,7 @@ import io.oxbow.replay.WriteRunner;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.replica.PublishedView;
-import io.oxbow.site.replica.Session;
+import io.oxbow.site.replica.SessionState;
 import io.oxbow.site.replica.WriteAcceptor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -78,7 +78,7 @@ public final class AcceptanceQueue {
   }
 
   /** Appends the write that was just predicted. Returns whether it filled and closed the entry. */
-  boolean appendWrite(Session session, Write write, Execution execution) {
+  boolean appendWrite(SessionState session, Write write, Execution execution) {
     entryBytes += write.getLength();
     recentAppends.addWrite(execution);
     boolean isFull =

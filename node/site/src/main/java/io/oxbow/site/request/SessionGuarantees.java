@@ -5,7 +5,7 @@ import io.oxbow.engine.VersionVector;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SessionToken.Mark;
 import io.oxbow.site.replica.PublishedView;
-import io.oxbow.site.replica.Session;
+import io.oxbow.site.replica.SessionState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -34,7 +34,7 @@ public final class SessionGuarantees {
         return false;
       }
       if (!mark.isCommitted()) {
-        Session session = published.getSession(mark.session());
+        SessionState session = published.getSession(mark.session());
         if (tentative
             ? !session.isPublished(mark.writtenSequence())
             : session.getVerdictSequence() < mark.writtenSequence()) {
@@ -120,7 +120,7 @@ public final class SessionGuarantees {
   }
 
   private boolean isHeld(Mark mark) {
-    Session session = published.getSession(mark.session());
+    SessionState session = published.getSession(mark.session());
     return mark.isCommitted()
         || (!session.isInserting() && session.findStamp(mark.writtenSequence()) != null);
   }

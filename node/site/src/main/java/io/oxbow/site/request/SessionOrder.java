@@ -8,7 +8,7 @@ import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.site.replica.PublishedView;
-import io.oxbow.site.replica.Session;
+import io.oxbow.site.replica.SessionState;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ final class SessionOrder {
     this.context = context;
   }
 
-  Session getSession(String name) {
+  SessionState getSession(String name) {
     return published.getSession(
         sessionKeys.computeIfAbsent(name, _ -> SessionKey.of(context.caller().principal(), name)));
   }
@@ -37,14 +37,14 @@ final class SessionOrder {
   }
 
   /** Returns false while a rebase changes what the view says of the write or its predecessor. */
-  boolean isSettled(Session session, WriteRequest request) {
+  boolean isSettled(SessionState session, WriteRequest request) {
     WriteId previous = findLinkedWrite(request);
     return session.isSettled(request.sequence())
         && (previous == null || getSession(previous.session()).isSettled(previous.sequence()));
   }
 
   /** Returns whether the predecessor, if there is one, has committed or is in the tail. */
-  boolean holdsPredecessor(Session session, WriteRequest request) {
+  boolean holdsPredecessor(SessionState session, WriteRequest request) {
     if (request.link() == null) {
       return request.sequence() <= session.getLastSequence() + 1;
     }
@@ -53,7 +53,7 @@ final class SessionOrder {
   }
 
   /** Refuses a write that could commit before its predecessor. */
-  @Nullable Refusal checkPredecessor(Session session, WriteRequest request) {
+  @Nullable Refusal checkPredecessor(SessionState session, WriteRequest request) {
     if (holdsPredecessor(session, request) || context.showsPredecessorVerdict(request)) {
       return null;
     }
@@ -69,7 +69,7 @@ final class SessionOrder {
    * Returns the CSN before which a view would show the write without its predecessors, or 0. A
    * client that has dropped its read guarantees gets predictions again.
    */
-  long getAwaitedCsn(Session session, WriteRequest request) {
+  long getAwaitedCsn(SessionState session, WriteRequest request) {
     if (request.sequence() <= session.getLastSequence()) {
       // No view ever runs a write that its session has overtaken.
       return 0;
@@ -88,17 +88,17 @@ final class SessionOrder {
   }
 
   /** Returns the CSN for which any predecessor in the tail waits, or 0. */
-  long getPredecessorsAwaitedCsn(Session session, WriteRequest request) {
+  long getPredecessorsAwaitedCsn(SessionState session, WriteRequest request) {
     return published.readAwaitedCsn(getPredecessorSession(session, request));
   }
 
   /** Returns whether the view lacks the effects of a predecessor that is in the tail. */
-  boolean hasDeferredPredecessor(Session session, WriteRequest request) {
+  boolean hasDeferredPredecessor(SessionState session, WriteRequest request) {
     return getPredecessorsAwaitedCsn(session, request) != 0
         || published.hasDeferredWrite(getPredecessorSession(session, request));
   }
 
-  private long getInheritedCsn(Session session, WriteRequest request) {
+  private long getInheritedCsn(SessionState session, WriteRequest request) {
     WriteId predecessor = request.getPredecessor();
     SessionKey key = getPredecessorSession(session, request);
     long csn = predecessor == null ? 0 : published.readAwaitedCsn(key, predecessor.sequence());
@@ -107,19 +107,19 @@ final class SessionOrder {
     return hasDroppedGuarantees ? 0 : csn;
   }
 
-  private boolean isPredecessorFromAnotherSet(Session session, WriteRequest request) {
+  private boolean isPredecessorFromAnotherSet(SessionState session, WriteRequest request) {
     WriteId predecessor = request.getPredecessor();
     if (predecessor == null) {
       return false;
     }
-    Session owner = request.link() == null ? session : getSession(predecessor.session());
+    SessionState owner = request.link() == null ? session : getSession(predecessor.session());
     return predecessor.sequence() <= owner.getVerdictSequence()
         && predecessor.sequence() != owner.getLastLoggedSequence()
         && published.getPrefix().getSetReader().readLastSequence(owner.getKey())
             < predecessor.sequence();
   }
 
-  private static SessionKey getPredecessorSession(Session session, WriteRequest request) {
+  private static SessionKey getPredecessorSession(SessionState session, WriteRequest request) {
     WriteId previous = findLinkedWrite(request);
     return previous == null ? session.getKey() : session.getKey().withSession(previous.session());
   }

@@ -13,7 +13,7 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.replica.PublishedView;
-import io.oxbow.site.replica.Session;
+import io.oxbow.site.replica.SessionState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -57,7 +57,7 @@ public final class SessionReads {
                 ? support.settings().siteSessionWaitMillis()
                 : 0,
             () -> {
-              Session session = published.getSession(key);
+              SessionState session = published.getSession(key);
               boolean known =
                   hasSeenVerdict
                       ? sequence <= session.getVerdictSequence()
@@ -227,7 +227,7 @@ public final class SessionReads {
       long sequence,
       long waitMillis,
       Responder<WriteStatus> responder) {
-    Session session = published.getSession(key);
+    SessionState session = published.getSession(key);
     // A client that has seen the verdict must never be told that the write is tentative.
     boolean isStale =
         sequence > session.getVerdictSequence()
@@ -298,7 +298,7 @@ public final class SessionReads {
   }
 
   /** Describes the session without the tentative writes whose verdicts {@code token} shows. */
-  private SessionStatus describeSession(Session session, SessionToken token) {
+  private SessionStatus describeSession(SessionState session, SessionToken token) {
     long verdictSequence =
         Math.max(session.getVerdictSequence(), token.getVerdictSequence(session.getKey()));
     List<WriteStatus> pending = new ArrayList<>();

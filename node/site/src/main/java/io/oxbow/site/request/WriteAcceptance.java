@@ -17,7 +17,7 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.replica.PublishedView;
-import io.oxbow.site.replica.Session;
+import io.oxbow.site.replica.SessionState;
 import io.oxbow.site.replica.WriteAcceptor;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,7 +50,7 @@ public final class WriteAcceptance {
   private final RequestContext context;
   private final List<WriteSubmission> submissions;
   private final AcceptanceQueue queue;
-  private final WriteReply reply;
+  private final WriteReplyCollector reply;
   private final SessionOrder order;
   private final RemoteVerdicts remoteVerdicts;
   private boolean entryFull;
@@ -70,7 +70,7 @@ public final class WriteAcceptance {
       RequestContext context,
       List<WriteSubmission> submissions,
       AcceptanceQueue queue,
-      WriteReply reply) {
+      WriteReplyCollector reply) {
     this.support = support;
     this.acceptor = queue.getAcceptor();
     this.published = support.published();
@@ -103,7 +103,7 @@ public final class WriteAcceptance {
       if (!isOwnTurn && queue.isCostly(procedure)) {
         break;
       }
-      Session session = getSession(submission);
+      SessionState session = getSession(submission);
       if (reply.isRefused(session.getKey(), submission.request().link())) {
         reply.addResult(session.getKey(), submission, Refusal.createPredecessorRefused());
       } else {
@@ -196,11 +196,11 @@ public final class WriteAcceptance {
     remoteVerdicts.fetchResults(ids, 0, () -> queue.addRequest(this));
   }
 
-  private Session getSession(WriteSubmission submission) {
+  private SessionState getSession(WriteSubmission submission) {
     return order.getSession(submission.request().session());
   }
 
-  private Wait findWait(Session session, WriteSubmission submission) {
+  private Wait findWait(SessionState session, WriteSubmission submission) {
     WriteRequest request = submission.request();
     if (!order.isSettled(session, request)) {
       return Wait.REBASE;
@@ -224,7 +224,7 @@ public final class WriteAcceptance {
     return support.guarantees().isCovered(context.token(), /* tentative= */ true);
   }
 
-  private void acceptWrite(Session session, WriteSubmission submission) {
+  private void acceptWrite(SessionState session, WriteSubmission submission) {
     long sequence = submission.request().sequence();
     boolean hasSeenVerdict = sequence <= context.token().getVerdictSequence(session.getKey());
     if ((hasSeenVerdict || sequence <= session.getLastSequence())
@@ -244,7 +244,8 @@ public final class WriteAcceptance {
   }
 
   /** Returns false if no first copy is found, so that this one must be logged. */
-  private boolean handleRetry(Session session, WriteSubmission submission, boolean hasSeenVerdict) {
+  private boolean handleRetry(
+      SessionState session, WriteSubmission submission, boolean hasSeenVerdict) {
     // The first copy may be in the open entry, and look-ups read the log.
     queue.closeEntry();
     WriteId id = submission.request().getId();
@@ -272,7 +273,7 @@ public final class WriteAcceptance {
     return known != null;
   }
 
-  private @Nullable Refusal checkPreconditions(Session session, WriteSubmission submission) {
+  private @Nullable Refusal checkPreconditions(SessionState session, WriteSubmission submission) {
     Refusal gap = order.checkPredecessor(session, submission.request());
     if (gap != null) {
       return gap;
@@ -289,7 +290,7 @@ public final class WriteAcceptance {
         : null;
   }
 
-  private void executeWrite(Session session, WriteSubmission submission)
+  private void executeWrite(SessionState session, WriteSubmission submission)
       throws WriteRefusedException {
     WriteRequest request = submission.request();
     Write write = validateWrite(request, order.getAwaitedCsn(session, request));

@@ -12,7 +12,7 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.peer.Durability;
 import io.oxbow.site.replica.PublishedView;
-import io.oxbow.site.replica.Session;
+import io.oxbow.site.replica.SessionState;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a write's verdict or prediction in the published view. Owned by the main loop. */
@@ -26,14 +26,14 @@ public final class WriteLookup {
   }
 
   /** Returns whether the view or {@code token} counts the write as decided, without its verdict. */
-  boolean isVerdictRemote(Session session, long sequence, SessionToken token) {
+  boolean isVerdictRemote(SessionState session, long sequence, SessionToken token) {
     return sequence > session.getVerdictSequence()
         ? sequence <= token.getVerdictSequence(session.getKey())
         : published.getPrefix().getSetReader().findRun(session.getKey(), sequence) == null;
   }
 
   /** Returns the write's status, a refusal if its verdict expired, or null if neither is here. */
-  @Nullable WriteResult findWrite(Session session, long sequence) {
+  @Nullable WriteResult findWrite(SessionState session, long sequence) {
     if (sequence > session.getVerdictSequence()) {
       return findPrediction(session, sequence);
     }
@@ -47,7 +47,7 @@ public final class WriteLookup {
         : WriteStatus.fromVerdict(session.getKey().getSession(), verdict);
   }
 
-  @Nullable WriteStatus findPrediction(Session session, long sequence) {
+  @Nullable WriteStatus findPrediction(SessionState session, long sequence) {
     Stamp stamp = session.findStamp(sequence);
     Prediction prediction = stamp == null ? null : published.findPrediction(stamp);
     if (stamp == null || prediction == null) {

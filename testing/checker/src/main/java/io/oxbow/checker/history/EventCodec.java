@@ -61,8 +61,12 @@ public final class EventCodec {
   private static final int EXACT_DIGEST = 22;
   private static final int RESTORE = 40;
   private static final int LISTED_WRITE = 41;
-  private static final List<Outcome> OUTCOMES =
-      List.of(Outcome.APPLIED, Outcome.MERGED, Outcome.CONFLICT, Outcome.DEFERRED);
+  private static final List<RecordedOutcome> OUTCOMES =
+      List.of(
+          RecordedOutcome.APPLIED,
+          RecordedOutcome.MERGED,
+          RecordedOutcome.CONFLICT,
+          RecordedOutcome.DEFERRED);
   private static final List<Extent> EXTENTS = List.of(Extent.KEY, Extent.PREFIX, Extent.PAGE);
 
   private EventCodec() {}

@@ -68,7 +68,7 @@ public sealed interface HistoryEvent {
       long sequence,
       long csn,
       boolean isCommitted,
-      Outcome outcome,
+      RecordedOutcome outcome,
       Map<String, Object> detail,
       boolean isRetryResponse)
       implements HistoryEvent {}

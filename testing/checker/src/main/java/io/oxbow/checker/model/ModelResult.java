@@ -1,7 +1,7 @@
 package io.oxbow.checker.model;
 
 import io.oxbow.checker.history.HistoryEvent.Verdict;
-import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordedOutcome;
 import java.util.Map;
 
 /**
@@ -9,30 +9,31 @@ import java.util.Map;
  *
  * @param detail the result, or a reason without its message
  */
-public record ModelResult(Outcome outcome, Map<String, Object> detail) {
+public record ModelResult(RecordedOutcome outcome, Map<String, Object> detail) {
   /** The store's own reason, not a procedure's, so only its code is modelled. */
   public static final ModelResult DEPENDENCY_REJECTED = createRejection("dependency_rejected");
 
   static ModelResult createApplied(Map<String, Object> result) {
-    return new ModelResult(Outcome.APPLIED, result);
+    return new ModelResult(RecordedOutcome.APPLIED, result);
   }
 
   static ModelResult createGranted(boolean isAsRequested, Map<String, Object> result) {
-    return new ModelResult(isAsRequested ? Outcome.APPLIED : Outcome.MERGED, result);
+    return new ModelResult(
+        isAsRequested ? RecordedOutcome.APPLIED : RecordedOutcome.MERGED, result);
   }
 
   static ModelResult createRejection(String code) {
-    return new ModelResult(Outcome.CONFLICT, Map.of("code", code));
+    return new ModelResult(RecordedOutcome.CONFLICT, Map.of("code", code));
   }
 
   static ModelResult createRejection(String code, Map<String, Object> details) {
-    return new ModelResult(Outcome.CONFLICT, Map.of("code", code, "details", details));
+    return new ModelResult(RecordedOutcome.CONFLICT, Map.of("code", code, "details", details));
   }
 
   /** Returns whether the outcomes and the results are equal. A reason's message is ignored. */
   public boolean matchesVerdict(Verdict verdict) {
     return outcome == verdict.outcome()
-        && (outcome == Outcome.CONFLICT
+        && (outcome == RecordedOutcome.CONFLICT
             ? verdict.detail().entrySet().containsAll(detail.entrySet())
             : detail.equals(verdict.detail()));
   }

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordedOutcome;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -39,14 +39,14 @@ final class FreightModelTest {
     assertThat(
             executeCall(
                 "reserve_stock", "'reservation_id':'r','sku':'A','quantity':9,'min_quantity':2"))
-        .isEqualTo(new ModelResult(Outcome.MERGED, Map.of("quantity", 4L)));
+        .isEqualTo(new ModelResult(RecordedOutcome.MERGED, Map.of("quantity", 4L)));
   }
 
   @Test
   void movesHeldPalletOnlyWithItsHolder() throws IOException {
     executeCall("create_pallet", "'pallet_id':'1','location':'a'");
     assertThat(executeCall("claim_pallet", "'pallet_id':'0','holder':'ann','alternatives':['1']"))
-        .isEqualTo(new ModelResult(Outcome.MERGED, Map.of("pallet_id", "1")));
+        .isEqualTo(new ModelResult(RecordedOutcome.MERGED, Map.of("pallet_id", "1")));
     assertThat(executeCall("move_pallet", "'pallet_id':'1','from':'a','to':'b'"))
         .isEqualTo(createRejection("pallet_held", "'key':'pallet/1','holder':'ann','site':null"));
     executeCall(
@@ -72,7 +72,7 @@ final class FreightModelTest {
                 "'key':'dock/D/2030-01-02','dock':'D','holder':'x','site':null,'start':'2030-01-01T23:00:00Z','end':'2030-01-02T01:00:00Z'"));
     String slot = "'dock':'D','start':'2030-01-01T22:00:00Z','end':'2030-01-02T00:00:00Z'";
     assertThat(executeCall("reschedule_booking", "'booking_id':'x'," + slot))
-        .isEqualTo(new ModelResult(Outcome.APPLIED, parseFields(slot)));
+        .isEqualTo(new ModelResult(RecordedOutcome.APPLIED, parseFields(slot)));
     assertThat(state.getValue("p", "dock/D/2030-01-02")).isNull();
     executeCall("cancel_booking", "'booking_id':'x'");
     assertThat(state.getDigest("p").getRecordCount()).isZero();

@@ -7,8 +7,8 @@ import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryEvent.SessionSite;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.checker.history.Outcome;
 import io.oxbow.checker.history.RecordDigest;
+import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.checker.model.ModelResult;
 import io.oxbow.checker.model.PartitionModel;
 import io.oxbow.engine.Catalog;
@@ -58,7 +58,7 @@ final class AnswerCheck {
       SessionSite session = write.session();
       long sequence = write.verdict().sequence();
       long csn = write.verdict().csn();
-      Outcome outcome = write.verdict().outcome();
+      RecordedOutcome outcome = write.verdict().outcome();
       byte[] detail = Values.fromJava(write.verdict().detail());
       boolean isDependencyRejected = write.isDependencyRejected();
       return new EncodedWrite(
@@ -204,8 +204,8 @@ final class AnswerCheck {
     if (verdict == null || verdict.sequence() != write.sequence()) {
       return null;
     }
-    Outcome outcome = Outcome.valueOf(verdict.outcome().name());
-    if (outcome == Outcome.CONFLICT) {
+    RecordedOutcome outcome = RecordedOutcome.valueOf(verdict.outcome().name());
+    if (outcome == RecordedOutcome.CONFLICT) {
       session.rejectedSequences.set(Math.toIntExact(write.sequence()));
       rejectedCount.increment();
     }
@@ -262,9 +262,15 @@ final class AnswerCheck {
   }
 
   private static HistoryEvent.Verdict createVerdict(
-      String session, long sequence, long csn, Outcome outcome, byte @Nullable [] detail) {
+      String session, long sequence, long csn, RecordedOutcome outcome, byte @Nullable [] detail) {
     return new HistoryEvent.Verdict(
-        session, sequence, csn, outcome != Outcome.CONFLICT, outcome, decodeMap(detail), false);
+        session,
+        sequence,
+        csn,
+        outcome != RecordedOutcome.CONFLICT,
+        outcome,
+        decodeMap(detail),
+        false);
   }
 
   private static Map<String, Object> decodeMap(byte @Nullable [] value) {

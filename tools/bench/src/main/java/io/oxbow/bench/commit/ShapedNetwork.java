@@ -1,6 +1,6 @@
 package io.oxbow.bench.commit;
 
-import io.oxbow.cluster.UplinkTraffic;
+import io.oxbow.cluster.proxy.UplinkTraffic;
 import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.EventLoop;

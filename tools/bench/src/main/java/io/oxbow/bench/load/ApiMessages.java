@@ -16,7 +16,7 @@ import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
-import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.client.core.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,7 +75,7 @@ final class ApiMessages {
         reply.sequence(),
         Objects.requireNonNull(reply.csn()),
         isCommitted,
-        Outcome.valueOf(reply.outcome().name()),
+        RecordedOutcome.valueOf(reply.outcome().name()),
         detail,
         isRetryResponse);
   }

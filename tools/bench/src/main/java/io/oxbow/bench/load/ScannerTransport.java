@@ -6,8 +6,8 @@ import io.oxbow.api.Problem;
 import io.oxbow.api.WriteReply;
 import io.oxbow.bench.http.HttpEndpoint;
 import io.oxbow.bench.http.HttpReply;
+import io.oxbow.client.core.BearerCredential;
 import io.oxbow.client.core.Cancellable;
-import io.oxbow.client.core.Credential;
 import io.oxbow.client.core.NodePool;
 import io.oxbow.client.core.OutgoingWrite;
 import io.oxbow.client.core.Request;
@@ -84,7 +84,7 @@ final class ScannerTransport implements Transport {
 
   NodePool createPool() {
     // The endpoints hold the tokens.
-    Credential credential = new Credential(site.principal(), "");
+    BearerCredential credential = new BearerCredential(site.principal(), "");
     return new NodePool(
         site.nodes().stream().map(Fleet.Node::name).toList(),
         this,
@@ -109,7 +109,7 @@ final class ScannerTransport implements Transport {
   public <T> Attempt sendRequest(
       int coreIndex,
       Request<T> request,
-      Credential credential,
+      BearerCredential credential,
       List<String> sessionTokens,
       Consumer<Response<T>> onResponse) {
     OpenAttempt<T> attempt = new OpenAttempt<>(mapNodeIndex(coreIndex), request, onResponse);
@@ -139,7 +139,7 @@ final class ScannerTransport implements Transport {
       int coreIndex,
       String session,
       long afterSequence,
-      Credential credential,
+      BearerCredential credential,
       List<String> sessionTokens,
       StreamHandler handler) {
     OpenStream stream = new OpenStream(handler);

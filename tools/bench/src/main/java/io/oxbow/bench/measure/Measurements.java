@@ -1,6 +1,6 @@
 package io.oxbow.bench.measure;
 
-import io.oxbow.cluster.UplinkTraffic;
+import io.oxbow.cluster.proxy.UplinkTraffic;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.SortedMap;

@@ -15,7 +15,7 @@ import io.oxbow.bench.report.LoadFigures;
 import io.oxbow.bench.workload.SiteWorkload;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.UplinkTraffic;
+import io.oxbow.cluster.proxy.UplinkTraffic;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -13,7 +13,7 @@ import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.report.Figure;
 import io.oxbow.bench.report.LoadFigures;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.UplinkTraffic;
+import io.oxbow.cluster.proxy.UplinkTraffic;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -2,7 +2,7 @@ package io.oxbow.bench.torture;
 
 import java.util.List;
 
-/** What a {@link FaultInjector} can do to a site or to the commit group. */
+/** What a {@link ClusterFaultInjector} can do to a site or to the commit group. */
 enum Fault {
   CUT_UPLINK,
   FLAP_UPLINK,

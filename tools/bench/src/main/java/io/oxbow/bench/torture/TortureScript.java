@@ -117,10 +117,12 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     sites.add(ClusterNames.HEADQUARTERS);
     List<Supplier<List<Fault>>> tasks = new ArrayList<>();
     for (String site : sites) {
-      FaultInjector nodeInjector = new FaultInjector(run, load, site, random.split(), probe);
+      ClusterFaultInjector nodeInjector =
+          new ClusterFaultInjector(run, load, site, random.split(), probe);
       tasks.add(() -> nodeInjector.injectFaults(Fault.NODE_FAULTS, endMicros));
       if (!site.equals(ClusterNames.HEADQUARTERS)) {
-        FaultInjector uplinkInjector = new FaultInjector(run, load, site, random.split(), probe);
+        ClusterFaultInjector uplinkInjector =
+            new ClusterFaultInjector(run, load, site, random.split(), probe);
         tasks.add(() -> uplinkInjector.injectFaults(Fault.UPLINK_FAULTS, endMicros));
       }
     }

@@ -3,7 +3,7 @@ package io.oxbow.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.checker.model.FreightModel;
 import io.oxbow.checker.model.ModelState;
 import java.util.ArrayList;
@@ -81,7 +81,7 @@ final class SiteWorkloadTest {
     Map<String, String> ownersByRecord = new HashMap<>();
     long rejectedCount = 0;
     for (WorkloadWrite write : writes) {
-      if (model.executeOperation(write.operation(), 1).outcome() == Outcome.CONFLICT) {
+      if (model.executeOperation(write.operation(), 1).outcome() == RecordedOutcome.CONFLICT) {
         assertThat(write.isExclusive()).isFalse();
         rejectedCount++;
       }

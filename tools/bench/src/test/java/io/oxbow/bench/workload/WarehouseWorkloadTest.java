@@ -7,7 +7,7 @@ import com.github.luben.zstd.Zstd;
 import io.oxbow.checker.history.HistoryEvent.SessionSite;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.checker.history.Outcome;
+import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.checker.model.FreightModel;
 import io.oxbow.checker.model.ModelResult;
 import io.oxbow.checker.model.ModelState;
@@ -137,8 +137,9 @@ final class WarehouseWorkloadTest {
             "requested",
             1L);
     ModelResult rejection =
-        new ModelResult(Outcome.CONFLICT, Map.of("code", "insufficient_stock", "details", details));
-    ModelResult success = new ModelResult(Outcome.APPLIED, Map.of("quantity", 1L));
+        new ModelResult(
+            RecordedOutcome.CONFLICT, Map.of("code", "insufficient_stock", "details", details));
+    ModelResult success = new ModelResult(RecordedOutcome.APPLIED, Map.of("quantity", 1L));
 
     assertThat(isAccepted(new HashMap<>(), decideWrite(transfer, "site-001", 1, success)))
         .isFalse();
@@ -172,7 +173,7 @@ final class WarehouseWorkloadTest {
           String site = WorkloadShape.getSiteName(siteIndex);
           long csn = history.size() + 1L;
           DecidedWrite undecided =
-              decideWrite(write, site, csn, new ModelResult(Outcome.APPLIED, Map.of()));
+              decideWrite(write, site, csn, new ModelResult(RecordedOutcome.APPLIED, Map.of()));
           history.add(
               decideWrite(
                   write,
@@ -205,7 +206,7 @@ final class WarehouseWorkloadTest {
             write.session(),
             write.sequence(),
             csn,
-            result.outcome() != Outcome.CONFLICT,
+            result.outcome() != RecordedOutcome.CONFLICT,
             result.outcome(),
             result.detail(),
             false));

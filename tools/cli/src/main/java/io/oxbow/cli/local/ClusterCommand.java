@@ -11,7 +11,7 @@ import io.oxbow.cli.TextTable;
 import io.oxbow.cluster.ClusterException;
 import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.NodeStatus;
+import io.oxbow.cluster.ProbedStatus;
 import io.oxbow.cluster.fleet.AotCache;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
@@ -171,8 +171,8 @@ public final class ClusterCommand {
     TextTable table = new TextTable("NODE", "STATE", "CSN", "TENTATIVE", "PID", "URL");
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     ArrayNode nodes = json.putArray("nodes");
-    List<NodeStatus> statuses = cluster.getStatus();
-    for (NodeStatus status : statuses) {
+    List<ProbedStatus> statuses = cluster.getStatus();
+    for (ProbedStatus status : statuses) {
       table.addRow(
           status.node().name(),
           describeState(status),
@@ -210,7 +210,7 @@ public final class ClusterCommand {
   }
 
   /** Returns the URL of a commit node, preferably a running one. */
-  private static String findDashboardUrl(List<NodeStatus> statuses) {
+  private static String findDashboardUrl(List<ProbedStatus> statuses) {
     return statuses.stream()
         .filter(status -> status.node().site().equals(Topology.COMMIT_SITE))
         .min(Comparator.comparing(status -> status.pid() == null))
@@ -220,7 +220,7 @@ public final class ClusterCommand {
         .toString();
   }
 
-  private static String describeState(NodeStatus status) {
+  private static String describeState(ProbedStatus status) {
     if (status.pid() == null) {
       return "stopped";
     }

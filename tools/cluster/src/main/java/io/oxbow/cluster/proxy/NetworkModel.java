@@ -1,7 +1,6 @@
 package io.oxbow.cluster.proxy;
 
 import io.netty.util.NetUtil;
-import io.oxbow.cluster.UplinkTraffic;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -5,22 +5,22 @@ import io.oxbow.service.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the handling of a request with a problem document, before it has had any effect. */
-final class RefusedException extends RuntimeException {
+final class ProblemException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final transient Refusal refusal;
 
-  RefusedException(ErrorCode code, @Nullable String field, String message) {
+  ProblemException(ErrorCode code, @Nullable String field, String message) {
     this(new Refusal(code, message, field, 0));
   }
 
-  RefusedException(Refusal refusal) {
+  ProblemException(Refusal refusal) {
     super(refusal.message(), null, false, false);
     this.refusal = refusal;
   }
 
-  static RefusedException createInvalid(@Nullable String field, String message) {
-    return new RefusedException(ErrorCode.INVALID, field, message);
+  static ProblemException createInvalid(@Nullable String field, String message) {
+    return new ProblemException(ErrorCode.INVALID, field, message);
   }
 
   /** Shortens a client's text for use in a message. */

@@ -3,7 +3,7 @@ package io.oxbow.client.core;
 import org.jspecify.annotations.Nullable;
 
 /** A bearer token and its principal, which is null if the token is unreadable. */
-public record Credential(@Nullable String principal, String bearerToken) {
+public record BearerCredential(@Nullable String principal, String bearerToken) {
   @Override
   public String toString() {
     return "a token of " + principal;

@@ -15,7 +15,7 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.peer.Durability;
-import io.oxbow.site.replica.Session;
+import io.oxbow.site.replica.SessionState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Collects the results of one request's writes, and sends them once two disks hold the writes and
  * any wait for their verdicts is over. Owned by the main loop.
  */
-public final class WriteReply {
+public final class WriteReplyCollector {
   /** The counts of acknowledged writes. */
   public record Counters(
       Metrics.Counter replicated, Metrics.Counter singleDisk, Metrics.Counter retries) {
@@ -61,7 +61,7 @@ public final class WriteReply {
   private SessionToken token;
   private boolean delaysReadsUntilCommit;
 
-  public WriteReply(
+  public WriteReplyCollector(
       RequestSupport support,
       Counters counters,
       RequestContext context,
@@ -204,7 +204,7 @@ public final class WriteReply {
   private void respondWithVerdicts() {
     for (int index = 0; index < results.size(); index++) {
       Slot slot = slots.get(index);
-      Session session = support.published().getSession(slot.session());
+      SessionState session = support.published().getSession(slot.session());
       if (results.get(index) instanceof WriteStatus status
           && status.isTentative()
           && slot.getSequence() <= session.getVerdictSequence()) {

@@ -1,7 +1,7 @@
 package io.oxbow.checker.history;
 
 /** How a write's execution ended. {@link #DEFERRED} is valid only as a prediction. */
-public enum Outcome {
+public enum RecordedOutcome {
   APPLIED,
   MERGED,
   CONFLICT,

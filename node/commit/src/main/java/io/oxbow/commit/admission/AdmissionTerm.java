@@ -1,8 +1,8 @@
 package io.oxbow.commit.admission;
 
 import io.oxbow.commit.admission.SubmissionQueue.Submission;
-import io.oxbow.commit.execution.Command;
 import io.oxbow.commit.execution.CommandResult;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.engine.Catalog;
 import io.oxbow.replication.wire.Envelope;
@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** The uploads and proposals of one term that this member leads. Owned by the main loop. */
-final class Leadership {
+final class AdmissionTerm {
   /**
    * The live blocks that all sites together may send. A block costs its member several system calls
    * and a frame, however few writes it holds.
@@ -48,7 +48,7 @@ final class Leadership {
   private int backlogLinkCount;
   private long backlogWriteCount;
 
-  Leadership(
+  AdmissionTerm(
       Environment environment,
       long term,
       AdmissionSettings settings,

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * in the tail. A retry at another node puts a write into the tail twice; the session names the copy
  * that comes first, which is the only one in the view. Owned by the main loop.
  */
-public final class Session {
+public final class SessionState {
   /** The size of the state that an evicted session keeps in its {@link PendingWrites} node. */
   static final int STATE_LONGS = 3;
 
@@ -41,7 +41,7 @@ public final class Session {
   /** The last sequence that was in the tail since this object was created. */
   private long lastLoggedSequence;
 
-  Session(SessionKey key, PendingWrites pending, long verdictSequence) {
+  SessionState(SessionKey key, PendingWrites pending, long verdictSequence) {
     this.key = key;
     this.pending = pending;
     this.verdictSequence = verdictSequence;
@@ -49,8 +49,9 @@ public final class Session {
   }
 
   /** Returns the session that {@link #saveState} left in {@code node}. */
-  static Session load(SessionKey key, PendingWrites pending, int node) {
-    Session session = new Session(key, pending, pending.loadState(node, VERDICT_SEQUENCE));
+  static SessionState load(SessionKey key, PendingWrites pending, int node) {
+    SessionState session =
+        new SessionState(key, pending, pending.loadState(node, VERDICT_SEQUENCE));
     session.node = node;
     session.nextVerdictSequence = pending.loadState(node, NEXT_VERDICT_SEQUENCE);
     session.epoch = pending.loadState(node, EPOCH_AND_INSERTING) >>> 1;

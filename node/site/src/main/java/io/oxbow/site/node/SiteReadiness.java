@@ -9,14 +9,14 @@ import io.oxbow.site.replica.DiskWatchdog;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a site node serves clients. Owned by the main loop. */
-final class Readiness {
+final class SiteReadiness {
   private final Clock clock;
   private final Membership membership;
   private final CatchUp catchUp;
   private final DiskWatchdog watchdog;
   private final PauseDetector pauses;
 
-  Readiness(Clock clock, Membership membership, CatchUp catchUp, DiskWatchdog watchdog) {
+  SiteReadiness(Clock clock, Membership membership, CatchUp catchUp, DiskWatchdog watchdog) {
     this.clock = clock;
     this.membership = membership;
     this.catchUp = catchUp;

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
  * that is faster than executing the entries, and falls back on them if the fetches fail. Owned by
  * the Raft loop.
  */
-final class CatchUp {
-  private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+final class CheckpointCatchUp {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointCatchUp.class);
 
   /** Up to the pending limit divided by this, entries are always executed. */
   private static final int PENDING_LIMIT_DIVISOR = 4;
@@ -48,7 +48,7 @@ final class CatchUp {
   private boolean discarding;
   private boolean closed;
 
-  CatchUp(
+  CheckpointCatchUp(
       MemberContext context,
       MetadataFile metadata,
       EntryLog log,

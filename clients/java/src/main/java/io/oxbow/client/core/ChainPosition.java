@@ -13,13 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param previous the nearest earlier write of the chain that was not skipped, if there is one
  * @param skip the refused writes between that one and this one
  */
-public record WriteLink(long chain, @Nullable WriteReference previous, List<WriteReference> skip) {
-  public static WriteLink startChain(long sequence) {
-    return new WriteLink(sequence, null, List.of());
+public record ChainPosition(
+    long chain, @Nullable WriteReference previous, List<WriteReference> skip) {
+  public static ChainPosition startChain(long sequence) {
+    return new ChainPosition(sequence, null, List.of());
   }
 
   /** Returns the link that passes over {@code skipped}, if that is the previous write. */
-  public WriteLink skipWrite(StoredWrite skipped) {
+  public ChainPosition skipWrite(StoredWrite skipped) {
     if (previous == null || previous.sequence() != skipped.sequence()) {
       return this;
     }
@@ -27,6 +28,6 @@ public record WriteLink(long chain, @Nullable WriteReference previous, List<Writ
     all.add(previous);
     all.addAll(skip);
     int start = Math.max(0, all.size() - Protocol.MAX_WRITE_REFERENCES);
-    return new WriteLink(chain, skipped.link().previous(), all.subList(start, all.size()));
+    return new ChainPosition(chain, skipped.link().previous(), all.subList(start, all.size()));
   }
 }

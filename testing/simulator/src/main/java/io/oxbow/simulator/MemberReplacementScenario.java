@@ -11,7 +11,7 @@ import java.util.Set;
 /**
  * An operator who replaces commit members by nodes with new names, and repeats a failed command.
  */
-final class MemberReplacement {
+final class MemberReplacementScenario {
   private static final long TIMEOUT_MILLIS = 4000;
 
   private final RunContext run;
@@ -20,7 +20,7 @@ final class MemberReplacement {
   private int memberCount = SimulatedCluster.COMMIT_NODES.size();
   private boolean running;
 
-  MemberReplacement(RunContext run, FaultActions actions, DiskFaults diskFaults) {
+  MemberReplacementScenario(RunContext run, FaultActions actions, DiskFaults diskFaults) {
     this.run = run;
     this.actions = actions;
     this.diskFaults = diskFaults;

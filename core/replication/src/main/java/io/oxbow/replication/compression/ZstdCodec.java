@@ -1,4 +1,4 @@
-package io.oxbow.replication;
+package io.oxbow.replication.compression;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;

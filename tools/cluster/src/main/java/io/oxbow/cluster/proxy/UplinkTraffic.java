@@ -1,4 +1,4 @@
-package io.oxbow.cluster;
+package io.oxbow.cluster.proxy;
 
 import java.util.stream.Stream;
 

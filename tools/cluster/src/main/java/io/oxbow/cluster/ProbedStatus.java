@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pid null while no process runs
  */
-public record NodeStatus(
+public record ProbedStatus(
     ClusterNode node,
     @Nullable Long pid,
     boolean ready,

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * is repaired, and all the site's nodes are ready, before the next. So at most one disk of a site
  * is old or empty at a time, which is the bound of the promises. Injectors run side by side.
  */
-final class FaultInjector {
+final class ClusterFaultInjector {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
 
   private final LocalRun run;
@@ -45,7 +45,7 @@ final class FaultInjector {
   private final SplittableRandom random;
   private final ProgressProbe probe;
 
-  FaultInjector(
+  ClusterFaultInjector(
       LocalRun run, LoadPlan load, String site, SplittableRandom random, ProgressProbe probe) {
     this.probe = probe;
     this.run = run;

@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * the link that this node dialed or else over one that it accepted, so a node can answer a peer
  * that it does not know yet. Messages may be lost. Owned by the loop that it is given.
  */
-final class PeerLinks implements LinkListener {
-  private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
+final class GroupLinks implements LinkListener {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupLinks.class);
   private static final String COMMIT_SITE = "hq";
   private static final byte[] HEARTBEAT = new byte[0];
   private static final int MAX_SILENT_TICKS = 2 * MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
@@ -65,7 +65,7 @@ final class PeerLinks implements LinkListener {
    *
    * @param receiver gets the peer and the message; a MalformedDataException closes the link
    */
-  PeerLinks(
+  GroupLinks(
       MemberContext context, Channel channel, EventLoop loop, BiConsumer<String, byte[]> receiver) {
     this.context = context;
     this.channel = channel;

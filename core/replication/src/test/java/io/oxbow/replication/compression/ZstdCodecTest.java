@@ -1,4 +1,4 @@
-package io.oxbow.replication;
+package io.oxbow.replication.compression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

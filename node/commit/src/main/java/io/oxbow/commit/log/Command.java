@@ -1,6 +1,10 @@
-package io.oxbow.commit.execution;
+package io.oxbow.commit.log;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.engine.Write;
+import io.oxbow.replication.Blocks;
+import io.oxbow.replication.wire.Block;
+import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
@@ -11,7 +15,7 @@ import java.util.List;
  * One entry of the replicated log.
  *
  * @param timeMillis the leader's wall clock, which dates the verdicts for retention
- * @param memoryBytes the limit of its {@link MemoryBudget}, which all members must agree on
+ * @param memoryBytes the limit of its {@code MemoryBudget}, which all members must agree on
  * @param formatVersion 1 for a command that release 0.1.0 logged, which must keep its effects
  */
 public record Command(
@@ -42,17 +46,41 @@ public record Command(
   public record Section(Kind kind, String replicaSet, long submitterId, byte[] payload) {
     /** Returns the well-formed writes of a section that is not malformed as a whole, in order. */
     public List<Write> decodeWrites() {
-      return DecodedSection.decodeWrites(this);
+      try {
+        return switch (kind) {
+          case UPLOAD ->
+              Blocks.decodeEntries(Block.parseFrom(payload)).stream()
+                  .<Write>mapMulti((entry, sink) -> entry.decodeWellFormedWrites().forEach(sink))
+                  .toList();
+          case DIRECT -> decodeDirectWrites(new ByteReader(payload));
+          case EXPIRY, INDEX -> List.of();
+          case RECOVERY ->
+              RecoveryStep.parseFrom(payload).getReplay().getWritesList().stream()
+                  .map(report -> Write.wrap(report.getWrite().toByteArray()))
+                  .toList();
+        };
+      } catch (InvalidProtocolBufferException e) {
+        throw new MalformedDataException("a section of kind " + kind + " holds no message", e);
+      }
+    }
+
+    private static List<Write> decodeDirectWrites(ByteReader input) {
+      List<Write> writes = new ArrayList<>();
+      while (input.hasRemaining()) {
+        int length = input.readLength();
+        writes.add(Write.wrap(input.getBuffer(), input.skip(length), length));
+      }
+      return writes;
     }
   }
 
   /** Returns this command with only the section at {@code index}. */
-  Command selectSection(int index) {
+  public Command selectSection(int index) {
     return new Command(timeMillis, memoryBytes, List.of(sections.get(index)), formatVersion);
   }
 
   /** Returns whether all sections are uploads, of whose results only the leader needs any. */
-  boolean isUploadOnly() {
+  public boolean isUploadOnly() {
     return sections.stream().allMatch(section -> section.kind() == Kind.UPLOAD);
   }
 

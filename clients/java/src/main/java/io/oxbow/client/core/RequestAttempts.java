@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * so its attempt stays open while the next node is asked too, and the first answer counts. An
  * attempt that is still transferring bytes is not silent.
  */
-final class Exchange<T> implements Cancellable {
+final class RequestAttempts<T> implements Cancellable {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -35,7 +35,7 @@ final class Exchange<T> implements Cancellable {
   private final NodePool pool;
   private final Scheduler scheduler;
   private final Request<T> request;
-  private final Credential credential;
+  private final BearerCredential credential;
   private final SessionTokens tokens;
   private final int firstIndex;
   private final Consumer<Result<T>> onResult;
@@ -56,10 +56,10 @@ final class Exchange<T> implements Cancellable {
   private @Nullable Problem lastProblem;
   private String lastFailure = "timeout";
 
-  Exchange(
+  RequestAttempts(
       NodePool pool,
       Request<T> request,
-      Credential credential,
+      BearerCredential credential,
       int firstIndex,
       Consumer<Result<T>> onResult) {
     this.pool = pool;

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The volatile state of a write in a {@link WriteChain}. */
-final class PendingWrite {
+final class ChainedWrite {
   /** A device cannot reach another site, which may use the same URLs, in less than this. */
   private static final long SAME_SITE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -39,7 +39,7 @@ final class PendingWrite {
   private @Nullable BitSet unansweredNodes;
   private long firstUnansweredNanos;
 
-  PendingWrite(StoredWrite stored, boolean wasAttempted) {
+  ChainedWrite(StoredWrite stored, boolean wasAttempted) {
     this.sequence = stored.sequence();
     this.stored = stored;
     this.mayBeAnywhere = wasAttempted;

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
  * What a member does while it leads one term: append proposals, send the log and replace members.
  * Owned by the Raft loop.
  */
-final class Leadership {
-  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+final class LeaderRole {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderRole.class);
 
   private final MemberContext context;
   private final RaftCore core;
@@ -33,7 +33,7 @@ final class Leadership {
   private long tickCount;
   private boolean announced;
 
-  Leadership(
+  LeaderRole(
       MemberContext context,
       RaftCore core,
       EntryLog log,

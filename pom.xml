@@ -24,6 +24,7 @@
     <module>clients/api</module>
     <module>clients/java</module>
     <module>tools/bench</module>
+    <module>tools/fleet</module>
     <module>tools/cluster</module>
     <module>tools/cli</module>
     <module>testing/testkit</module>

@@ -13,17 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.oxbow</groupId>
-      <artifactId>oxbow-server</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.oxbow</groupId>
-      <artifactId>oxbow-client</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.oxbow</groupId>
-      <artifactId>oxbow-freight</artifactId>
+      <artifactId>oxbow-fleet</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

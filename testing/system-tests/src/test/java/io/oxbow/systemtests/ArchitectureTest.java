@@ -30,6 +30,7 @@ class ArchitectureTest {
           List.of("service"),
           List.of("site", "commit"),
           List.of("server", "simulator"),
+          List.of("fleet"),
           List.of("cluster"),
           List.of("bench"),
           List.of("cli"));

@@ -11,7 +11,7 @@ import io.oxbow.client.Freight;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.fleet.ProcessGroup;
+import io.oxbow.fleet.ProcessGroup;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.cli.OxbowCommand;
-import io.oxbow.cluster.fleet.Polling;
+import io.oxbow.fleet.Polling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

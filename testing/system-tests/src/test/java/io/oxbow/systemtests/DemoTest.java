@@ -5,7 +5,7 @@ import static io.oxbow.systemtests.Commands.runProcess;
 import static io.oxbow.systemtests.Commands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.cluster.fleet.ProcessGroup;
+import io.oxbow.fleet.ProcessGroup;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.cluster.PortRanges;
-import io.oxbow.cluster.fleet.NodeDirectory;
-import io.oxbow.cluster.fleet.ProcessGroup;
+import io.oxbow.fleet.NodeDirectory;
+import io.oxbow.fleet.ProcessGroup;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

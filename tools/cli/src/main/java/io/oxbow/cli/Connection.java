@@ -6,7 +6,7 @@ import io.oxbow.client.UnavailableException;
 import io.oxbow.cluster.ClusterNames;
 import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.fleet.Polling;
+import io.oxbow.fleet.Polling;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package io.oxbow.cli;
 
 import io.oxbow.client.OxbowException;
-import io.oxbow.cluster.ClusterException;
+import io.oxbow.fleet.ClusterException;
 import io.oxbow.server.config.ConfigurationException;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.io.IOException;

@@ -3,10 +3,11 @@ package io.oxbow.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.cluster.ClusterManifest.Phase;
-import io.oxbow.cluster.fleet.GroupFounder;
-import io.oxbow.cluster.fleet.KeyDirectory;
-import io.oxbow.cluster.fleet.NodeDirectory;
 import io.oxbow.engine.Role;
+import io.oxbow.fleet.ClusterException;
+import io.oxbow.fleet.GroupFounder;
+import io.oxbow.fleet.KeyDirectory;
+import io.oxbow.fleet.NodeDirectory;
 import io.oxbow.server.NodeMain;
 import io.oxbow.server.config.ConfigurationFiles;
 import io.oxbow.server.config.NodeConfiguration;

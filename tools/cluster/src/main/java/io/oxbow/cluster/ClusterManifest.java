@@ -2,6 +2,7 @@ package io.oxbow.cluster;
 
 import com.fasterxml.jackson.core.JacksonException;
 import io.oxbow.api.ApiJson;
+import io.oxbow.fleet.ClusterException;
 import io.oxbow.server.config.ConfigurationFiles;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;

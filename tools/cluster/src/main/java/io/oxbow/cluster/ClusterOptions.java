@@ -1,6 +1,7 @@
 package io.oxbow.cluster;
 
-import io.oxbow.cluster.fleet.JvmOptions;
+import io.oxbow.fleet.ClusterException;
+import io.oxbow.fleet.JvmOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

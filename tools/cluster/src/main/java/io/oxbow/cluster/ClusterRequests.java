@@ -6,6 +6,7 @@ import io.oxbow.api.StatusReply;
 import io.oxbow.cluster.proxy.ConditionChange;
 import io.oxbow.cluster.proxy.ControlEndpoint;
 import io.oxbow.cluster.proxy.UplinkTraffic;
+import io.oxbow.fleet.ClusterException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;

@@ -1,6 +1,7 @@
 package io.oxbow.cluster;
 
 import io.oxbow.cluster.proxy.ProxyRoute;
+import io.oxbow.fleet.ClusterException;
 import io.oxbow.server.config.Topology;
 import java.util.ArrayList;
 import java.util.HashSet;

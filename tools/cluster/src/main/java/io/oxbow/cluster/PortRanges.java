@@ -1,5 +1,6 @@
 package io.oxbow.cluster;
 
+import io.oxbow.fleet.ClusterException;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;

@@ -1,8 +1,8 @@
 package io.oxbow.cluster;
 
-import io.oxbow.cluster.fleet.ProcessGroup;
 import io.oxbow.cluster.proxy.ControlEndpoint;
 import io.oxbow.cluster.proxy.LinkProxy;
+import io.oxbow.fleet.ProcessGroup;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Path;

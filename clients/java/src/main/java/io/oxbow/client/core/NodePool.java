@@ -119,7 +119,7 @@ public final class NodePool {
   }
 
   SessionTokens getTokens(@Nullable String principal) {
-    return tokensByPrincipal.computeIfAbsent(principal, unused -> new SessionTokens());
+    return tokensByPrincipal.computeIfAbsent(principal, key -> new SessionTokens());
   }
 
   void switchNode(int failedIndex, int answeringIndex) {

@@ -65,7 +65,7 @@ public final class SessionCore {
       if (!record.name().equals(name)) {
         throw new IOException(storage + " belongs to session " + record.name() + ", not " + name);
       }
-      states.computeIfAbsent(record.principal(), unused -> new QueueState()).applyRecord(record);
+      states.computeIfAbsent(record.principal(), principal -> new QueueState()).applyRecord(record);
     }
     SessionCore core = new SessionCore(name, storage, pool, random, observer);
     states.forEach(

@@ -19,7 +19,7 @@ import io.oxbow.client.Freight;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.ClusterNode;
-import io.oxbow.cluster.fleet.Polling;
+import io.oxbow.fleet.Polling;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;

@@ -9,7 +9,7 @@ import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.fleet.Polling;
+import io.oxbow.fleet.Polling;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;

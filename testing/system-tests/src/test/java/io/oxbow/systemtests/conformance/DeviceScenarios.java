@@ -11,7 +11,7 @@ import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ApiJson;
-import io.oxbow.cluster.fleet.Polling;
+import io.oxbow.fleet.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -205,7 +205,8 @@ abstract class DeviceScenarios extends ClientScenarios {
           if (driver.getRuntime() != ClientRuntime.JAVA) {
             String runtime = driver.getRuntime().name().toLowerCase(Locale.ROOT);
             String name = "old-" + runtime;
-            Path file = Path.of("../../clients/typescript/test/fixtures/0.1.0-" + runtime + ".outbox");
+            Path file =
+                Path.of("../../clients/typescript/test/fixtures/0.1.0-" + runtime + ".outbox");
             importOutbox(driver, name, Files.readString(file));
             assertThat(openSessionAs(driver, "bo", name)).isZero();
             assertThat(openSessionAs(driver, "ana", name)).isEqualTo(4);

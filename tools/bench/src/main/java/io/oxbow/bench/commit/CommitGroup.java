@@ -1,7 +1,7 @@
 package io.oxbow.bench.commit;
 
 import io.oxbow.bench.load.Fleet;
-import io.oxbow.cluster.fleet.KeyDirectory;
+import io.oxbow.fleet.KeyDirectory;
 import io.oxbow.server.config.Topology;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -11,7 +11,7 @@ import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.OxbowException;
-import io.oxbow.cluster.fleet.CatalogAdmin;
+import io.oxbow.fleet.CatalogAdmin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -10,7 +10,7 @@ import io.oxbow.client.OxbowException;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.fleet.CatalogAdmin;
+import io.oxbow.fleet.CatalogAdmin;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;

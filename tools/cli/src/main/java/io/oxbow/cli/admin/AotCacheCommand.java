@@ -2,7 +2,7 @@ package io.oxbow.cli.admin;
 
 import io.oxbow.bench.scenario.AotTraining;
 import io.oxbow.cli.CommandException;
-import io.oxbow.cluster.fleet.AotCache;
+import io.oxbow.fleet.AotCache;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

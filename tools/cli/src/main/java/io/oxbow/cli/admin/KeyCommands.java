@@ -3,7 +3,7 @@ package io.oxbow.cli.admin;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
-import io.oxbow.cluster.fleet.KeyDirectory;
+import io.oxbow.fleet.KeyDirectory;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.security.FleetAuthority;
 import io.oxbow.server.security.NodeIdentity;

@@ -2,7 +2,7 @@ package io.oxbow.cli.admin;
 
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
-import io.oxbow.cluster.fleet.KeyDirectory;
+import io.oxbow.fleet.KeyDirectory;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

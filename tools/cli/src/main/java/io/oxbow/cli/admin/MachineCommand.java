@@ -1,7 +1,7 @@
 package io.oxbow.cli.admin;
 
-import io.oxbow.cluster.fleet.KeyDirectory;
-import io.oxbow.cluster.fleet.MachineSupervisor;
+import io.oxbow.fleet.KeyDirectory;
+import io.oxbow.fleet.MachineSupervisor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.OxbowException;
-import io.oxbow.cluster.fleet.CatalogAdmin;
+import io.oxbow.fleet.CatalogAdmin;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

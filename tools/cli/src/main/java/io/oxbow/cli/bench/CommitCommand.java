@@ -6,7 +6,7 @@ import io.oxbow.bench.commit.UplinkShape;
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.scenario.LocalSetup;
 import io.oxbow.cli.CommandException;
-import io.oxbow.cluster.fleet.KeyDirectory;
+import io.oxbow.fleet.KeyDirectory;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;

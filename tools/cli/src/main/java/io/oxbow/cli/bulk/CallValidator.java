@@ -3,7 +3,6 @@ package io.oxbow.cli.bulk;
 import io.oxbow.cli.CommandException;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
-import io.oxbow.cluster.fleet.CatalogAdmin;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ProcedureRecord;
@@ -13,6 +12,7 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.procedure.ParameterList;
 import io.oxbow.engine.value.ValueNode;
+import io.oxbow.fleet.CatalogAdmin;
 
 /**
  * Checks calls before they are sent, with a commit node's own validator and a copy of its catalog.

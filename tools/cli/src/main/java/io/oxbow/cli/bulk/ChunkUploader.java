@@ -14,7 +14,7 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.TextTable;
 import io.oxbow.client.OxbowClient;
-import io.oxbow.cluster.fleet.Polling;
+import io.oxbow.fleet.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.oxbow.cli.local;
 import io.oxbow.cli.Output;
 import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.fleet.NodeDirectory;
+import io.oxbow.fleet.NodeDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.oxbow.cluster.ClusterException;
+import io.oxbow.fleet.ClusterException;
 import io.oxbow.server.process.TimeSlices;
 import java.net.InetAddress;
 import java.util.List;

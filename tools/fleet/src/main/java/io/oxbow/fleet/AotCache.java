@@ -1,4 +1,4 @@
-package io.oxbow.cluster.fleet;
+package io.oxbow.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

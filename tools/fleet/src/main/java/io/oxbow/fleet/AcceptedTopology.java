@@ -1,4 +1,4 @@
-package io.oxbow.cluster.fleet;
+package io.oxbow.fleet;
 
 import io.oxbow.server.config.ConfigurationException;
 import io.oxbow.server.config.ConfigurationFiles;

@@ -1,4 +1,4 @@
-package io.oxbow.cluster.fleet;
+package io.oxbow.fleet;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.oxbow.server.NodeMain;

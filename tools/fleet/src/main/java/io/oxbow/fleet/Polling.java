@@ -1,6 +1,5 @@
-package io.oxbow.cluster.fleet;
+package io.oxbow.fleet;
 
-import io.oxbow.cluster.ClusterException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 

@@ -1,6 +1,5 @@
-package io.oxbow.cluster.fleet;
+package io.oxbow.fleet;
 
-import io.oxbow.cluster.ClusterException;
 import io.oxbow.server.NodeMain;
 import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.Topology;

@@ -1,4 +1,4 @@
-package io.oxbow.cluster.fleet;
+package io.oxbow.fleet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.engine.Catalog;

@@ -1,4 +1,4 @@
-package io.oxbow.cluster.fleet;
+package io.oxbow.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,5 @@
-package io.oxbow.cluster.fleet;
+package io.oxbow.fleet;
 
-import io.oxbow.cluster.ClusterException;
 import io.oxbow.engine.Role;
 import io.oxbow.server.config.TlsFiles;
 import io.oxbow.server.config.Topology;

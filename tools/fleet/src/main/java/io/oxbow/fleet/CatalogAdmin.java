@@ -1,4 +1,4 @@
-package io.oxbow.cluster.fleet;
+package io.oxbow.fleet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
@@ -9,7 +9,6 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
-import io.oxbow.cluster.ClusterException;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.value.Values;

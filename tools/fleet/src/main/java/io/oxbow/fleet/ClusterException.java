@@ -1,4 +1,4 @@
-package io.oxbow.cluster;
+package io.oxbow.fleet;
 
 /** A cluster operation failed. The message is one line, written for the operator. */
 public final class ClusterException extends RuntimeException {

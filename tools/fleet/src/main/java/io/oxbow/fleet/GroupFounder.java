@@ -1,4 +1,4 @@
-package io.oxbow.cluster.fleet;
+package io.oxbow.fleet;
 
 import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitNode;

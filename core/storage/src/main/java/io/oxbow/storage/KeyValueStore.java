@@ -53,7 +53,7 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
   /** Returns the new table files, which a read may all have to probe. */
   long getLevel0FileCount();
 
-  /** Returns an estimate of the bytes that compaction has to rewrite to catch up. */
+  /** Returns the bytes by which the levels exceed their target sizes. */
   long getCompactionDebtBytes();
 
   /** Returns about the number of keys, with each version that compaction has not dropped. */

@@ -3,6 +3,7 @@ package io.oxbow.storage;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -12,6 +13,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -186,9 +188,31 @@ final class RocksStore implements KeyValueStore {
     return Long.parseLong(callNative(() -> database.getProperty("rocksdb.num-files-at-level0")));
   }
 
+  /**
+   * RocksDB's own estimate counts each byte about eleven times for every level below it, so a limit
+   * on it would admit less backlog the larger the store is.
+   */
   @Override
   public long getCompactionDebtBytes() {
-    return callNative(() -> database.getLongProperty("rocksdb.estimate-pending-compaction-bytes"));
+    return callNative(
+        () -> {
+          Map<String, String> statistics = database.getMapProperty("rocksdb.cfstats");
+          Options options = configuration.getOptions();
+          int lastLevel = options.numLevels() - 1;
+          double proportionalBytes = getLevelBytes(statistics, lastLevel);
+          double debtBytes = 0;
+          for (int level = lastLevel - 1; level >= 0; level--) {
+            proportionalBytes /= options.maxBytesForLevelMultiplier();
+            double targetBytes =
+                Math.max(proportionalBytes, (double) options.maxBytesForLevelBase());
+            debtBytes += Math.max(0, getLevelBytes(statistics, level) - targetBytes);
+          }
+          return (long) debtBytes;
+        });
+  }
+
+  private static double getLevelBytes(Map<String, String> statistics, int level) {
+    return Double.parseDouble(statistics.getOrDefault("compaction.L" + level + ".SizeBytes", "0"));
   }
 
   @Override

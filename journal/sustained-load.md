@@ -122,4 +122,6 @@ which is about 2.7 files a second at 75 MB/s. The run made 4 to 5. This is infer
 | One part for a generation below 64 MiB, so three files | Alone, on one member of the running group: still 2-4 s a minute at the stop, with 5 GB of debt that it had inherited |
 | Also a base level no larger than the store's memory | A new run with 192 MiB of cache: in eleven minutes three members never reached the stop, though two came near it, and the fourth spent 139 s there. Before, three of four spent 149 s there in five minutes. These are single runs with different data, so no gain is proven |
 
-The second change leaves stores with 512 MiB or more as they were, so **a storm at the default sizes can still reach the stop**. The next thing to try is to compact the base level first whenever it exceeds its target.
+The second change leaves stores with 512 MiB or more as they were, so **a storm at the default sizes can still reach the stop**.
+
+RocksDB's log later showed another cause than the one inferred here; see [compaction.md](compaction.md).

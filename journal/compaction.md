@@ -1,0 +1,60 @@
+# Compaction of a member's store
+
+## Problem
+
+In the third of three full storms every member reached RocksDB's write stop at 216 files in level 0, which stalls live verdicts. A warehouse backlog stopped for 45 s at a time with compaction on one core.
+[sustained-load.md](sustained-load.md#why-level-0-reaches-the-write-stop) inferred from file times that level 0 starved the base level. Fewer parts and a smaller base level followed from that guess, and did not help.
+
+## Causes
+
+RocksDB's log at `INFO_LEVEL` showed three, in a run of `--workload warehouse --records 20000` on the [rig](prepared-blocks.md#the-rig). These consecutive compactions are typical:
+
+| Files of level 0 taken | Files of the base level | Written, MiB | Seconds | Files left in level 0 |
+| --- | --- | --- | --- | --- |
+| 1 | 1 | 130 | 2.0 | 64 |
+| 1 | 4 | 302 | 3.6 | 63 |
+| 1 | 1 | 130 | 2.2 | 67 |
+| 3 | 6 | 350 | 4.9 | 69 |
+
+1. **One key range never left level 0.** A generation has files for the header, the heads and the bodies. A compaction takes one file and those that overlap it, so one range, and only one runs at a time.
+   The default `kMinOverlappingRatio` scores the files in `SortFileByOverlappingRatio`, which walks the next level once, as if they were in key order. Those of level 0 are in order of age, so their scores are arbitrary.
+   Over 6 GB, which can only have been bodies, stayed behind and held the count above the trigger. Each new file of the other ranges was then compacted alone, against its whole range of the base level. That member wrote 11 GiB in 54 compactions, and level 0 grew all the while.
+2. **Every file of the last level was written twice.** A view always holds a snapshot, so a new file keeps its sequence numbers, and RocksDB rewrites it to clear them once the snapshot is released. That runs on one core, and without pressure RocksDB runs one compaction at a time.
+3. **Deferral started compactions.** It raised `max_bytes_for_level_base` eightfold. With dynamic level sizes that makes the upper levels "unnecessary", and RocksDB drains them. At the start of a storm, one file of a few new bodies rewrote all 1.5 GiB of them.
+
+Reading `EstimateCompactionBytesNeeded` showed a fourth, which no store here was large enough to meet. The estimate counts a byte of excess about eleven times for each level below it. With four levels, 500 MB in level 0 would have reached the 16 GiB at which backlog waits.
+Debt is now the excess itself. The figures of debt in the older journal entries are RocksDB's estimate.
+
+## Options
+
+A standalone RocksDB program, which is not in this repository, gave write amplification at a depth that the rig's disks cannot hold. It scales sizes by 1/128: 500,000 heads and bodies, a base level of 4 MiB, and generations of 2,000 uniform heads, a header and now and then ten bodies.
+It waits for compaction after each generation, so it counts bytes and no time. It did not reproduce the first cause. The figures are compaction's bytes for each ingested byte.
+
+| Options, with 24 files as the trigger and a base level of 4 files unless stated | 800 generations | 2,400 generations |
+| --- | --- | --- |
+| `kMinOverlappingRatio` | 9.4 | 10.4 |
+| The same with files cut at each change of the first key byte | 9.4 | |
+| `kOldestSmallestSeqFirst` | 7.8 | 10.7 |
+| The same with a base level of 16 files | 5.8 | 8.8 |
+| **The same with a trigger of 32 files** | | **8.0** |
+| `kOldestSmallestSeqFirst` with a trigger of 48 files | 4.7 | |
+| `kRoundRobin` | 5.5 | 8.6 |
+| `kRoundRobin` with 16 files and a trigger of 32 | | 7.9 |
+
+- **Oldest first was chosen.** Round robin also takes level 0 in order of age, and ends no better. RocksDB's history lists a silent corruption in it that was fixed as late as 11.1.
+- **Cutting files at range boundaries** gained nothing once files were small, and was dropped.
+- **A trigger of 48** writes less still, but each cold read probes every file of its range.
+- **Universal compaction** had already [filled a disk](sustained-load.md#ten-minutes), and rewrites the bodies with the heads.
+- **Blob files for bodies** were not built. Their garbage collection relocates a fixed share of the blobs that each compaction meets, so it trades the rewrite for space.
+
+## Each change on the rig
+
+Members of one group get the same input, so each ran other options in the same run. That compares bytes and counts; their machines' speeds differ.
+
+`--workload warehouse --records 5000`, for the load of the pallets. This run was stopped early, because one machine lost 36% of its time to its host.
+
+| Member's options | Rewrites of the last level, MiB | The compaction of 1.5 GiB of bodies, s |
+| --- | --- | --- |
+| Oldest first | 304-357 | 13.3-14.0 |
+| Also `bottommost_file_compaction_delay` of a day | 0 | 11.5 |
+| Also files of 32 MiB, and 4 subcompactions in place of 2 at the lowest priority | 0 | 7.1 |

@@ -60,7 +60,7 @@ export async function waitForText(pages: Page[], selector: string, text: string 
       assert.fail(`${error.message}\n${await page.innerText("body")}`);
     });
     const overflowingTexts = await page.evaluate(() =>
-      [...document.querySelectorAll("html, .stacked .panel, .panel:has(.stacked)")]
+      [...document.querySelectorAll("html, .stacked .panel, #sites")]
         .filter((container) => container.scrollWidth > container.clientWidth)
         .map((container) => container.textContent),
     );

@@ -55,6 +55,12 @@ final class FleetStatus {
       SiteSummary summary = reports.findSummary(record.name());
       if (summary != null) {
         addSummary(site, clock, summary);
+      } else {
+        site.put(
+            "nodes",
+            record.nodes().stream()
+                .map(name -> describeNode(SiteNodeState.newBuilder().setName(name).build()))
+                .toList());
       }
       SiteFeed feed = feeds.get(record.name());
       if (feed != null) {

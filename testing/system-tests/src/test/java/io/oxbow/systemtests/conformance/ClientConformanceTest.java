@@ -183,7 +183,10 @@ class ClientConformanceTest extends ClientScenarios {
   @Test
   void reportsChangedPredictionAndVerdictAfterOutage() {
     runForEachClient((driver, name) -> openSession(driver, FIRST_NODE, name));
-    List.of(SITE, FIRST_NODE).forEach(cluster::cut);
+    cluster.cut(SITE);
+    // A link that outlasted the cut would deliver the first node's writes before the competitor's.
+    fixture.waitUntilDisconnected();
+    cluster.cut(FIRST_NODE);
     OxbowClient competitor =
         new OxbowClient(
             cluster

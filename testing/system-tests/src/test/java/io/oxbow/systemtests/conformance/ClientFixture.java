@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
+import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.ClusterOptions;
@@ -97,6 +98,17 @@ final class ClientFixture implements AutoCloseable {
                           .statusCode()
                       == 410);
       assertThat(isExpired).as("expired at %s", node.name()).isTrue();
+    }
+  }
+
+  /** Waits until every node of the first site has noticed that the site is cut. */
+  void waitUntilDisconnected() {
+    for (ClusterNode node : cluster.getNodes(SITE)) {
+      OxbowClient client =
+          new OxbowClient(cluster.createClientOptions(node.name(), cluster.getAdminToken()));
+      boolean isDisconnected =
+          Polling.waitUntil(TIMEOUT, () -> client.getStatus().details().has("uplink_error"));
+      assertThat(isDisconnected).as("%s is disconnected", node.name()).isTrue();
     }
   }
 

@@ -27,7 +27,7 @@ function createBacklogTile(sites, connectedSites) {
   const count = sumBacklogs(connectedSites);
   const unknownCount = sites.length - connectedSites.length;
   if (unknownCount === 0) return ["Backlog", formatCount(count), "writes"];
-  return ["Backlog", count > 0 ? `≥ ${formatCount(count)}` : "Unknown", `unknown at ${unknownCount} of ${sites.length} sites`];
+  return ["Backlog", count > 0 ? `${formatCount(count)}+` : "Unknown", `unknown at ${unknownCount} of ${sites.length} sites`];
 }
 
 function listVersionProblems({ members }, sites) {

@@ -63,6 +63,8 @@ take 55 bytes of uplink together. More than half of the time goes to the reports
   (`RestoreTest.twoRestoresOfOneBackupUseDifferentCsns`). The release is now durable and precedes the authorization, and a peer gives it if there is no recovery.
 - A copy without a verdict was not listed if another node knew one. After two restores those can be verdicts of different histories. One of the first 150 restore
   seeds found it; see `RecoveryTotals.spans_generations`.
+- A late node was released after its report's replay, and then took a lagging peer's snapshot from before that replay. It had left the old history, and did not have its writes' verdicts in the new one,
+  so a second restore lost them (seed 11333 at 2fa0e695, one of about 900 restore seeds). A release now names the least CSN that the node may follow.
 - The status was read from any member's applied state, so a follower denied a recovery that had just started.
 - The checker's rule that `holding_changed` needs a reused id is false after a restore, where the write that made the observed holding may run late.
 

@@ -131,7 +131,7 @@ final class RecoveryCoordinator {
       if (Objects.equals(reportedCsnsByNode.get(nodeName), link.getOfferedCsn())) {
         // No node is offered the history before the first round has been replayed.
         if (!restore.authorized() || !unreplayedNodes.contains(nodeName)) {
-          link.release(restore);
+          link.release(restore, state.getApplied().csn());
         }
       } else if (reportingCount < MAX_CONCURRENT_REPORTS
           && (requestedNodes.add(nodeName) || !hasTimedOut)) {

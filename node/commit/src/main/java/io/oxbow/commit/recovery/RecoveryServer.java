@@ -94,7 +94,9 @@ public final class RecoveryServer implements MessageLink.Handler {
       }
       coordinator.handleTick(restore, links.values());
     } else if (restore.authorized()) {
-      links.values().stream().filter(ReportLink::isWaiting).forEach(link -> link.release(restore));
+      links.values().stream()
+          .filter(ReportLink::isWaiting)
+          .forEach(link -> link.release(restore, /* minFollowedCsn= */ 0));
     }
   }
 }

@@ -88,9 +88,12 @@ final class ReportLink {
   }
 
   /** Lets the node follow the history of {@code restore}. The node closes the link. */
-  void release(RestoreRecord restore) {
+  void release(RestoreRecord restore, long minFollowedCsn) {
     changeState(State.WAITING, State.RELEASED);
-    sendMessage(RecoveryMessage.newBuilder().setReleasedHistoryId(restore.historyId()));
+    sendMessage(
+        RecoveryMessage.newBuilder()
+            .setReleasedHistoryId(restore.historyId())
+            .setMinFollowedCsn(minFollowedCsn));
   }
 
   void handleTick(long elapsedMillis) {

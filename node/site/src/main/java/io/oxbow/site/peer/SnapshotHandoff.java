@@ -13,6 +13,7 @@ import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.RecoveryMessage;
 import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.SnapshotRequest;
 import io.oxbow.replication.wire.SnapshotRequired;
@@ -199,9 +200,12 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     return new ReportReader(storeLoop, () -> new ReportScan(disk, storage, scope));
   }
 
-  /** Lets this node follow {@code historyId} for as long as it stays at {@code csn}. */
-  public void releaseHistory(long historyId, long csn) {
-    HistoryRelease release = new HistoryRelease(historyId, csn);
+  /**
+   * Lets this node follow the history of {@code message} for as long as it stays at {@code csn}.
+   */
+  public void releaseHistory(RecoveryMessage message, long csn) {
+    HistoryRelease release =
+        new HistoryRelease(message.getReleasedHistoryId(), csn, message.getMinFollowedCsn());
     if (release.equals(historyRule.release())) {
       return;
     }
@@ -245,8 +249,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
             "the restored history %016x awaits the end of `oxbow admin recover`, or `oxbow admin authorize-history`"
                 .formatted(historyId));
       }
-      case RECOVERY ->
-          releaseHistory(message.getRecovery().getReleasedHistoryId(), commitLog.getCsn());
+      case RECOVERY -> releaseHistory(message.getRecovery(), commitLog.getCsn());
       case SNAPSHOT_CHUNK -> handleChunk(link, message.getSnapshotChunk());
       case SNAPSHOT_REQUEST -> handleRequest(link, message.getSnapshotRequest());
       default -> throw new MalformedDataException("unexpected " + message.getBodyCase());
@@ -377,6 +380,13 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
       return;
     }
     Position own = commitLog.getPosition();
+    if (!mayFollow(offered) && historyRule.isReleased(own, offered.getHistoryId())) {
+      // The sender has yet to apply the replay of this node's report. A peer repeats its offer.
+      if (link.getPeerSite().equals(Catalog.HEADQUARTERS)) {
+        link.close();
+      }
+      return;
+    }
     if (!mayFollow(offered) && HistoryRule.isLaterGeneration(offered, own)) {
       refuseHistory(
           link,

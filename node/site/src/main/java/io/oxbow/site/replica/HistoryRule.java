@@ -33,7 +33,9 @@ public record HistoryRule(long followedHistoryId, HistoryRelease release) {
   public boolean mayFollow(Position own, Position offered) {
     return own.getHistoryId() == 0
         || own.getHistoryId() == offered.getHistoryId()
-        || (isLaterGeneration(offered, own) && isReleased(own, offered.getHistoryId()))
+        || (isLaterGeneration(offered, own)
+            && isReleased(own, offered.getHistoryId())
+            && offered.getCsn() >= release.minFollowedCsn())
         || (offered.getHistoryId() == followedHistoryId && !isLaterGeneration(own, offered));
   }
 }

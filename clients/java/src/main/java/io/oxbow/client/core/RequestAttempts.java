@@ -251,7 +251,7 @@ final class RequestAttempts<T> implements Cancellable {
               new Request.DropReadGuarantees(),
               credential,
               attempt.nodeIndex,
-              previous -> onResult.accept(result));
+              dropResult -> onResult.accept(result));
     } else {
       onResult.accept(result);
     }

@@ -51,7 +51,7 @@ def run_seeds(class_directory: str, first_seed: int, seed_count: int) -> tuple[s
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow",
         *os.environ.get("OXBOW_JAVA_OPTIONS", "").split(),
-        *("-cp", f"{class_directory}:{LIBRARIES}", "io.oxbow.cli.OxbowCommand", "simulate"),
+        *("-cp", f"{class_directory}:{LIBRARIES}", "io.oxbow.cli.main.OxbowCommand", "simulate"),
         *("--seed", str(first_seed), "--seeds", str(seed_count)),
     ]
     result = subprocess.run(

@@ -1,7 +1,7 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.Readiness;
+import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
 import io.oxbow.replication.digest.DigestAuditor;
@@ -20,10 +20,10 @@ import java.util.function.Supplier;
 /** Keeps a member from serving damaged or diverged state. Any thread may use it. */
 final class CommitIntegrity implements DigestSource {
   private final CommitState state;
-  private final Readiness readiness;
+  private final MemberReadiness readiness;
   private final Executor readers;
 
-  CommitIntegrity(CommitState state, Readiness readiness, Executor readers) {
+  CommitIntegrity(CommitState state, MemberReadiness readiness, Executor readers) {
     this.state = state;
     this.readiness = readiness;
     this.readers = readers;

@@ -19,7 +19,7 @@ import io.oxbow.commit.requests.ViewReads;
 import io.oxbow.commit.requests.WriteForwarder;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.Readiness;
+import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.consensus.LogListener;
 import io.oxbow.consensus.MemberHealth;
@@ -76,7 +76,7 @@ public final class CommitNode implements NodeService {
   private final FeedLog feedLog;
   private final FeedServer feed;
   private final ReplicatedLog log;
-  private final Readiness readiness;
+  private final MemberReadiness readiness;
   private final ExecutionPipeline pipeline;
   private final Admission admission;
   private final WriteForwarder forwarder;
@@ -121,7 +121,7 @@ public final class CommitNode implements NodeService {
             listenerLoop,
             stateMachine,
             new CommitCheckpoints(disk, state, feedLog, this::getPipeline));
-    readiness = new Readiness(log, state);
+    readiness = new MemberReadiness(log, state);
     feed =
         new FeedServer(
             environment,

@@ -2,7 +2,7 @@ package io.oxbow.commit;
 
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.Readiness;
+import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.consensus.RaftGroup;
 import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Environment;
@@ -72,7 +72,7 @@ final class CommitRepair {
 
   /** Keeps a damaged store until the member has executed every commit that the store can hold. */
   static void deleteDamagedFilesWhenReady(
-      Environment environment, Disk disk, Readiness readiness, Executor workers) {
+      Environment environment, Disk disk, MemberReadiness readiness, Executor workers) {
     List<String> stores = listDamagedStores(disk);
     if (!stores.isEmpty()) {
       runWhenReady(
@@ -89,7 +89,8 @@ final class CommitRepair {
     }
   }
 
-  private static void runWhenReady(Environment environment, Readiness readiness, Runnable action) {
+  private static void runWhenReady(
+      Environment environment, MemberReadiness readiness, Runnable action) {
     if (readiness.isReady()) {
       action.run();
     } else {

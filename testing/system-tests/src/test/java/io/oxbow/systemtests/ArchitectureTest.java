@@ -90,12 +90,8 @@ class ArchitectureTest {
   }
 
   @Test
-  void sitePackagesHaveNoCycles() {
-    slices()
-        .matching("io.oxbow.(**)")
-        .should()
-        .beFreeOfCycles()
-        .check(CLASSES.that(resideInAPackage("io.oxbow.site..")));
+  void packagesHaveNoCycles() {
+    slices().matching("io.oxbow.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

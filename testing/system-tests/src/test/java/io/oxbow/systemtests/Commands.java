@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
-import io.oxbow.cli.OxbowCommand;
+import io.oxbow.cli.main.OxbowCommand;
 import io.oxbow.fleet.Polling;
 import java.io.IOException;
 import java.io.PrintWriter;

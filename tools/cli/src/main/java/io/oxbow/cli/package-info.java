@@ -1,2 +1,2 @@
-/** The oxbow command. */
+/** What the subcommands share: connections, options, input and output. */
 package io.oxbow.cli;

@@ -5,7 +5,7 @@ import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.Readiness;
+import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
 import io.oxbow.replication.MessageLink;
@@ -31,7 +31,7 @@ public final class Admission {
   /** What admission works with. */
   public record Components(
       String nodeName,
-      Readiness readiness,
+      MemberReadiness readiness,
       BlockPreparer preparer,
       CommitState state,
       Executor readers,

@@ -37,7 +37,7 @@ final class CommandJob {
   private final long timeMillis;
   private final int formatVersion;
   private final WorkingSet records;
-  private final WriteRunner runner;
+  private final CommandWriteRunner runner;
   private final List<DecodedSection> sections = new ArrayList<>();
   private final List<PendingWrite> allWrites = new ArrayList<>();
   private final CommandSessions sessions;
@@ -69,7 +69,7 @@ final class CommandJob {
     int payloadBytes = command.sections().stream().mapToInt(each -> each.payload().length).sum();
     int expectedWrites = Math.min(MAX_EXPECTED_WRITES, payloadBytes / COMPRESSED_BYTES_PER_WRITE);
     records = new WorkingSet(state, predecessors, budget, KEYS_PER_WRITE * expectedWrites);
-    runner = new WriteRunner(records, executor, expectedWrites);
+    runner = new CommandWriteRunner(records, executor, expectedWrites);
     sessions = new CommandSessions(state, records);
     for (Command.Section section : command.sections()) {
       LoadedHint hint = hints.get(sections.size());
@@ -112,7 +112,7 @@ final class CommandJob {
     return records;
   }
 
-  WriteRunner getRunner() {
+  CommandWriteRunner getRunner() {
     return runner;
   }
 

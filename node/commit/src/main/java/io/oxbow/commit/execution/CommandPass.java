@@ -46,7 +46,7 @@ final class CommandPass {
           "late_write", "the write ran after a later write had skipped it", Map.of());
 
   private final WorkingSet records;
-  private final WriteRunner runner;
+  private final CommandWriteRunner runner;
   private final StepBudget steps;
   private final CommandSessions sessions;
 
@@ -69,7 +69,7 @@ final class CommandPass {
 
   CommandPass(
       WorkingSet records,
-      WriteRunner runner,
+      CommandWriteRunner runner,
       StepBudget steps,
       CommandSessions sessions,
       @Nullable VerdictWriter verdicts,
@@ -408,7 +408,7 @@ final class CommandPass {
         updateMarksAndCatalog(source, pending, execution);
       }
     } else {
-      mispredicted = WriteRunner.isMispredicted(pending.write, execution);
+      mispredicted = CommandWriteRunner.isMispredicted(pending.write, execution);
     }
     sessions.recordVerdict(pending, execution, csn);
     if (verdicts == null) {

@@ -47,7 +47,7 @@ final class ConflictComponents {
   private final int[] components;
   private int componentCount;
 
-  ConflictComponents(WriteRunner runner, List<PendingWrite> writes, Catalog catalog) {
+  ConflictComponents(CommandWriteRunner runner, List<PendingWrite> writes, Catalog catalog) {
     keys = new ArrayList<>(2 * writes.size());
     parents = new int[writes.size()];
     isExcluded = new boolean[writes.size()];
@@ -93,7 +93,7 @@ final class ConflictComponents {
   }
 
   private void addAccesses(
-      WriteRunner runner, PendingWrite pending, Execution execution, int writeIndex) {
+      CommandWriteRunner runner, PendingWrite pending, Execution execution, int writeIndex) {
     int effectIndex = pending.accessIndex + pending.readCount;
     int endIndex = effectIndex + execution.getEffectCount();
     for (int index = pending.accessIndex; index < endIndex; index++) {

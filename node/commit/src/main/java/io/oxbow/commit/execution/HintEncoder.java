@@ -29,7 +29,7 @@ final class HintEncoder {
     }
   }
 
-  private final WriteRunner runner;
+  private final CommandWriteRunner runner;
   private final int writeCount;
   private final ConflictComponents components;
   private final ByteWriter keys;
@@ -48,7 +48,7 @@ final class HintEncoder {
 
   /** Encodes those executions of {@code writes} that ran with {@code catalog}. */
   HintEncoder(
-      WriteRunner runner,
+      CommandWriteRunner runner,
       List<PendingWrite> writes,
       Catalog catalog,
       Predicate<RecordKey> isShared) {

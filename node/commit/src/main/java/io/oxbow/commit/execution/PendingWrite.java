@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A write of a command, with its latest execution, which {@link WriteRunner} may reuse. */
+/** A write of a command, with its latest execution, which {@link CommandWriteRunner} may reuse. */
 final class PendingWrite extends CommandWrite {
   final Write write;
   final int formatVersion;

@@ -175,7 +175,7 @@ final class VerdictWriter {
     } else if (first != null
         && ownRun == null
         && commandVersion > 1
-        && !(WriteRunner.isAcceptedBy(catalog, pending.write, source.replicaSet())
+        && !(CommandWriteRunner.isAcceptedBy(catalog, pending.write, source.replicaSet())
             && isReadableAtSite(catalog, pending, first))) {
       verdict = first.withholdDetail();
     }

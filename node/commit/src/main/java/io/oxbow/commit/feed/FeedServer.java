@@ -6,7 +6,7 @@ import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberLinks;
-import io.oxbow.commit.state.Readiness;
+import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RestoreRecord;
@@ -58,7 +58,7 @@ public final class FeedServer {
       CommitState state,
       FeedLog feedLog,
       ReplicatedLog log,
-      Readiness readiness,
+      MemberReadiness readiness,
       Executor readers,
       Consumer<Runnable> runAfterFlush,
       QueryServer queries) {}

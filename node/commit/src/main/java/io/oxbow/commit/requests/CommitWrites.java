@@ -3,7 +3,7 @@ package io.oxbow.commit.requests;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.admission.Admission;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.Readiness;
+import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
@@ -38,7 +38,7 @@ public final class CommitWrites {
   private final CommitState state;
   private final CommitReads reads;
   private final WriteForwarder forwarder;
-  private final Readiness readiness;
+  private final MemberReadiness readiness;
   private final WriteValidator validator = new WriteValidator();
 
   public CommitWrites(
@@ -46,7 +46,7 @@ public final class CommitWrites {
       CommitState state,
       CommitReads reads,
       WriteForwarder forwarder,
-      Readiness readiness) {
+      MemberReadiness readiness) {
     this.clock = clock;
     this.state = state;
     this.reads = reads;

@@ -3,7 +3,7 @@ package io.oxbow.commit.requests;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.Readiness;
+import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.consensus.ReplicatedLog;
@@ -62,7 +62,7 @@ public final class ViewReads {
   private final RequestSettings settings;
   private final CommitState state;
   private final ReplicatedLog log;
-  private final Readiness readiness;
+  private final MemberReadiness readiness;
   private List<PendingRead<?>> waiting = new ArrayList<>();
   private int pendingCount;
   private boolean retryScheduled;
@@ -73,7 +73,7 @@ public final class ViewReads {
       RequestSettings settings,
       CommitState state,
       ReplicatedLog log,
-      Readiness readiness) {
+      MemberReadiness readiness) {
     this.clock = environment.getClock();
     this.loop = environment.getMainLoop();
     this.readers = readers;

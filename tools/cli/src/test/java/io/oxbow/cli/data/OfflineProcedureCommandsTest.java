@@ -2,7 +2,7 @@ package io.oxbow.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.cli.OxbowCommand;
+import io.oxbow.cli.main.OxbowCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,4 +1,4 @@
-package io.oxbow.cli;
+package io.oxbow.cli.main;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

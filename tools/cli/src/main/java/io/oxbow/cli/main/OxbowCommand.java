@@ -1,5 +1,6 @@
-package io.oxbow.cli;
+package io.oxbow.cli.main;
 
+import io.oxbow.cli.Quantities;
 import io.oxbow.cli.admin.AdminCommand;
 import io.oxbow.cli.admin.MachineCommand;
 import io.oxbow.cli.bench.BenchCommand;

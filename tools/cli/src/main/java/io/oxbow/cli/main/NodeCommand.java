@@ -1,4 +1,4 @@
-package io.oxbow.cli;
+package io.oxbow.cli.main;
 
 import io.oxbow.server.NodeMain;
 import java.nio.file.Path;

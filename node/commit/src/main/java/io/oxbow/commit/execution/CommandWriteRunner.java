@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * the values read, so a later pass reuses an execution unless one of those differs. That is why the
  * results do not depend on what speculation happened to see.
  */
-final class WriteRunner implements RecordReader {
+final class CommandWriteRunner implements RecordReader {
   private static final int ACCESSES_PER_WRITE = 5;
 
   private final WorkingSet records;
@@ -47,7 +47,7 @@ final class WriteRunner implements RecordReader {
   /** Later stages compare the lists, which is quick for the same instance. */
   private final Map<String, List<String>> singlePartitionLists = new HashMap<>();
 
-  WriteRunner(WorkingSet records, WriteExecutor executor, int writeCount) {
+  CommandWriteRunner(WorkingSet records, WriteExecutor executor, int writeCount) {
     this.records = records;
     this.executor = executor;
     accessedSlots = new Slot[ACCESSES_PER_WRITE * (writeCount + 1)];

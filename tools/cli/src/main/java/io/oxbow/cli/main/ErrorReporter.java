@@ -1,5 +1,7 @@
-package io.oxbow.cli;
+package io.oxbow.cli.main;
 
+import io.oxbow.cli.CommandException;
+import io.oxbow.cli.JsonOutput;
 import io.oxbow.client.OxbowException;
 import io.oxbow.fleet.ClusterException;
 import io.oxbow.server.config.ConfigurationException;

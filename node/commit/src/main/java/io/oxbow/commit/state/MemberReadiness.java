@@ -8,12 +8,12 @@ import io.oxbow.consensus.ReplicatedLog;
  * A member serves nothing until it has executed what had committed before it started, because its
  * disk may be old. Afterwards, readiness follows its progress. Any thread may use it.
  */
-public final class Readiness {
+public final class MemberReadiness {
   private final ReplicatedLog log;
   private final CommitState state;
   private volatile long readyIndex = Long.MAX_VALUE;
 
-  public Readiness(ReplicatedLog log, CommitState state) {
+  public MemberReadiness(ReplicatedLog log, CommitState state) {
     this.log = log;
     this.state = state;
   }

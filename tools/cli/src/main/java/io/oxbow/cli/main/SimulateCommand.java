@@ -1,5 +1,7 @@
-package io.oxbow.cli;
+package io.oxbow.cli.main;
 
+import io.oxbow.cli.CommandException;
+import io.oxbow.cli.JsonOutput;
 import io.oxbow.simulator.RunResult;
 import io.oxbow.simulator.SimulationRun;
 import java.io.PrintWriter;

@@ -1,0 +1,2 @@
+/** The entry point of the oxbow command, which lists the subcommands and reports their errors. */
+package io.oxbow.cli.main;

@@ -63,7 +63,7 @@ class JavaClientTest implements SessionListener {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestClusters.startCluster(directory, 1);
+    cluster = ClassArchive.startCluster(TestClusters.createOptions(directory, 1).enableOwners());
   }
 
   @AfterAll
@@ -365,6 +365,45 @@ class JavaClientTest implements SessionListener {
     assertThat(client.getRecord(SITE, "stock/" + key, View.COMMITTED).orElseThrow().value())
         .hasToString("{\"available\":0}");
     assertThat(client.scanRecords(SITE, "stock/" + key, View.COMMITTED)).hasSize(1);
+  }
+
+  /** Follows docs/tutorial.md, with headquarters as the second warehouse. */
+  @Test
+  void tutorialRunsThroughAnOutageWithAConflict() throws Exception {
+    try (ExampleTerminal ana = new ExampleTerminal(cluster, directory, SITE, SITE);
+        ExampleTerminal ben = new ExampleTerminal(cluster, directory, "hq", "region-01")) {
+      Commands.runForJson("index register --freight --dir %s", directory);
+      Commands.runForJson(
+          "index register pallets_by_location pallet/ value.location --dir %s", directory);
+      // The verdict of this write follows the indexes to the site.
+      ana.runCommand("shared store G1 RICE YARD", "verdict: create_pallet APPLIED");
+      for (String pallet : List.of("T1", "T2", "T3")) {
+        ana.runCommand("store " + pallet + " TEA T-01", "verdict: create_pallet APPLIED");
+      }
+
+      cluster.cut(SITE);
+      ana.runCommand("move T2 T-01 T-07", "firm: APPLIED", "pallet/T2 in T-07, free (tentative)");
+      ana.runCommand("bin T-01", "[pallet/T1, pallet/T3]");
+      ana.runCommand("reserve TEA order-1", "firm: APPLIED {\"pallet_id\":\"T1\"}");
+      ana.runCommand("dock truck-7 2030-03-01T08:00:00Z", "firm: APPLIED {\"dock\":\"D1\"");
+      ana.runCommand("shared reserve RICE order-2", "provisional: APPLIED", "YARD, order-2");
+      ben.runCommand("shared reserve RICE order-3", "firm: APPLIED", "YARD, order-3");
+      ana.runCommand("ship T3 S7 region-01", "pallet/T3 is gone");
+      ben.runCommand("receive T3 S7 BAY-3", "verdict: receive_pallet", "pallet/T3 in BAY-3, free");
+      ben.runCommand("unmatched", "[handover/T3]");
+
+      int start = ana.readOutput().length();
+      cluster.heal(SITE);
+      ana.awaitOutput(
+          start,
+          "verdict: reserve_oldest_pallet APPLIED {\"pallet_id\":\"T1\"}",
+          "verdict: reserve_oldest_pallet no_free_pallet",
+          "pallet/G1 in YARD, order-3",
+          "verdict: ship_pallet APPLIED");
+      ben.runCommand("receive T3 S7 BAY-3", "firm: APPLIED");
+      ben.runCommand("unmatched", "unmatched: []");
+      ben.runCommand("reserve TEA order-4", "firm: APPLIED {\"pallet_id\":\"T3\"}");
+    }
   }
 
   @Test

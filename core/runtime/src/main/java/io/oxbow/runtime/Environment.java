@@ -24,11 +24,6 @@ public interface Environment {
   /** Starts another loop. Its tasks may block on the disk. */
   EventLoop createLoop(String name);
 
-  /** Starts a loop of short tasks, whose thread preempts others when it wakes, if it can. */
-  default EventLoop createUrgentLoop(String name) {
-    return createLoop(name);
-  }
-
   /** Starts a pool whose tasks run in any order. An exception from a task stops the node. */
   Executor createWorkerPool(String name, int threadCount);
 

@@ -101,7 +101,7 @@ public final class CommitNode implements NodeService {
     CommitRepair.claimDirectory(disk, nodeName);
     CommitRepair.setDamagedFilesAside(disk, environment.getMetrics());
     this.environment = environment;
-    EventLoop executorLoop = environment.createUrgentLoop("commit-executor");
+    EventLoop executorLoop = environment.createLoop("commit-executor");
     Executor readers =
         environment.createWorkerPool("commit-reader", settings.feed().readerThreadCount());
     state =

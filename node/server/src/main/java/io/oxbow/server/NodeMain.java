@@ -6,7 +6,6 @@ import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.process.JsonLog;
-import io.oxbow.server.process.TimeSlices;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -69,7 +68,6 @@ public final class NodeMain {
     RAFT_LOGGER.setLevel(settings.debugLog() ? Level.INFO : Level.SEVERE);
     Thread.setDefaultUncaughtExceptionHandler((_, cause) -> haltAfterFailure(cause));
     loadCompressionLibrary();
-    TimeSlices.lengthenCompilerSlices();
     NodeServer server = new NodeServer(configuration, settings, this::haltAfterFailure);
     server.start(roles);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopGracefully(server), "shutdown"));

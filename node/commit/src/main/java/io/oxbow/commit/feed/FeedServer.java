@@ -90,7 +90,7 @@ public final class FeedServer {
       SnapshotSettings snapshotSettings,
       Components components) {
     this.environment = environment;
-    this.loop = environment.createUrgentLoop("commit-feed");
+    this.loop = environment.createLoop("commit-feed");
     this.settings = settings;
     this.components = components;
     source =

@@ -27,7 +27,7 @@ public final class IoThreads {
   static EventLoopGroup createGroup(String name, int threadCount) {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
-        TimeSlices.createShortSliceFactory(new DefaultThreadFactory(name)),
+        new DefaultThreadFactory(name),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 

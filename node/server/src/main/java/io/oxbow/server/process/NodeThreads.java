@@ -11,7 +11,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -51,15 +50,7 @@ public final class NodeThreads {
   }
 
   public EventLoop createLoop(String name) {
-    return createLoop(new DefaultThreadFactory(name));
-  }
-
-  public EventLoop createUrgentLoop(String name) {
-    return createLoop(TimeSlices.createShortSliceFactory(new DefaultThreadFactory(name)));
-  }
-
-  private EventLoop createLoop(ThreadFactory factory) {
-    DefaultEventExecutor executor = new DefaultEventExecutor(factory);
+    DefaultEventExecutor executor = new DefaultEventExecutor(new DefaultThreadFactory(name));
     executors.add(executor);
     return new ThreadLoop(this, executor);
   }

@@ -65,11 +65,6 @@ public final class ProcessEnvironment implements Environment, Clock {
   }
 
   @Override
-  public EventLoop createUrgentLoop(String name) {
-    return threads.createUrgentLoop(name);
-  }
-
-  @Override
   public Executor createWorkerPool(String name, int threadCount) {
     return threads.createWorkerPool(name, threadCount);
   }

@@ -42,7 +42,7 @@ public final class ThreadPriority {
   }
 
   /** Gives {@code action} the kernel's id of each thread whose name has {@code namePrefix}. */
-  static void visitThreads(String namePrefix, IntConsumer action) {
+  private static void visitThreads(String namePrefix, IntConsumer action) {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
       for (Path thread : threads) {
         if (readThreadName(thread).startsWith(namePrefix)) {

@@ -93,7 +93,7 @@ final class Components implements AutoCloseable {
             logIndexPages,
             storage.getStore().getPosition(),
             clock,
-            environment.createUrgentLoop("commit-log"),
+            environment.createLoop("commit-log"),
             mainLoop,
             requestRound);
     LogTruncator.checkRecoveredPosition(disk, commitLog.getPosition());
@@ -114,7 +114,7 @@ final class Components implements AutoCloseable {
             logIndexPages,
             prefix.getSetReader().readCommittedVector().merge(storage.getDiscardedVector()),
             clock,
-            environment.createUrgentLoop("tentative-log"),
+            environment.createLoop("tentative-log"),
             mainLoop,
             requestRound);
     PageCheckpoints checkpoints =

@@ -11,7 +11,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.oxbow.fleet.ClusterException;
-import io.oxbow.server.process.TimeSlices;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,7 @@ public final class LinkProxy implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_THREAD_COUNT),
           // The proxy stands for a network, which would not wait for a processor.
-          TimeSlices.createShortSliceFactory(new DefaultThreadFactory("proxy")),
+          new DefaultThreadFactory("proxy"),
           NioIoHandler.newFactory());
 
   public LinkProxy(List<ProxyRoute> routes) {

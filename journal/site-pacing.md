@@ -53,7 +53,7 @@ and the variants rotated over the sites. Figures are ratios to that site: median
 | No apply interval | `storm`; 5 | 1.03 (1.01-1.09) | 1.03 | Rule kept |
 | No rebase interval | `storm`; 5 | 1.04 (0.98-1.06) | 1.09 | Within the noise. Kept for hot keys, which this load has few of |
 | No longer rebase interval at unused nodes | `storm`; 5 | 1.04 (0.99-1.05) | 0.86 | The same |
-| No short scheduler slices at the site | `steady`; 9 | 0.98 (0.96-1.02) | 0.96, p50 1.05 | No gain in the tail |
+| No short scheduler slices at the site | `steady`; 9 | 0.98 (0.96-1.02) | 0.96, p50 1.05 | Deleted; see the last section |
 | | `storm`; 5 | 0.98 (0.90-1.04) | 0.90 | |
 
 The pauses after replays and costly writes, and the compiler's nice value, were not measured again.
@@ -90,3 +90,24 @@ If outside changes exceed the link even so, verdicts still wait. Sending them ah
 
 It was twice the slowest recent acknowledgement, so a node that stopped right after a slow one cost 2 s. It is now twice the median of the last three: sustained slowness raises it, and two fast answers restore it.
 A cold start, for which the growth exists ([cold-start.md](cold-start.md)), was not measured again.
+
+## The storm of 17 sites: a miss and a regression
+
+`bench storm --sites 17 --cut-sites 7 --backlog 400000` on a quiet 32-core machine with one disk. The first two columns alternated, and so did the last two. No run had a violation.
+
+| | 0.1.0 | `be99f41` | `bdddf98` | The same without `TimeSlices` in any process |
+| --- | --- | --- | --- | --- |
+| Heal, s | 14.8, 10.3, 9.9 | 19.5, 17.7, 17.6 | Timeout on a contended host, 15.5, 15.6 | 16.1, 15.4, 15.6 |
+| Ack p50, ms | 6.3, 4.4, 4.8 | 6.1, 6.0, 5.3 | 5.8, 5.1 | 5.4, 5.2, 6.4 |
+| Ack p99, ms | 33, 31, 30 | 61, 125, 162 | 225, 639 | 118, 198, 522 |
+| Read p50, ms | 3.1, 1.9, 2.2 | 1.3, 1.3, 1.2 | 1.1, 1.1 | 1.0, 1.0, 1.2 |
+| Read p99, ms | 23, 20, 22 | 23, 69, 86 | 114, 422 | 44, 115, 303 |
+| Bare synced write p99, ms | | | 26, 114 | 18, 23, 72 |
+| CPU-seconds of commit nodes | 64, 55, 55 | 148, 137, 134 | 124, 120 | 118, 123, 117 |
+| CPU-seconds of cut sites | 147, 110, 111 | 193, 178, 173 | 160, 152 | 164, 154, 155 |
+
+`TimeSlices` made no difference that these runs could show, as in the runs by site, so it is deleted.
+
+The p99 follows the bare disk's, which stalled for up to 234 ms and got worse with each run on a machine. By `/proc/PID/io`, site nodes wrote 10.4 to 11.1 GB during a heal and commit nodes 2.1 to 2.5 GB;
+that counter may overstate small writes to large folios. **The cause was not found.** Since 0.1.0, sites also write view checkpoints and retain truncated log segments, and commit nodes keep a write log.
+The next step is to count the bytes by file, and to switch each of those off alone.

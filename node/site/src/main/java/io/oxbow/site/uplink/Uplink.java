@@ -39,6 +39,9 @@ public final class Uplink {
 
   private static final long MAX_CLAIM_MILLIS = 1500;
 
+  /** More than one tick, since the first may come right after the claim. */
+  private static final long CONTEST_MILLIS = 200;
+
   private final String nodeName;
   private final List<PeerState> peers;
   private final Membership membership;
@@ -176,7 +179,9 @@ public final class Uplink {
     feed.setEnabled(enabled);
     uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
     leaderWatch.setEnabled(enabled && (feed.isConnected() || uploader.isConnected()));
-    feed.sendRequests();
+    if (!isClaimContestable()) {
+      feed.sendRequests();
+    }
     if (uploader.isConnected()) {
       reporter.markUploading();
     }
@@ -197,6 +202,15 @@ public final class Uplink {
             .setSoftwareVersion(Release.VERSION)
             .build();
     return Stream.concat(Stream.of(self), peers.stream().map(PeerState::createReport)).toList();
+  }
+
+  /** Returns whether an earlier peer's claim may have crossed this node's. */
+  private boolean isClaimContestable() {
+    return claimedMillis < CONTEST_MILLIS
+        && !feed.isConnected()
+        && isClaiming()
+        && peers.stream()
+            .anyMatch(peer -> peer.isAlive() && peer.getIdentity().name().compareTo(nodeName) < 0);
   }
 
   private boolean isBehindPeer() {

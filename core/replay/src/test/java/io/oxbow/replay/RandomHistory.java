@@ -86,7 +86,8 @@ final class RandomHistory implements AutoCloseable {
   }
 
   private void openView() {
-    checkpoints = new PageCheckpoints(disk, directory, limits, Runnable::run, Runnable::run);
+    checkpoints =
+        new PageCheckpoints(disk, directory, limits, Runnable::run, Runnable::run, Runnable::run);
     view =
         new ScopedView(
             this::runInView,

@@ -53,17 +53,23 @@ public final class PageCheckpoints {
   /**
    * Call {@link #restoreCheckpoint} before the cache's first allocation.
    *
-   * @param worker syncs and deletes files, in order
+   * @param worker syncs files and changes the manifest, in order
+   * @param deleter deletes the files that nothing refers to, at any later time
    * @param owner runs tasks on the cache's thread
    */
   public PageCheckpoints(
-      Disk disk, String directory, PageCacheLimits limits, Executor worker, Executor owner) {
+      Disk disk,
+      String directory,
+      PageCacheLimits limits,
+      Executor worker,
+      Executor deleter,
+      Executor owner) {
     this.disk = disk;
     this.directory = directory;
     this.manifestPath = directory + "/" + MANIFEST_NAME;
     this.worker = worker;
     this.owner = owner;
-    files = new PageFiles(disk, directory, worker);
+    files = new PageFiles(disk, directory, deleter);
     pages = new PageCache(files, limits, worker);
   }
 

@@ -168,7 +168,7 @@ final class PageCheckpointsTest {
     tasks.clear();
     restoredNumber = -1;
     valuesByPage = new HashMap<>();
-    checkpoints = new PageCheckpoints(disk, DIRECTORY, LIMITS, tasks::add, tasks::add);
+    checkpoints = new PageCheckpoints(disk, DIRECTORY, LIMITS, tasks::add, tasks::add, tasks::add);
     return checkpoints.restoreCheckpoint(
         input -> {
           restoredNumber = input.readByte();

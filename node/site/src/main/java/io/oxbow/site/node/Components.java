@@ -13,6 +13,7 @@ import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.LogTruncator;
 import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.pacing.PacedExecutor;
 import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.peer.Durability;
 import io.oxbow.site.peer.FanOut;
@@ -117,12 +118,14 @@ final class Components implements AutoCloseable {
             environment.createLoop("tentative-log"),
             mainLoop,
             requestRound);
+    EventLoop viewLoop = environment.createLoop("view-files");
     PageCheckpoints checkpoints =
         new PageCheckpoints(
             disk,
             ViewCheckpointer.DIRECTORY,
             settings.replay().getViewLimits(),
-            environment.createLoop("view-files"),
+            viewLoop,
+            new PacedExecutor(viewLoop),
             mainLoop);
     viewPages = checkpoints.getPages();
     SessionTable sessions = new SessionTable(prefix, viewPages, settings.siteIdleSessions());

@@ -1,5 +1,6 @@
 package io.oxbow.site.uplink;
 
+import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Release;
@@ -25,8 +26,9 @@ import java.util.stream.Stream;
  * all but the first by name give up. An overlap only sends duplicates. Owned by the main loop.
  *
  * <p>The first frame can take seconds on a slow link, which all nodes would share meanwhile. So a
- * node claims the uplink as soon as a link opens, and the others give up then. Its claims are
- * limited until the site is connected again, so a node whose links never work blocks nobody.
+ * node claims the uplink as soon as a link opens, and the others give up then. Its claims without
+ * progress are limited until the site is connected again, so a node whose links never work blocks
+ * nobody.
  *
  * <p>A node that is behind a peer, or whose disk is stalled, does not report its uplink as working.
  * It keeps its links only until a peer has taken over, so the uplink ends up at a current node.
@@ -149,7 +151,7 @@ public final class Uplink {
     vacantMillis = vacant ? vacantMillis + elapsedMillis : 0;
     if (!vacant || isConnected()) {
       claimedMillis = 0;
-    } else if (isClaiming()) {
+    } else if (isClaiming() && !isFeedMessageArriving()) {
       claimedMillis += elapsedMillis;
     }
     feed.handleTick(elapsedMillis);
@@ -211,6 +213,11 @@ public final class Uplink {
         && isClaiming()
         && peers.stream()
             .anyMatch(peer -> peer.isAlive() && peer.getIdentity().name().compareTo(nodeName) < 0);
+  }
+
+  private boolean isFeedMessageArriving() {
+    MessageLink link = feed.getConnection().getOpenLink();
+    return link != null && link.isMessageArriving();
   }
 
   private boolean isBehindPeer() {

@@ -1,8 +1,10 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
+import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.NodeService;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.ScanRequest;
@@ -15,14 +17,16 @@ import io.oxbow.testkit.SimulatedProcess;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Reserves single units that expire, and picks some of them at about that time, through any node of
- * the site. Every hold must end, a pick that was acknowledged as applied must keep its unit, and an
- * expiry must return its unit exactly once.
+ * the site. Every hold that is due by the leader's clock must end, a pick that was acknowledged as
+ * applied must keep its unit, and an expiry must return its unit exactly once.
  */
 final class ExpiringHolds implements Participant {
   private static final String PARTITION = OwnedWriter.POOL_PARTITION;
@@ -49,7 +53,8 @@ final class ExpiringHolds implements Participant {
 
   private final RunContext run;
   private final List<Hold> holds = new ArrayList<>();
-  private int openHoldCount = Integer.MAX_VALUE;
+  private final Set<String> openKeys = new HashSet<>();
+  private int dueHoldCount = Integer.MAX_VALUE;
   private boolean isStopped;
 
   ExpiringHolds(RunContext run) {
@@ -65,7 +70,7 @@ final class ExpiringHolds implements Participant {
 
   @Override
   public boolean isFinished() {
-    return openHoldCount == 0;
+    return dueHoldCount == 0;
   }
 
   @Override
@@ -75,7 +80,7 @@ final class ExpiringHolds implements Participant {
 
   @Override
   public String toString() {
-    return openHoldCount + " holds that have not expired";
+    return dueHoldCount + " holds that have not expired";
   }
 
   private void addHold() {
@@ -140,9 +145,39 @@ final class ExpiringHolds implements Participant {
     scanRecords(
         "reservation/",
         page -> {
-          openHoldCount = page.records().size();
+          recordOpenHolds(page);
           run.scheduleTask(MAX_PAUSE_MILLIS / 4, this::countOpenHolds);
         });
+  }
+
+  /** A clock jump is permanent, so the leader may be an hour behind. */
+  private void recordOpenHolds(RecordPage page) {
+    Instant now = Instant.ofEpochMilli(getLeaderClockMillis());
+    openKeys.clear();
+    dueHoldCount = 0;
+    for (HistoryEvent.ReadRecord record : Recorder.toReadRecords(page.records())) {
+      openKeys.add(record.key());
+      Instant expiry = Instant.parse(String.valueOf(record.value().get("expires_at")));
+      if (record.value().containsKey("expiring") || !expiry.isAfter(now)) {
+        dueHoldCount++;
+      }
+    }
+  }
+
+  /** Returns {@link Long#MAX_VALUE} while no member leads. */
+  private long getLeaderClockMillis() {
+    for (String name : run.cluster().getMemberNames()) {
+      NodeService member = run.cluster().findService(name);
+      if (member != null && member.getStatus().leader()) {
+        return run.cluster()
+            .getSimulation()
+            .getNode(name)
+            .getEnvironment()
+            .getClock()
+            .getWallClockMillis();
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private void scanRecords(String kind, Consumer<RecordPage> onPage) {
@@ -176,7 +211,9 @@ final class ExpiringHolds implements Participant {
             Check.ACKNOWLEDGED_WRITE_SURVIVES, hold, "expired after its pick was applied");
       } else if (available == 1) {
         run.recorder().incrementCount("expired_holds");
-      } else if (!hold.isPickSent && lostDiskCount < hold.reservationCopyCount) {
+      } else if (!hold.isPickSent
+          && !openKeys.contains("reservation/" + hold.name)
+          && lostDiskCount < hold.reservationCopyCount) {
         reportViolation(
             Check.ACKNOWLEDGED_WRITE_SURVIVES, hold, "ended without returning its unit");
       }

@@ -14,10 +14,12 @@ import io.oxbow.replication.Entry;
 import io.oxbow.site.replica.ViewInputs;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,7 @@ final class ViewOracle {
         new TextbookView(published.runner(), published.base(), (_, _, _) -> {});
     // For each write in the view, its nearest predecessor that is not in the view.
     Map<WriteId, Optional<WriteId>> absentPredecessors = new HashMap<>();
+    Set<WriteId> viewIds = new HashSet<>();
     for (Entry entry : published.entries()) {
       List<Write> writes = entry.decodeWrites();
       for (int index = 0; index < writes.size(); index++) {
@@ -70,9 +73,11 @@ final class ViewOracle {
           }
           continue;
         }
-        if (mayRequireExpiredVerdict(id, sighting.csn())) {
+        if (mayRequireExpiredVerdict(id, sighting.csn())
+            || mayRequireExpiredUnlistedVerdict(id, write, prediction, viewIds)) {
           return null;
         }
+        viewIds.add(id);
         Execution execution = expected.predict(write);
         expected.appendPredicted(entry.getStamp(index), write);
         if (!prediction.equals(Prediction.of(execution))) {
@@ -128,6 +133,18 @@ final class ViewOracle {
       }
     }
     return false;
+  }
+
+  /** The same for a write that the ledger does not have, and whose verdicts' ages are unknown. */
+  private boolean mayRequireExpiredUnlistedVerdict(
+      WriteId id, Write write, Prediction prediction, Set<WriteId> viewIds) {
+    byte[] reason = prediction.reason();
+    return reason != null
+        && ledger.hasShortRetention()
+        && ledger.getContents(id).isEmpty()
+        && Arrays.stream(write.getRequires())
+            .anyMatch(sequence -> !viewIds.contains(new WriteId(id.session(), sequence)))
+        && "dependency_rejected".equals(Recorder.toJava(reason).get("code"));
   }
 
   private void recordPresence(

@@ -33,6 +33,9 @@ A replica set without owned partitions runs none of this: it pays one test of an
 `OwnedWriter` runs in four of five seeds, and assigns the owners while writes are pending. The history checker for real processes does not check this promise, since its histories do not say
 which node ordered a site's concurrent writes.
 
+The planted bugs `fleet-scope-write-taints-nothing` and `headquarters-ignores-owners` both fail at seed 1. The first `Footprint` had no limit on its strings, and an existing test's
+procedure, which doubles a constant in each variable, exhausted the heap when it was linked.
+
 ## Limits
 
 The analysis does not follow list elements or stored records. A pending `reserve_order` or `release_stock` of fleet scope therefore taints all owned stock, even if it names no owned partition.

@@ -23,10 +23,19 @@ and a timer that names only the reservation's id. `ScheduledCallTest` has the cu
 
 The first version of the markers' shortcut skipped reading the seal until the catalog changed. A request is no longer a catalog change, so a node now reads the seal once per tick in which its CSN moved.
 
+## Cost
+
+`ExecutorBenchmark`, whose writes use neither handover, owners nor expiry, ran three times for each commit, alternately, on a busy machine. Its best rounds took 1,210-1,346 ns per write before the three
+features and 1,262-1,422 ns after them, with 563-565 and 561-563 bytes allocated. That cannot resolve a difference of less than about 5%. No storm was run.
+
+A single reservation expired 1.7 s after its time, and 3.6 s after it once 200,000 calls had left their tombstones.
+
 ## Checks
 
 `ExpiringHolds` runs in every simulated seed. The planted bug `expire-without-a-seal` fails `AcknowledgedWriteSurvives`. The history checker's freight model does not know scheduled calls,
 so these holds live in a partition that it does not model, and are checked by counting units.
+
+The check first demanded that every hold ends, and failed at seed 14: a clock jump had left the leader behind for good. It now demands that of the holds that are due by the leader's clock.
 
 ## Limits
 

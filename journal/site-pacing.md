@@ -81,7 +81,9 @@ None was adopted. About 70 MiB are mapped files that a machine's nodes share ([j
 ## A slow uplink
 
 **All three nodes uploaded.** After an outage they connected at about the same time, and none reported a working uplink before its first frame, which on a slow link takes longer than the upload's start.
-A node now claims the uplink when a link opens, for at most 1.5 s in each outage. In the simulator at 5 Mbit/s (`UplinkSharingTest`), the upload fell from 3.05 to 1.02 times the backlog, and the download by half.
+A node now claims the uplink when a link opens, for at most 1.5 s without progress in each outage. The first version still downloaded twice in some seeds: two claims crossed after both nodes had subscribed,
+or the claim expired during a large frame. A node now waits about 200 ms for an earlier peer's claim, and an arriving frame keeps a claim alive; 40 of 40 seeds pass.
+In the simulator at 5 Mbit/s (`UplinkSharingTest`), the upload fell from 3.05 to 1.02 times the backlog, and the download by half.
 
 **Verdicts behind other sites' changes.** 1,300 outside moves a second of 1 KB records once delayed verdicts by 12 s at 5 Mbit/s. With heads and bodies they fit the link, and a verdict takes 60 ms in the simulator.
 If outside changes exceed the link even so, verdicts still wait. Sending them ahead was rejected: a verdict moves the session's token, so the session's reads would wait instead, and would be refused if the link then failed.
@@ -108,6 +110,19 @@ A cold start, for which the growth exists ([cold-start.md](cold-start.md)), was 
 
 `TimeSlices` made no difference that these runs could show, as in the runs by site, so it is deleted.
 
-The p99 follows the bare disk's, which stalled for up to 234 ms and got worse with each run on a machine. By `/proc/PID/io`, site nodes wrote 10.4 to 11.1 GB during a heal and commit nodes 2.1 to 2.5 GB;
-that counter may overstate small writes to large folios. **The cause was not found.** Since 0.1.0, sites also write view checkpoints and retain truncated log segments, and commit nodes keep a write log.
-The next step is to count the bytes by file, and to switch each of those off alone.
+The p99 follows the bare disk's, which stalled for up to 234 ms.
+
+**A wrong lead.** By `/proc/PID/io`, site nodes wrote 10.5 GB during a heal. That counter charges a whole folio for each small sync: a log thread that wrote under 1 MB was charged 49 MB.
+By the bytes of their write calls, a cut site's threads write no more than in 0.1.0. The device's own counters show about 4.5 GB for all 56 nodes.
+
+**View checkpoints.** Runs of one build on another, slower machine, with the device's counters:
+
+| Settings | Heal, s | Ack p99, ms | Written before the heal, GB | Discarded in the heal, GB |
+| --- | --- | --- | --- | --- |
+| Defaults; the first on a contended host | 25.2, 19.6 | 78, 62 | 10.5, 10.7 | 5.5, 5.7 |
+| No checkpoints | 20.4, 21.1 | 46, 51 | 4.2, 4.3 | 0.8, 0.8 |
+| No checkpoints and no retained writes | 18.7 | 45 | 4.3 | 2.6 |
+
+Without checkpoints, a view's pages are deleted before the kernel writes them. With them, the end of the drain freed 5 GB within three seconds, and the longest syncs fell into those seconds.
+`PacedExecutor` now spreads those deletions over time. Neither setting explains the heal time. In a drain of one site, the commit nodes' threads took about twice the CPU time of 0.1.0's,
+and the largest increase was the optimizing compiler's: 10.1 s against 4.5 s.

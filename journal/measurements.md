@@ -1,6 +1,6 @@
 # Measurements
 
-Every benchmark run behind [docs/performance.md](../docs/performance.md), and the earlier ones. [baseline.md](baseline.md) has the comparisons with the `baseline` tag, and
+Every benchmark run behind [docs/performance.md](../docs/performance.md), and the earlier ones. [baseline.md](baseline.md) has the comparisons with the baseline commit, and
 [fleet.md](fleet.md) the runs on separate machines. Unless a section says otherwise, the machine is a 32-core AMD EPYC virtual machine with Java 25 that ran nothing else.
 
 ## Before tuning
@@ -71,11 +71,11 @@ Runs at `4ed52f0`, with no violation. [docs/performance.md](../docs/performance.
 
 | Build | Waiting for the host, CPU s | Heal, s | Acknowledgement, read, live verdict p99, ms | Windows over their limit |
 | --- | --- | --- | --- | --- |
-| `baseline` | 1,408 | 30.77 | 170, 112, 881 | 48 of 48, 48 of 48, 28 of 28 |
+| Baseline | 1,408 | 30.77 | 170, 112, 881 | 48 of 48, 48 of 48, 28 of 28 |
 | `4ed52f0` | 285 | 8.61 | 26, 18, 147 | 10 of 12, 1 of 12, 0 of 7 |
-| `baseline` | 235 | 18.05 | 82, 54, 403 | 24 of 24, 19 of 24, 14 of 14 |
+| Baseline | 235 | 18.05 | 82, 54, 403 | 24 of 24, 19 of 24, 14 of 14 |
 | `4ed52f0` | 3 | 5.73 | 17, 13, 145 | 2 of 12, 0 of 12, 1 of 7 |
-| `baseline` | 9 | 14.74 | 41, 29, 432 | 24 of 24, 11 of 24, 14 of 14 |
+| Baseline | 9 | 14.74 | 41, 29, 432 | 24 of 24, 11 of 24, 14 of 14 |
 | `4ed52f0` | 0 | 5.22 | 16, 12, 130 | 3 of 12, 0 of 12, 0 of 7 |
 
 Earlier alternations with PostgreSQL, at `b0313bc`: 407,497, 427,015 and 452,898 against 924,756, 904,290 and 659,359, where the last overlapped another benchmark.

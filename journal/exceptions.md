@@ -26,10 +26,22 @@ an undo in between would lose an open exception.
 
 Following `requires` alone would have left the trial outage at over 3,000 groups, because its 2,960 reservations of one SKU were independent writes. Adding the record that the reason names gave 45.
 
+Grouping 100,000 exceptions at a site, with one client writing meanwhile (`site_stalls.py --writes 100000`; one run each, on 32 cores at a load average near 28):
+
+| Entries in a slice | Three groupings | Acknowledgement p50 | p99 |
+| --- | --- | --- | --- |
+| 200 | 1.0-1.3 s | 8.9 ms | 25 ms |
+| 40, chosen | 1.4-1.7 s | 5.3 ms | 19 ms |
+| No grouping, in the second run | | 5.2 ms | 16 ms |
+
+The first fleet-wide scan read each set at a later view than the one before. An exception that arrived in an earlier set could then lie below the page's cursor, or below
+the `through` of a bulk resolve, without having been shown. A scan now ends at the CSN of its first step.
+
 ## Retry
 
 A fixed write id for each exception would make a retry idempotent, but only for one principal, and a failed retry could never be repeated. The retry is instead three writes
 of a new session: a check that the exception is open, the call that requires it, and the resolution that requires the call. The cost is that a mispredicted retry lists two further entries.
+A trial showed that one of those could be retried as well as the original, which would have run the call twice. A retry's own write is now not retryable.
 
 ## Not solved
 

@@ -57,22 +57,36 @@ def measure_merge(cluster: Cluster, write_count: int) -> Json:
     return {"merge_seconds": round(seconds, 1)}
 
 
+def measure_acknowledgement_millis(node: Node) -> float:
+    start = time.monotonic()
+    node.send_request("/v1/writes", {"procedure": "noop"})
+    return 1000 * (time.monotonic() - start)
+
+
+def compute_p50_and_p99(values: list[float]) -> list[float]:
+    percentiles = statistics.quantiles(values, n=100)
+    return [round(percentiles[49], 1), round(percentiles[98], 1)]
+
+
 def measure_grouping(node: Node) -> Json:
-    """Times three groupings, and the acknowledgements of one client's writes during them."""
+    """Times three groupings, and the acknowledgements of one client's writes between and during them."""
     grouping_millis: list[int] = []
-    acknowledgement_millis: list[float] = []
+    idle_millis: list[float] = []
+    busy_millis: list[float] = []
     with ThreadPoolExecutor(1) as executor:
         for _ in range(3):
+            idle_millis += [measure_acknowledgement_millis(node) for _ in range(300)]
             start = time.monotonic()
             grouping = executor.submit(node.send_request, "/v1/exceptions/groups")
             while not grouping.done():
-                write_start = time.monotonic()
-                node.send_request("/v1/writes", {"procedure": "noop"})
-                acknowledgement_millis.append(1000 * (time.monotonic() - write_start))
+                busy_millis.append(measure_acknowledgement_millis(node))
             grouping.result()
             grouping_millis.append(round(1000 * (time.monotonic() - start)))
-    percentiles = statistics.quantiles(acknowledgement_millis, n=100)
-    return {"grouping_ms": grouping_millis, "ack_p50_ms": round(percentiles[49], 1), "ack_p99_ms": round(percentiles[98], 1)}
+    return {
+        "grouping_ms": grouping_millis,
+        "idle_ack_p50_p99_ms": compute_p50_and_p99(idle_millis),
+        "grouping_ack_p50_p99_ms": compute_p50_and_p99(busy_millis),
+    }
 
 
 def measure_cleared_exceptions(cluster: Cluster, exception_count: int) -> Json:

@@ -46,7 +46,11 @@ async function checkDoubleClickAndUndo(): Promise<void> {
   assert.ok(box !== null);
   await page.mouse.click(box.x + 5, box.y + 5);
   await waitForCounts("2,999 open · 1 resolved");
-  assert.deepEqual(await button.boundingBox(), box);
+  // The page scrolls by whole pixels to make up for a warning that appears above the list.
+  assert.ok(
+    Math.abs(((await button.boundingBox())?.y ?? NaN) - box.y) < 1,
+    "the button has not moved",
+  );
   await page.mouse.click(box.x + 5, box.y + 5);
   await findButton("Undo", cards.nth(1)).click();
   await waitForCounts("3,000 open · 0 resolved");

@@ -12,10 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Visits the exceptions of some replica sets, one set after the other and each in CSN order. It
- * runs in steps of bounded work, which may read different views. One thread at a time uses it.
+ * runs in steps of bounded work, which may read different views. It ignores exceptions that commit
+ * after its first step, so that a client which continues from the highest CSN misses none in an
+ * earlier set. One thread at a time uses it.
  */
 public final class ExceptionScan {
   private static final int MAX_STEP_BYTES = 1 << 20;
+
+  /** Visiting an entry takes about as long as skipping this many tombstones. */
+  private static final int TOMBSTONES_PER_ENTRY = 25;
 
   /** Receives the entries, on the thread that runs the step. */
   public interface Visitor {
@@ -28,6 +33,7 @@ public final class ExceptionScan {
   private final Visitor visitor;
   private int setIndex;
   private long cursorCsn;
+  private long endCsn = Long.MAX_VALUE;
   private long firstVisitedCsn;
   private boolean hasTentativeEntry;
 
@@ -60,12 +66,13 @@ public final class ExceptionScan {
   }
 
   /**
-   * Examines up to {@code maxCount} records and tombstones, and returns whether the scan has ended.
+   * Visits up to {@code maxCount} entries, and returns whether the scan has ended.
    *
    * @param findTentativeEffect returns what tentative writes have done to a key, or null
    */
   public boolean runStep(
       StateView state, Function<RecordKey, @Nullable Effect> findTentativeEffect, int maxCount) {
+    endCsn = Math.min(endCsn, state.getPosition().getCsn());
     String replicaSet = replicaSets.get(setIndex);
     SetRecords records = new SetRecords(replicaSet);
     KeyRange range =
@@ -73,13 +80,15 @@ public final class ExceptionScan {
             .startAfter(records.createExceptionKey(cursorCsn));
     try (StateCursor cursor = state.openCursor(range, StateCursor.Direction.ASCENDING)) {
       long byteCount = 0;
-      for (int count = 0; count < maxCount && byteCount < MAX_STEP_BYTES; count++) {
+      long budget = (long) maxCount * TOMBSTONES_PER_ENTRY;
+      while (budget > 0 && byteCount < MAX_STEP_BYTES) {
         Effect record = cursor.readNext();
-        if (record == null) {
+        if (record == null || SetRecords.getKeyNumber(record.key()) > endCsn) {
           return finishSet();
         }
         cursorCsn = SetRecords.getKeyNumber(record.key());
         byteCount += record.getSizeBytes();
+        budget -= record.isDeletion() ? 1 : TOMBSTONES_PER_ENTRY;
         if (record.isDeletion()) {
           continue;
         }

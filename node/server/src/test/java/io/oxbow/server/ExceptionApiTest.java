@@ -100,6 +100,23 @@ final class ExceptionApiTest extends FleetTestBase {
         .containsExactly("{\"csns\":[1,2],\"note\":\"done\",\"replica_set\":\"site-001\"}");
   }
 
+  @Test
+  void retryIsGuardedAndCannotItselfBeRetried() throws Exception {
+    supervisor.post("/v1/exceptions/2/retry", "{}").assertProblem(ErrorCode.FAILED_PRECONDITION);
+    supervisor.post("/v1/exceptions/1/retry", "{}");
+    List<WriteRequest> writes = service.submissions.stream().map(each -> each.request()).toList();
+    assertThat(writes)
+        .extracting(write -> write.procedure() + write.requires())
+        .containsExactly("check_exception_open[]", "claim_pallet[1]", "resolve_exceptions[2]");
+
+    addException(
+        WriteRequest.createCall(writes.getFirst().session(), 5, "claim_pallet", Map.of())
+            .withVersion(1),
+        Outcome.CONFLICT,
+        Dependencies.createRejection(null, 1).getDetail());
+    supervisor.post("/v1/exceptions/5/retry", "{}").assertProblem(ErrorCode.FAILED_PRECONDITION);
+  }
+
   private static WriteRequest createCall(long sequence, String procedure, String palletId) {
     return WriteRequest.createCall("s", sequence, procedure, Map.of("pallet_id", palletId))
         .withVersion(1);

@@ -13,7 +13,9 @@ import java.util.List;
 record FixedStateView(List<Effect> records) implements StateView {
   @Override
   public Position getPosition() {
-    return Position.getDefaultInstance();
+    return Position.newBuilder()
+        .setCsn(records.stream().mapToLong(Effect::version).max().orElse(0))
+        .build();
   }
 
   @Override

@@ -12,6 +12,9 @@ import io.oxbow.replication.ListedException;
 import io.oxbow.replication.Verdict;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ExceptionEntry(
     ListedException listed, Write write, Verdict verdict, List<byte[]> causes, boolean isReadable) {
+  private static final Pattern RETRY_SESSION = Pattern.compile("retry-(\\d+)-[0-9a-f-]{36}");
+
   public static ExceptionEntry create(ListedException listed, Caller caller, Catalog catalog) {
     ExceptionRecord record = listed.decodeRecord();
     boolean isReadable = canReadWrite(record, caller, catalog);
@@ -52,6 +57,11 @@ public record ExceptionEntry(
     return verdict.outcome() == Outcome.MERGED ? "alternative_taken" : "result_changed";
   }
 
+  /** Returns a new session for the writes that retry this exception. */
+  public String createRetrySession() {
+    return "retry-" + listed.getCsn() + "-" + UUID.randomUUID();
+  }
+
   /** Returns why the write cannot be sent again at {@code nodeSite}, or null if it can. */
   public @Nullable String findRetryObstacle(String nodeSite) {
     if (listed.resolution() != null) {
@@ -62,6 +72,11 @@ public record ExceptionEntry(
     }
     if (write.isInline() || write.getProcedureVersion() == 0) {
       return "its write does not call a stored procedure";
+    }
+    // Only the original's resolution keeps the write from taking effect twice.
+    Matcher retrySession = RETRY_SESSION.matcher(write.getSessionKey().getSession());
+    if (retrySession.matches()) {
+      return "its write is itself a retry, of exception " + retrySession.group(1);
     }
     // Elsewhere the write would have other rights, and its holdings would go to another site.
     return write.getSite().equals(nodeSite)

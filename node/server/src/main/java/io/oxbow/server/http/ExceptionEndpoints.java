@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Lists exceptions, and resolves, reopens and retries them by ordinary writes. */
@@ -118,7 +117,7 @@ final class ExceptionEndpoints {
           }
           submitWrites(
               exchange,
-              createRetryWrites(csn, found.getFirst().write(), note),
+              createRetryWrites(found.getFirst(), note),
               statuses -> sendStatus(exchange, statuses.get(1)));
         });
   }
@@ -127,8 +126,10 @@ final class ExceptionEndpoints {
    * The repeated write runs only while the exception is open, and resolves it only if it succeeds.
    * A predicted conflict is binding, so that the supervisor's answer is final.
    */
-  private static List<WriteRequest> createRetryWrites(long csn, Write write, String note) {
-    String session = "retry-" + csn + "-" + UUID.randomUUID();
+  private static List<WriteRequest> createRetryWrites(ExceptionEntry entry, String note) {
+    long csn = entry.listed().getCsn();
+    Write write = entry.write();
+    String session = entry.createRetrySession();
     return List.of(
         WriteRequest.createCall(session, 1, ExceptionProcedures.CHECK_OPEN, Map.of("csn", csn)),
         WriteRequest.createCall(session, 2, write.getProcedure(), write.getArgs())

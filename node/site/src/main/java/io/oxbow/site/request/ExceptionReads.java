@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * slice at a time, between other requests. Owned by the main loop.
  */
 public final class ExceptionReads {
-  private static final int SLICE_RECORD_COUNT = 200;
+  private static final int SLICE_ENTRY_COUNT = 40;
 
   private record PendingScan(
       SessionToken token, ExceptionScan scan, Responder<ExceptionScan> responder) {}
@@ -62,7 +62,7 @@ public final class ExceptionReads {
     }
     scan.skipThrough(deletedCsn);
     boolean isComplete =
-        scan.runStep(prefix.getState(), this::findTentativeEffect, SLICE_RECORD_COUNT);
+        scan.runStep(prefix.getState(), this::findTentativeEffect, SLICE_ENTRY_COUNT);
     if (scan.getAfterCsn() <= deletedCsn) {
       deletedCsn = Math.max(deletedCsn, scan.getDeletedThroughCsn());
     }

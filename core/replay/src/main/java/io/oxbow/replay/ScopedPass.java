@@ -57,6 +57,8 @@ final class ScopedPass {
 
   private @Nullable BaseComparison baseComparison;
   private int changeIndex;
+  private int batchStartIndex;
+  private int batchEndIndex;
   private long writeCountChange;
 
   /** The accesses of one visited write, whose inputs come from the writers before it. */
@@ -149,11 +151,11 @@ final class ScopedPass {
     if (changes == null || changeIndex == changes.size()) {
       return false;
     }
-    int indexInBatch = changeIndex % LOOKUP_BATCH_SIZE;
-    if (indexInBatch == 0) {
+    // The list may have grown since a short batch was loaded.
+    if (changeIndex == batchEndIndex) {
       loadBatch(changes);
     }
-    changeIndex++;
+    int indexInBatch = changeIndex++ - batchStartIndex;
     phantoms.onBaseChange(batchChanges[indexInBatch]);
     // A key that was added since the batch began has no cached base and no reader to invalidate.
     if ((candidateMask & (1L << indexInBatch)) != 0) {
@@ -164,6 +166,8 @@ final class ScopedPass {
 
   private void loadBatch(List<Rebase.Change> changes) {
     int count = Math.min(LOOKUP_BATCH_SIZE, changes.size() - changeIndex);
+    batchStartIndex = changeIndex;
+    batchEndIndex = changeIndex + count;
     for (int index = 0; index < count; index++) {
       batchChanges[index] = changes.get(changeIndex + index);
       batchHashes[index] = batchChanges[index].key().hashCode();

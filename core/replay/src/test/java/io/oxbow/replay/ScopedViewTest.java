@@ -14,6 +14,8 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +101,22 @@ class ScopedViewTest {
     assertThat(readCounter("hot")).isEqualTo(2 * TAIL_LENGTH);
     assertThat(view.stepRebase(1)).isTrue();
     assertThat(readCounter("hot")).isEqualTo(1_000_000 + 2 * TAIL_LENGTH);
+  }
+
+  @Test
+  void passStagesAChangeThatIsAddedAfterItsFirstStep() {
+    appendIncrements("late", "target", 1);
+    Rebase complete = createRebase(Map.of("early", 1L, "late", 41L), 0);
+    List<Rebase.Change> allChanges = new ArrayList<>(complete.changes());
+    allChanges.sort(Comparator.comparing(Rebase.Change::key));
+    List<Rebase.Change> changes = new ArrayList<>(allChanges.subList(0, 1));
+    view.beginRebase(
+        new Rebase(
+            complete.base(), changes, false, complete.committedVector(), List.of(), List.of()));
+    assertThat(view.stepRebase(1)).isFalse();
+    changes.add(allChanges.getLast());
+    assertThat(view.stepRebase(Integer.MAX_VALUE)).isTrue();
+    assertThat(readCounter("target")).isEqualTo(42);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.oxbow.engine;
 
-
 /** The built-in procedures that leave the catalog unchanged. */
 final class RecordProcedures {
   private RecordProcedures() {}

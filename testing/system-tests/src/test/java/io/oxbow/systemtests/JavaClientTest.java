@@ -335,6 +335,25 @@ class JavaClientTest implements SessionListener {
   }
 
   @Test
+  void palletIsHandedOverAndReservationExpires() throws Exception {
+    List<ProcedureCall> calls =
+        List.of(
+            FREIGHT.createPallet(name, "yard"),
+            new Freight("region-01").receivePallet(name, "truck", "bay", "global"),
+            FREIGHT.shipPallet(name, "truck", "region-01", "global"),
+            new Freight("region-01").claimPallet(name, "ana"),
+            FREIGHT.receiveStock(name, 5),
+            Freight.withExpiry(FREIGHT.reserveStock(name, name, 2), Instant.now()));
+    try (Session session = openSession()) {
+      session.submitWrites(calls);
+      assertThat(session.awaitVerdicts(TIMEOUT)).isTrue();
+    }
+    assertThat(events).hasSameSizeAs(calls).allMatch(event -> event.endsWith(" COMMITTED"));
+    assertThat(client.getRecord(SITE, "pallet/" + name, View.LATEST)).isEmpty();
+    waitUntil("the reservation expires", () -> readAvailable(client, View.LATEST) == 5);
+  }
+
+  @Test
   void everyFreightCallCommits() throws Exception {
     Instant start = Instant.parse("2030-01-01T09:00:00Z");
     Freight.DockSlot early = new Freight.DockSlot(name, start, start.plusSeconds(600));

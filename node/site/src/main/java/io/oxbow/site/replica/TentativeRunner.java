@@ -4,6 +4,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.PartitionSet;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
@@ -113,7 +114,7 @@ public final class TentativeRunner implements WriteRunner {
     } else if (followsAwaitingWrite(write, reader)) {
       execution = Execution.DEFERRED;
     } else {
-      execution = recordOutcome(write, execute(write, reader));
+      execution = extendWait(write, recordOutcome(write, execute(write, reader)), reader);
     }
     WriteLink link = write.getLink();
     WriteId previous = link == null ? null : link.previous();
@@ -139,6 +140,21 @@ public final class TentativeRunner implements WriteRunner {
     return write.getSequence()
         > VirtualRecords.readFirstAwaitingSequence(
             reader, previous == null ? session : session.withSession(previous.session()));
+  }
+
+  /**
+   * A restored outbox can resend a write that a waiting one has overtaken. No view runs that copy,
+   * so its successors wait too, for the CSN that covers it.
+   */
+  private Execution extendWait(Write write, Execution execution, RecordReader reader) {
+    if (execution.getOutcome() != Outcome.DEFERRED || awaitedCsns.isEmpty()) {
+      return execution;
+    }
+    RecordKey key = VirtualRecords.createAwaitingKey(write.getSessionKey());
+    byte[] wait = reader.read(key);
+    return wait == null
+        ? execution
+        : execution.withEffectIfAbsent(key, VirtualRecords.extendWait(wait, write.getSequence()));
   }
 
   private Execution execute(Write write, RecordReader reader) {

@@ -77,6 +77,12 @@ public final class VirtualRecords {
     return output.toByteArray();
   }
 
+  /** Returns {@code wait} with a first sequence of at most {@code sequence}. */
+  static byte[] extendWait(byte[] wait, long sequence) {
+    ByteReader input = new ByteReader(wait);
+    return encodeWait(input.readVarint(), Math.min(sequence, input.readVarint()));
+  }
+
   /** Returns the first sequence of {@code session} that waits, or {@link Long#MAX_VALUE}. */
   static long readFirstAwaitingSequence(RecordReader reader, SessionKey session) {
     byte[] value = reader.read(createAwaitingKey(session));

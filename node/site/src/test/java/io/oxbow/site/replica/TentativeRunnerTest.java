@@ -1,0 +1,53 @@
+package io.oxbow.site.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
+import io.oxbow.engine.WriteRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class TentativeRunnerTest {
+  private static final Caller SCANNER = new Caller("ana", "key", Role.SCANNER, Caller.ANY_SITE);
+
+  private final TentativeRunner runner = new TentativeRunner(Catalog.EMPTY);
+  private final Map<RecordKey, byte[]> records = new HashMap<>();
+
+  @Test
+  void successorOfAnOvertakenCopyWaitsWithTheWriteThatOvertookIt() {
+    runWrite(
+        createWrite(createNoop("s", 183).withCsns(895, 2097)).withPrediction(Execution.DEFERRED));
+    runWrite(createWrite(createNoop("s", 173).withCsns(895, 0)).withPrediction(Execution.DEFERRED));
+    WriteLink link = new WriteLink(new WriteId("s", 173), List.of());
+
+    Outcome outcome = runWrite(createWrite(createNoop("t", 174).withLink(link).withCsns(2239, 0)));
+
+    assertThat(outcome).isEqualTo(Outcome.DEFERRED);
+  }
+
+  private Outcome runWrite(Write write) {
+    Execution execution = runner.run(write, records::get);
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      records.put(execution.getEffectKey(index), execution.getEffectValue(index));
+    }
+    return execution.getOutcome();
+  }
+
+  private static WriteRequest createNoop(String session, long sequence) {
+    return WriteRequest.createCall(session, sequence, "noop", Map.of());
+  }
+
+  private static Write createWrite(WriteRequest request) {
+    return Write.create(request, SCANNER, "site-001", 0);
+  }
+}

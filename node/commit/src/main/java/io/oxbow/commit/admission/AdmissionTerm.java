@@ -78,7 +78,7 @@ final class AdmissionTerm {
   /** Records that {@code memberName}, which may be the leader, has executed through {@code csn}. */
   void recordProgress(String memberName, long csn) {
     followers.recordReport(memberName, csn);
-    proposer.releaseThrough(followers.findSlowestCsn());
+    proposer.releaseThrough(followers.findProgress());
   }
 
   Proposer getProposer() {
@@ -184,7 +184,7 @@ final class AdmissionTerm {
   private void runTick() {
     if (!hasEnded) {
       proposer.setBlockIntervalMillis(getBlockIntervalMillis());
-      proposer.releaseThrough(followers.findSlowestCsn());
+      proposer.releaseThrough(followers.findProgress());
       balancer.moveUpload(
           sessions.stream().filter(session -> followers.isReady(session.getMemberName())));
       environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);

@@ -17,6 +17,9 @@ final class FollowerProgress {
   /** The lag at which backlog stops waiting for a single member. */
   private static final long MAX_LAG_MILLIS = 500;
 
+  /** The CSNs that all members, and all but one, have executed. */
+  record Progress(long slowestCsn, long secondSlowestCsn) {}
+
   private record Report(long csn, long timeMillis) {}
 
   private final Clock clock;
@@ -50,8 +53,8 @@ final class FollowerProgress {
     return report != null && isRecent(report);
   }
 
-  /** Returns the CSN that all members that count have executed; the maximum if there is none. */
-  long findSlowestCsn() {
+  /** Returns the progress of the members that count; the maximum if there is none. */
+  Progress findProgress() {
     long[] csns =
         reportsByMember.values().stream()
             .filter(this::isRecent)
@@ -59,7 +62,9 @@ final class FollowerProgress {
             .sorted()
             .toArray();
     int index = csns.length > 0 && isFarBehind(csns[0]) ? 1 : 0;
-    return index < csns.length ? csns[index] : Long.MAX_VALUE;
+    return index < csns.length
+        ? new Progress(csns[index], csns[Math.min(1, csns.length - 1)])
+        : new Progress(Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   private boolean isRecent(Report report) {

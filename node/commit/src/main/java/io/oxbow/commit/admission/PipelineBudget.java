@@ -4,11 +4,12 @@ import io.oxbow.commit.settings.AdmissionSettings;
 import java.util.Arrays;
 
 /**
- * Bounds each lane's bytes that are proposed and not yet executed, which for backlog means by the
- * slowest member. A live write waits behind the backlog in flight, so the backlog's budget follows
- * the delay that it adds: the latency of a round's first command, less the base latency of rounds
- * that had no backlog ahead of them. The network, the disks and the live load are part of the base,
- * and so do not reduce the budget. Owned by the main loop.
+ * Bounds each lane's bytes that are proposed and not yet executed, which for backlog means by all
+ * members but one. That one may lag by as much again, so that a pause of any single member, as for
+ * a collection, does not stop the others. A live write waits behind the backlog in flight, so the
+ * backlog's budget follows the delay that it adds: the latency of a round's first command, less the
+ * base latency of rounds that had no backlog ahead of them. The network, the disks and the live
+ * load are part of the base, and so do not reduce the budget. Owned by the main loop.
  */
 final class PipelineBudget {
   /** The largest relative change of the budget in one round. */
@@ -40,6 +41,10 @@ final class PipelineBudget {
   private final MinimumFilter baseNanos = new MinimumFilter(BASE_SAMPLE_COUNT);
   private double budgetBytes;
   private long backlogBytes;
+
+  /** Backlog that only the slowest member has yet to execute. */
+  private long laggingBytes;
+
   private long roundBacklogBytes;
   private double roundLimitBytes;
   private long liveBytes;
@@ -68,7 +73,7 @@ final class PipelineBudget {
   }
 
   boolean hasBacklogCapacity() {
-    return !isProbing && backlogBytes < getBudgetBytes();
+    return !isProbing && Math.max(backlogBytes, laggingBytes) < getBudgetBytes();
   }
 
   boolean hasBacklogCapacityInRound() {
@@ -100,6 +105,10 @@ final class PipelineBudget {
 
   void recordExecution(boolean isLive, long bytes) {
     addBytes(isLive, -bytes);
+  }
+
+  void addLaggingBytes(long bytes) {
+    laggingBytes += bytes;
   }
 
   /** Adjusts the budget when the first command of {@code round} has been executed. */

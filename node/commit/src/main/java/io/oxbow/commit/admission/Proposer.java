@@ -80,6 +80,7 @@ final class Proposer {
       new PriorityQueue<>(Comparator.comparingLong(queue -> queue.virtualSteps));
   private final Queue<Proposal> proposals = new ArrayDeque<>();
   private final Queue<ExecutedProposal> awaitingFollowers = new ArrayDeque<>();
+  private final Queue<ExecutedProposal> awaitingSlowest = new ArrayDeque<>();
   private List<Command.Section> sections = new ArrayList<>();
   private List<SectionSource> sources = new ArrayList<>();
   private long sectionBytes;
@@ -194,21 +195,31 @@ final class Proposer {
   }
 
   /**
-   * Releases the backlog that every member has executed. So the budget paces backlog to the slowest
-   * member, and the delay that it controls is the one at that member. Live writes do not wait.
+   * Releases the backlog that the members have executed. The delay that the budget controls is the
+   * one at the second slowest member, and the slowest bounds the pace. Live writes do not wait.
    */
-  void releaseThrough(long slowestCsn) {
-    while (!awaitingFollowers.isEmpty() && awaitingFollowers.element().csn() <= slowestCsn) {
-      Proposal proposal = awaitingFollowers.remove().proposal();
+  void releaseThrough(FollowerProgress.Progress progress) {
+    boolean hasReleased = false;
+    while (!awaitingFollowers.isEmpty()
+        && awaitingFollowers.element().csn() <= progress.secondSlowestCsn()) {
+      ExecutedProposal executed = awaitingFollowers.remove();
+      Proposal proposal = executed.proposal();
       if (proposal.startsRound()) {
         budget.recordLatency(proposal.round(), clock.getMonotonicNanos());
       }
       if (proposal.lane() != Lane.LIVE) {
         budget.recordExecution(/* isLive= */ false, proposal.costBytes());
-        if (!backlogLane.isEmpty()) {
-          scheduleDispatch();
-        }
+        budget.addLaggingBytes(proposal.costBytes());
+        awaitingSlowest.add(executed);
+        hasReleased = true;
       }
+    }
+    while (!awaitingSlowest.isEmpty() && awaitingSlowest.element().csn() <= progress.slowestCsn()) {
+      budget.addLaggingBytes(-awaitingSlowest.remove().proposal().costBytes());
+      hasReleased = true;
+    }
+    if (hasReleased && !backlogLane.isEmpty()) {
+      scheduleDispatch();
     }
   }
 

@@ -16,9 +16,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -83,11 +83,9 @@ final class NodeMainTest extends FleetTestBase {
 
   @Test
   void documentsOnlyRealSettingsWithTheirRealDefaults() throws IOException {
-    String manual = Files.readString(Path.of("../../docs/configuration.md"));
-    int commitStart = manual.indexOf("### Commit nodes");
-    Map<String, String> siteKeys =
-        parseSettings(manual.substring(manual.indexOf("## Settings"), commitStart));
-    Map<String, String> commitKeys = parseSettings(manual.substring(commitStart));
+    Map<String, String> siteKeys = new HashMap<>();
+    Map<String, String> commitKeys = new HashMap<>();
+    readDocumentedSettings(siteKeys, commitKeys);
     Roles defaults = Roles.bindSettings(new SettingsBinder(Map.of()));
 
     NodeMain.checkSettings(siteKeys);
@@ -106,15 +104,11 @@ final class NodeMainTest extends FleetTestBase {
 
   @Test
   void declaresAndDocumentsEverySetting() throws IOException {
-    Set<String> documentedKeys =
-        SETTING_ROW
-            .matcher(Files.readString(Path.of("../../docs/configuration.md")))
-            .results()
-            .map(row -> row.group(1))
-            .collect(Collectors.toSet());
+    Map<String, String> documented = new HashMap<>();
+    readDocumentedSettings(documented, documented);
 
     assertThat(Stream.of(ServerSettings.class, Roles.class).flatMap(NodeMainTest::listDeclaredKeys))
-        .hasSameElementsAs(documentedKeys);
+        .hasSameElementsAs(documented.keySet());
   }
 
   private static Stream<String> listDeclaredKeys(Class<?> settingsType) {
@@ -163,6 +157,17 @@ final class NodeMainTest extends FleetTestBase {
   private static int waitForExit(Process process) throws InterruptedException {
     assertThat(process.waitFor(TestFleet.TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
     return process.exitValue();
+  }
+
+  /** Adds each documented key and its default. {@code siteKeys} also gets those of all nodes. */
+  private static void readDocumentedSettings(
+      Map<String, String> siteKeys, Map<String, String> commitKeys) throws IOException {
+    for (String page : List.of("docs/configuration.md", "docs/internal-settings.md")) {
+      String text = Files.readString(Path.of("../..", page));
+      int commitStart = text.indexOf("# Commit nodes");
+      siteKeys.putAll(parseSettings(text.substring(text.indexOf("# All nodes"), commitStart)));
+      commitKeys.putAll(parseSettings(text.substring(commitStart).split("\n## ", 2)[0]));
+    }
   }
 
   private static Map<String, String> parseSettings(String tables) {

@@ -120,7 +120,8 @@ class BadInputTest {
 
   @Test
   void wrongJdkGetsOneLine() throws Exception {
-    ProcessBuilder launcher = new ProcessBuilder("../../oxbow", "--version").redirectErrorStream(true);
+    ProcessBuilder launcher =
+        new ProcessBuilder("../../oxbow", "--version").redirectErrorStream(true);
     launcher.environment().put("OXBOW_JAVA_HOME", directory.toString());
     Commands.Result result = Commands.runProcess(launcher);
     assertThat(result.exitCode()).isNotZero();

@@ -36,6 +36,9 @@ which node ordered a site's concurrent writes.
 The planted bugs `fleet-scope-write-taints-nothing` and `headquarters-ignores-owners` both fail at seed 1. The first `Footprint` had no limit on its strings, and an existing test's
 procedure, which doubles a constant in each variable, exhausted the heap when it was linked.
 
+The first version marked the writes of fleet scope, and took a required write without that mark for safe. A seed with a short retention broke the promise: the required write had been
+rejected, its verdict had expired at the site, and only the commit group still knew. The mark is now on writes of site scope, so a missing one widens the scope.
+
 ## Limits
 
 The analysis does not follow list elements or stored records. A pending `reserve_order` or `release_stock` of fleet scope therefore taints all owned stock, even if it names no owned partition.

@@ -128,6 +128,22 @@ class OwnedPartitionTest extends FreightFleetTestBase {
         .isFalse();
   }
 
+  @Test
+  void requiredWriteKeepsSiteScopeOnlyWhileItIsPending() {
+    setOwnedPartitions(List.of(SITE));
+    byte[] receipt = encodeArguments(OWN + "'sku':'green','quantity':1");
+    fleet.submitWrite(NODE_A, WriteRequest.createCall("linked", 1, "receive_stock", receipt), 0);
+    cutSite();
+    fleet.submitWrite(NODE_A, WriteRequest.createCall("linked", 2, "receive_stock", receipt), 0);
+    WriteRequest third = WriteRequest.createCall("linked", 3, "receive_stock", receipt);
+    assertThat(fleet.submitWrite(NODE_A, third.withRequires(List.of(2L)), 0).hasSiteScope())
+        .isTrue();
+    // The site cannot tell a commit from a rejection once that verdict has expired.
+    WriteRequest fourth = WriteRequest.createCall("linked", 4, "receive_stock", receipt);
+    assertThat(fleet.submitWrite(NODE_A, fourth.withRequires(List.of(1L)), 0).hasSiteScope())
+        .isFalse();
+  }
+
   private WriteStatus reserveStock(String partition, String sku) {
     String id = "r" + fleet.simulation.getNowNanos();
     return submitCall(

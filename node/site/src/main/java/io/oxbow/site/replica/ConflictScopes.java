@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any other write has fleet scope. It may commit differently, so it <em>taints</em> every owned
  * record that it could write, whatever it wrote in this view. A write that uses a tainted record,
- * or requires a write of fleet scope, has fleet scope too. Scopes and taints are {@link
- * VirtualRecords}, so a taint ends when its write leaves the tail. An instance judges one
- * execution.
+ * or requires anything but a pending write of site scope, has fleet scope too. Scopes and taints
+ * are {@link VirtualRecords}, so a taint ends when its write leaves the tail. An instance judges
+ * one execution.
  */
 final class ConflictScopes {
   private final Write write;
@@ -70,16 +70,14 @@ final class ConflictScopes {
                     ? execution.getOutcome()
                     : write.getPredictedOutcome())
                 == Outcome.CONFLICT;
-    if (!isBindingConflict
-        && execution.getOutcome() != Outcome.DEFERRED
-        && hasSiteScope(usedKeys)) {
+    if (isBindingConflict) {
       return execution;
     }
-    Execution marked =
-        execution.withEffectIfAbsent(
-            VirtualRecords.createFleetScopeKey(write.getSessionKey(), write.getSequence()),
-            VirtualRecords.PRESENT);
-    return isBindingConflict ? marked : addTaints(marked);
+    return execution.getOutcome() != Outcome.DEFERRED && hasSiteScope(usedKeys)
+        ? execution.withEffectIfAbsent(
+            VirtualRecords.createSiteScopeKey(write.getSessionKey(), write.getSequence()),
+            VirtualRecords.PRESENT)
+        : addTaints(execution);
   }
 
   private boolean hasSiteScope(List<RecordKey> usedKeys) {
@@ -88,8 +86,8 @@ final class ConflictScopes {
       return false;
     }
     for (long required : write.getRequires()) {
-      if (reader.read(VirtualRecords.createFleetScopeKey(write.getSessionKey(), required))
-          != null) {
+      // A decided write does not count: if its verdict has expired here, a rejection is unknown.
+      if (reader.read(VirtualRecords.createSiteScopeKey(write.getSessionKey(), required)) == null) {
         return false;
       }
     }

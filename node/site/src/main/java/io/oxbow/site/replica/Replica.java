@@ -160,8 +160,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     Catalog catalog = prefix.getCatalog();
     return !ConflictScopes.getOwnedPartitions(catalog, write).isEmpty()
         && runner.hasSameScopeRules(catalog)
-        && view.get(VirtualRecords.createFleetScopeKey(write.getSessionKey(), write.getSequence()))
-            == null;
+        && view.get(VirtualRecords.createSiteScopeKey(write.getSessionKey(), write.getSequence()))
+            != null;
   }
 
   /** Returns whether a first snapshot has been published. */

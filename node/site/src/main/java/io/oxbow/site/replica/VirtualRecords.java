@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code 'a' session}: writes of the session wait. The value is their CSN and their first
  *       sequence.
  *   <li>{@code 'c' csn}: the committed prefix has reached the CSN.
- *   <li>{@code 'f' session sequence}: the write has {@linkplain ConflictScopes fleet scope}.
+ *   <li>{@code 's' session sequence}: the write has {@linkplain ConflictScopes site scope}.
  *   <li>{@code 'k' hash}: the records whose key has this hash are tainted in the owned partitions.
  *   <li>{@code 'p'}: some record is tainted. The value lists the wholly tainted key prefixes.
  * </ul>
@@ -35,7 +35,7 @@ public final class VirtualRecords {
   private static final int DEFERRED = 'd';
   private static final int AWAITING = 'a';
   private static final int CSN = 'c';
-  private static final int FLEET_SCOPE = 'f';
+  private static final int SITE_SCOPE = 's';
   private static final int TAINTED_KEY = 'k';
 
   static final RecordKey TAINTED_PREFIXES_KEY = createKey('p', null, 0);
@@ -114,8 +114,8 @@ public final class VirtualRecords {
     return createKey(AWAITING, session, 0);
   }
 
-  static RecordKey createFleetScopeKey(SessionKey session, long sequence) {
-    return createKey(FLEET_SCOPE, session, sequence);
+  static RecordKey createSiteScopeKey(SessionKey session, long sequence) {
+    return createKey(SITE_SCOPE, session, sequence);
   }
 
   /** Keys with one hash share their taint, which can only widen a scope. */

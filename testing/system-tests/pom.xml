@@ -87,4 +87,13 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- Benchmarks that ran at the same time would disturb each other. -->
+    <profile>
+      <id>timings</id>
+      <properties>
+        <forkCount>1</forkCount>
+      </properties>
+    </profile>
+  </profiles>
 </project>

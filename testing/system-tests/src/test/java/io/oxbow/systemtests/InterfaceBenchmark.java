@@ -144,7 +144,7 @@ class InterfaceBenchmark {
     Timings.measure(
         "Java change feed of an idle partition" + size,
         1,
-        () -> assertThat(countChanges("idle", firstCsn, lastCsn)).isZero());
+        () -> assertThat(countChanges(SITE, firstCsn, lastCsn)).isZero());
   }
 
   /** All writes of the tail are of one session, and each creates a record. */

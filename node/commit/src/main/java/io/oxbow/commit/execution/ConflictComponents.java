@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import java.util.ArrayList;
@@ -106,6 +107,9 @@ final class ConflictComponents {
       }
       KeyHistory key = keys.get(slot.hintIndex);
       int root = joinComponents(key.firstWriteIndex, writeIndex);
+      // Only the final pass writes exceptions, so speculation misses those of the block itself.
+      isExcluded[root] |=
+          slot.key.isInternal() && ExceptionResolution.isExceptionOrResolutionKey(slot.key);
       if (isRead) {
         // The pass may have assumed a key absent, or a rule of the order may have written it.
         isExcluded[root] |= !Arrays.equals(value, key.lastValue);

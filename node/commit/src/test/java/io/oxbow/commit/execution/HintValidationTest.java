@@ -15,6 +15,7 @@ import io.oxbow.testkit.SimulatedDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -132,6 +133,21 @@ final class HintValidationTest {
                     RecordKey.of("global", "stock/"), RecordKey.of("global", "stock0"), 10));
     assertThat(stockKeys.stream().map(RecordKey::getKey))
         .containsExactly("stock/60-sku", "stock/61-sku", "stock/62-sku", "stock/7-sku");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"resolve_exceptions", "check_exception_open", "clear_exception"})
+  void aCallSeesTheExceptionsOfItsOwnBlock(String procedure) {
+    long exceptionCsn = 2;
+    Map<String, ?> args =
+        procedure.equals("resolve_exceptions")
+            ? Map.of("csns", List.of(exceptionCsn))
+            : Map.of("csn", exceptionCsn);
+    Command.Section block = site.buildMispredictionBetweenCalls(procedure, args);
+    deliverHint(prepareBlock(block), false);
+    applyBlock(block);
+
+    assertThat(receiver.takeCount("commit_installed_writes")).isEqualTo(1);
   }
 
   @Test

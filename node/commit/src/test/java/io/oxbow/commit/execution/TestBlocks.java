@@ -3,6 +3,7 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.log.Command;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
@@ -124,6 +125,23 @@ final class TestBlocks {
                         createCall("receive_stock", args), createCall("delete_first", Map.of())))
             .map(request -> Write.create(request.withVersion(1), SCANNER, site, 0))
             .toList());
+  }
+
+  /**
+   * Returns a block with a supervisor's built-in call before and after a receipt that was predicted
+   * to fail, and so becomes an exception.
+   */
+  Command.Section buildMispredictionBetweenCalls(String procedure, Map<String, ?> args) {
+    Caller supervisor = new Caller("ana", "key", Role.SUPERVISOR, Caller.ANY_SITE);
+    WriteRequest before = WriteRequest.createCall(site, ++sequence, procedure, args);
+    WriteRequest receipt = createCall("receive_stock", Map.of("sku", "bolt", "quantity", 1L));
+    WriteRequest after = WriteRequest.createCall(site, ++sequence, procedure, args);
+    return buildBlock(
+        List.of(
+            Write.create(before, supervisor, site, 0),
+            Write.create(receipt.withVersion(1), SCANNER, site, 0)
+                .withPrediction(Execution.createConflict("predicted", "predicted", Map.of())),
+            Write.create(after, supervisor, site, 0)));
   }
 
   private WriteRequest createCall(String procedure, Map<String, ?> args) {

@@ -38,7 +38,7 @@ public final class QueryClient implements ReadService {
 
   @Override
   public void getRecord(
-      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+      RequestContext context, RecordKey key, ReadView view, Responder<RecordResult> responder) {
     ByteWriter query = startQuery(QueryCodec.GET_RECORD, context);
     query.writeBytes(key.getEncoded());
     QueryCodec.writeView(query, view);

@@ -38,12 +38,12 @@ final class QueryCodec {
   }
 
   /** Writes the view of a query: the commit group has no tentative one. */
-  static void writeView(ByteWriter output, View view) {
-    writeFlag(output, view == View.LATEST);
+  static void writeView(ByteWriter output, ReadView view) {
+    writeFlag(output, view == ReadView.LATEST);
   }
 
-  static View readView(ByteReader input) {
-    return readFlag(input) ? View.LATEST : View.COMMITTED;
+  static ReadView readView(ByteReader input) {
+    return readFlag(input) ? ReadView.LATEST : ReadView.COMMITTED;
   }
 
   static <T> void writeOptional(

@@ -10,7 +10,7 @@ import java.util.List;
 public interface ReadService {
   /** Reads one record. An absent record is a response with a null value, not a refusal. */
   void getRecord(
-      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder);
+      RequestContext context, RecordKey key, ReadView view, Responder<RecordResult> responder);
 
   void scanRecords(RequestContext context, ScanRequest request, Responder<RecordPage> responder);
 

@@ -15,10 +15,10 @@ public record ScanRequest(
     String prefix,
     @Nullable String after,
     int limit,
-    View view,
+    ReadView view,
     @Nullable String index) {
   public ScanRequest(
-      String partition, String prefix, @Nullable String after, int limit, View view) {
+      String partition, String prefix, @Nullable String after, int limit, ReadView view) {
     this(partition, prefix, after, limit, view, null);
   }
 }

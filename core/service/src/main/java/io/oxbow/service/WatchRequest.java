@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitMillis how long to wait for a change if the watcher's copy is current
  */
 public record WatchRequest(
-    RecordKey prefix, View view, @Nullable WatchCursor cursor, long waitMillis) {
+    RecordKey prefix, ReadView view, @Nullable WatchCursor cursor, long waitMillis) {
   /** Reading and encoding a page of this many records holds the main loop for about 1 ms. */
   public static final int PAGE_SIZE = 256;
 
@@ -22,6 +22,6 @@ public record WatchRequest(
 
   /** Returns a {@link WatchCursor#sourceId} that no other prefix, view or {@code seed} has. */
   public long computeSourceId(long seed) {
-    return seed ^ (2 * prefix.computeStableHash() + (view == View.TENTATIVE ? 1 : 0));
+    return seed ^ (2 * prefix.computeStableHash() + (view == ReadView.TENTATIVE ? 1 : 0));
   }
 }

@@ -71,10 +71,11 @@ final class PayloadFuzzTest {
     List<byte[]> payloads = new ArrayList<>();
     QueryClient client = new QueryClient((payload, _, _, _) -> payloads.add(payload));
     RequestContext context = new RequestContext(new Caller("ana", "", Role.SCANNER, "hq"), TOKEN);
-    client.getRecord(context, RecordKey.of("global", "a"), View.LATEST, new IgnoringResponder<>());
+    client.getRecord(
+        context, RecordKey.of("global", "a"), ReadView.LATEST, new IgnoringResponder<>());
     client.scanRecords(
         context,
-        new ScanRequest("global", "a", "ab", 5, View.COMMITTED),
+        new ScanRequest("global", "a", "ab", 5, ReadView.COMMITTED),
         new IgnoringResponder<>());
     client.getWrite(context, "scanner", 3, 10, new IgnoringResponder<>());
     client.getSession(context, "scanner", new IgnoringResponder<>());

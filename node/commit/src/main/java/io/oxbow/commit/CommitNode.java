@@ -43,6 +43,7 @@ import io.oxbow.service.LogRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.QueryServer;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
@@ -50,7 +51,6 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -239,7 +239,7 @@ public final class CommitNode implements NodeService {
 
   @Override
   public void getRecord(
-      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+      RequestContext context, RecordKey key, ReadView view, Responder<RecordResult> responder) {
     reads.getRecord(context, key, view, responder);
   }
 

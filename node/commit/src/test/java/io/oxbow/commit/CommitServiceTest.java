@@ -12,11 +12,11 @@ import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.storage.DamagedDataException;
@@ -49,7 +49,8 @@ final class CommitServiceTest {
         .extracting(result -> ((Refusal) result).code())
         .containsExactly(ErrorCode.SEQUENCE_REUSED, ErrorCode.PREDECESSOR_REFUSED);
     assertThat(submit(createReceiptRequest(3, 2))).containsExactly(Refusal.createSequenceGap(3, 2));
-    assertThat(readStock(follower, NO_TOKEN, View.LATEST).value().version()).isEqualTo(first.csn());
+    assertThat(readStock(follower, NO_TOKEN, ReadView.LATEST).value().version())
+        .isEqualTo(first.csn());
   }
 
   @Test
@@ -62,11 +63,11 @@ final class CommitServiceTest {
 
     assertThat(((Refusal) submit(createReceiptRequest(2, 1)).getFirst()).code())
         .isEqualTo(ErrorCode.COMMIT_UNREACHABLE);
-    assertThat(readStock(follower, NO_TOKEN, View.LATEST).refusal().code())
+    assertThat(readStock(follower, NO_TOKEN, ReadView.LATEST).refusal().code())
         .isEqualTo(ErrorCode.COMMIT_UNREACHABLE);
-    assertThat(readStock(follower, context, View.COMMITTED).refusal().code())
+    assertThat(readStock(follower, context, ReadView.COMMITTED).refusal().code())
         .isEqualTo(ErrorCode.SESSION_AHEAD);
-    assertThat(readStock(follower, NO_TOKEN, View.COMMITTED).value().value()).isNull();
+    assertThat(readStock(follower, NO_TOKEN, ReadView.COMMITTED).value().value()).isNull();
   }
 
   @Test
@@ -88,7 +89,7 @@ final class CommitServiceTest {
     group.simulation.schedule(300, () -> site.addEntry(createReceipt(site, 1, 4)));
 
     Reply<RecordResult> reply =
-        readStock(follower, new RequestContext(TestGroup.SCANNER, token), View.COMMITTED);
+        readStock(follower, new RequestContext(TestGroup.SCANNER, token), ReadView.COMMITTED);
     assertThat(Values.toJavaMap(reply.value().value())).containsEntry("available", 4L);
     assertThat(reply.token().readVector().isEmpty()).isTrue();
   }
@@ -150,7 +151,7 @@ final class CommitServiceTest {
     group.waitUntil(() -> site.snapshotTarget != null);
 
     assertThat(site.snapshotTarget.getHistoryId()).isEqualTo(0x52);
-    RecordResult stock = readStock(follower, NO_TOKEN, View.LATEST).value();
+    RecordResult stock = readStock(follower, NO_TOKEN, ReadView.LATEST).value();
     assertThat(stock.csn()).isEqualTo((1L << 45) + 1);
     assertThat(group.getMember(follower).getCatalog().getRestores().findLatest().forkCsn())
         .isEqualTo(backup.value().get("csn"));
@@ -181,7 +182,7 @@ final class CommitServiceTest {
     return group.submit(follower, TestGroup.SCANNER, List.of(requests)).value();
   }
 
-  private Reply<RecordResult> readStock(String member, RequestContext context, View view) {
+  private Reply<RecordResult> readStock(String member, RequestContext context, ReadView view) {
     return group.call(reply -> group.getMember(member).getRecord(context, STOCK, view, reply));
   }
 }

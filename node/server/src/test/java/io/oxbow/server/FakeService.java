@@ -19,6 +19,7 @@ import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
@@ -27,7 +28,6 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.Waiters;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
@@ -132,7 +132,7 @@ final class FakeService implements NodeService {
 
   @Override
   public void getRecord(
-      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+      RequestContext context, RecordKey key, ReadView view, Responder<RecordResult> responder) {
     lastContext = context;
     if (readFailure != null) {
       throw readFailure;

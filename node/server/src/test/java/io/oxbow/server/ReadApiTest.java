@@ -16,9 +16,9 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.Verdict;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteStatus;
 import java.net.http.HttpRequest;
 import java.util.List;
@@ -94,7 +94,8 @@ final class ReadApiTest extends FleetTestBase {
             {"records": [{"key": "a b/1", "value": {"key": "a b/1"}, "version": 7,
                           "tentative": true, "csn": 42}], "next": null, "csn": 42}
             """);
-    assertThat(service.lastScan).isEqualTo(new ScanRequest("p", "a b/", "c&d", 5, View.COMMITTED));
+    assertThat(service.lastScan)
+        .isEqualTo(new ScanRequest("p", "a b/", "c&d", 5, ReadView.COMMITTED));
     scanner
         .get("/v1/changes?partition=p&after=3")
         .assertJson(

@@ -5,11 +5,11 @@ import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -181,7 +181,8 @@ final class ExpiringHolds implements Participant {
   }
 
   private void scanRecords(String kind, Consumer<RecordPage> onPage) {
-    ScanRequest scan = new ScanRequest(PARTITION, kind + PREFIX, null, holds.size(), View.LATEST);
+    ScanRequest scan =
+        new ScanRequest(PARTITION, kind + PREFIX, null, holds.size(), ReadView.LATEST);
     run.cluster()
         .<RecordPage>sendRequest(
             run.drawElement(run.cluster().getMemberNames()),

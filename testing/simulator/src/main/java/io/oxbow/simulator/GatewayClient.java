@@ -7,10 +7,10 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.simulator.SimulatedCluster.Answer;
@@ -119,7 +119,7 @@ final class GatewayClient implements Participant {
     RecordKey key =
         RecordKey.of(String.valueOf(arguments.get("partition")), "stock/" + arguments.get("sku"));
     RequestContext context = new RequestContext(caller, token);
-    View view = random.nextInt(4) == 0 ? View.COMMITTED : View.TENTATIVE;
+    ReadView view = random.nextInt(4) == 0 ? ReadView.COMMITTED : ReadView.TENTATIVE;
     run.cluster()
         .<RecordResult>sendRequest(
             node,

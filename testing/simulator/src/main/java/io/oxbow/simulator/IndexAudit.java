@@ -4,6 +4,7 @@ import io.oxbow.checker.Check;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
@@ -11,7 +12,6 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -106,7 +106,7 @@ final class IndexAudit implements Participant {
         index.prefix().equals("record/")
             ? PermissionChanges.PROBE_PARTITION
             : SimulatedCluster.SHARED_PARTITION;
-    View view = run.getRandom().nextBoolean() ? View.TENTATIVE : View.COMMITTED;
+    ReadView view = run.getRandom().nextBoolean() ? ReadView.TENTATIVE : ReadView.COMMITTED;
     ScanRequest scan = new ScanRequest(partition, index.prefix(), null, SCAN_LIMIT, view);
     ScanRequest lookup = new ScanRequest(partition, "[]", null, SCAN_LIMIT, view, indexName);
     List<RecordPage> scanned = new ArrayList<>();
@@ -131,12 +131,12 @@ final class IndexAudit implements Participant {
   }
 
   /** Every pallet has an entry, so the history checker's model must agree as with a scan. */
-  private void recordPalletRead(String node, View view, RecordPage page) {
+  private void recordPalletRead(String node, ReadView view, RecordPage page) {
     run.recorder()
         .recordEvent(
             new HistoryEvent.Read(
                 node,
-                view == View.TENTATIVE,
+                view == ReadView.TENTATIVE,
                 SimulatedCluster.SHARED_PARTITION,
                 "pallet/",
                 HistoryEvent.Extent.PREFIX,

@@ -6,11 +6,11 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SplitRecords;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
 import java.util.HashMap;
@@ -126,7 +126,7 @@ final class LargeRecordEditor implements Participant {
   }
 
   private void scanRecords(String node) {
-    View view = run.getRandom().nextBoolean() ? View.TENTATIVE : View.COMMITTED;
+    ReadView view = run.getRandom().nextBoolean() ? ReadView.TENTATIVE : ReadView.COMMITTED;
     ScanRequest request = new ScanRequest(PARTITION, "", PREFIX, 2 * RECORD_COUNT, view);
     run.cluster()
         .<RecordPage>sendRequest(

@@ -6,10 +6,10 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.checker.Check;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -132,7 +132,7 @@ final class OperationAudit implements Participant {
         .<RecordResult>sendRequest(
             run.drawElement(run.cluster().getMemberNames()),
             200,
-            (service, responder) -> service.getRecord(context, key, View.LATEST, responder),
+            (service, responder) -> service.getRecord(context, key, ReadView.LATEST, responder),
             answer -> {
               if (answer.value() == null) {
                 run.scheduleTask(10, () -> fetchStock(key, receipts));

@@ -6,11 +6,11 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -201,7 +201,8 @@ final class PermissionChanges implements Participant {
 
   private void checkSite(String site) {
     String node = run.drawSiteNode(site);
-    ScanRequest scan = new ScanRequest(PROBE_PARTITION, "", null, sentCount + 1, View.COMMITTED);
+    ScanRequest scan =
+        new ScanRequest(PROBE_PARTITION, "", null, sentCount + 1, ReadView.COMMITTED);
     run.cluster()
         .<RecordPage>sendRequest(
             node,

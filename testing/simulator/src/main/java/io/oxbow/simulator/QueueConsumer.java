@@ -5,10 +5,10 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
 import java.util.List;
@@ -122,7 +122,7 @@ final class QueueConsumer implements Participant {
   }
 
   private void checkReport(String node) {
-    View view = run.getRandom().nextBoolean() ? View.TENTATIVE : View.COMMITTED;
+    ReadView view = run.getRandom().nextBoolean() ? ReadView.TENTATIVE : ReadView.COMMITTED;
     run.cluster()
         .<RecordResult>sendRequest(
             node,

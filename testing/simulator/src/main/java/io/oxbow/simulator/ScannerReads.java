@@ -5,13 +5,13 @@ import io.oxbow.client.core.NodePool;
 import io.oxbow.client.core.StoredWrite;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteId;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -102,10 +102,10 @@ final class ScannerReads {
   void readRecords(String partition, Consumer<Boolean> onEnd) {
     Session current = session;
     boolean isExclusive = random.nextBoolean() && !current.name.isEmpty();
-    View view =
+    ReadView view =
         isExclusive || random.nextBoolean()
-            ? View.TENTATIVE
-            : random.nextInt(4) == 0 ? View.LATEST : View.COMMITTED;
+            ? ReadView.TENTATIVE
+            : random.nextInt(4) == 0 ? ReadView.LATEST : ReadView.COMMITTED;
     RecordKey prefix =
         isExclusive
             ? current.exclusivePrefix
@@ -123,7 +123,7 @@ final class ScannerReads {
         createRead(key, isPointRead, view),
         onEnd,
         (node, page) -> {
-          if (view == View.LATEST) {
+          if (view == ReadView.LATEST) {
             run.recorder().checkLatestRead(node, page.csn(), reportedCsn);
           }
           run.recorder().incrementCount(isPointRead ? "session_point_reads" : "session_scans");
@@ -131,7 +131,7 @@ final class ScannerReads {
               .recordEvent(
                   new HistoryEvent.Read(
                       node,
-                      view == View.TENTATIVE,
+                      view == ReadView.TENTATIVE,
                       key.getPartition(),
                       key.getKey(),
                       isPointRead ? HistoryEvent.Extent.KEY : HistoryEvent.Extent.PREFIX,
@@ -167,7 +167,7 @@ final class ScannerReads {
   }
 
   private static SimulatedTransport.Read<RecordPage> createRead(
-      RecordKey key, boolean isPointRead, View view) {
+      RecordKey key, boolean isPointRead, ReadView view) {
     if (!isPointRead) {
       ScanRequest request = new ScanRequest(key.getPartition(), key.getKey(), null, 10_000, view);
       return (service, context, responder) -> service.scanRecords(context, request, responder);

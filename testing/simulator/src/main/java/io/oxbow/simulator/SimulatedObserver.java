@@ -8,6 +8,7 @@ import io.oxbow.replay.TentativeView;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.NodeStatus;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
@@ -15,7 +16,6 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.site.node.SiteNode;
 import io.oxbow.site.replica.ViewInputs;
 import java.util.ArrayList;
@@ -109,7 +109,7 @@ final class SimulatedObserver implements Participant {
         .<RecordResult>sendRequest(
             node,
             WriteApi.TIMEOUT_MILLIS,
-            (service, responder) -> service.getRecord(CONTEXT, key, View.LATEST, responder),
+            (service, responder) -> service.getRecord(CONTEXT, key, ReadView.LATEST, responder),
             answer -> {
               if (answer.value() != null) {
                 recorder.checkLatestRead(node, answer.value().csn(), reportedCsn);
@@ -135,7 +135,7 @@ final class SimulatedObserver implements Participant {
       return;
     }
     ScanRequest request =
-        new ScanRequest(partition, run.drawElement(KEY_PREFIXES), null, 10_000, View.TENTATIVE);
+        new ScanRequest(partition, run.drawElement(KEY_PREFIXES), null, 10_000, ReadView.TENTATIVE);
     Comparison<RecordPage> scan =
         new Comparison<>(
             node,
@@ -148,7 +148,7 @@ final class SimulatedObserver implements Participant {
     if (key == null) {
       service.scanRecords(CONTEXT, request, scan);
     } else {
-      service.getRecord(CONTEXT, key, View.TENTATIVE, pointRead);
+      service.getRecord(CONTEXT, key, ReadView.TENTATIVE, pointRead);
     }
     ViewInputs published = service.readPublishedView();
     TentativeView expected = oracle.checkView(node, published);

@@ -10,11 +10,11 @@ import io.oxbow.freight.FreightPack;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
 import io.oxbow.testkit.SimulatedNode;
@@ -299,7 +299,7 @@ public final class SimulationRun {
         commitNode ? SimulatedCluster.SITES : List.of(cluster.getReplicaSet(node.getSite())));
     RequestContext context = new RequestContext(Administrator.CALLER, SessionToken.EMPTY);
     for (String partition : partitions) {
-      ScanRequest request = new ScanRequest(partition, "", null, 10_000, View.COMMITTED);
+      ScanRequest request = new ScanRequest(partition, "", null, 10_000, ReadView.COMMITTED);
       cluster.<RecordPage>sendRequest(
           node.getName(),
           900,

@@ -3,12 +3,12 @@ package io.oxbow.simulator;
 import io.oxbow.checker.Check;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WatchCursor;
 import io.oxbow.service.WatchPage;
 import io.oxbow.service.WatchRequest;
@@ -40,14 +40,14 @@ final class WatchAudit implements Participant {
   private final RunContext run;
   private final List<String> nodes;
   private final RecordKey prefix;
-  private final View view;
+  private final ReadView view;
   private final int meanPauseMillis;
   private final Map<RecordKey, WatchedRecord> copy = new TreeMap<>();
   private @Nullable WatchCursor cursor;
   private String node;
   private long endMillis = Long.MAX_VALUE;
 
-  private WatchAudit(RunContext run, List<String> nodes, String partition, View view) {
+  private WatchAudit(RunContext run, List<String> nodes, String partition, ReadView view) {
     this.run = run;
     this.nodes = nodes;
     this.view = view;
@@ -63,10 +63,10 @@ final class WatchAudit implements Participant {
     List<String> siteNodes = SimulatedCluster.getNodeNames(site);
     String shared = SimulatedCluster.SHARED_PARTITION;
     return List.of(
-        new WatchAudit(run, siteNodes, shared, View.TENTATIVE),
-        new WatchAudit(run, siteNodes, run.cluster().getReplicaSet(site), View.TENTATIVE),
-        new WatchAudit(run, siteNodes, shared, View.COMMITTED),
-        new WatchAudit(run, SimulatedCluster.COMMIT_NODES, shared, View.COMMITTED));
+        new WatchAudit(run, siteNodes, shared, ReadView.TENTATIVE),
+        new WatchAudit(run, siteNodes, run.cluster().getReplicaSet(site), ReadView.TENTATIVE),
+        new WatchAudit(run, siteNodes, shared, ReadView.COMMITTED),
+        new WatchAudit(run, SimulatedCluster.COMMIT_NODES, shared, ReadView.COMMITTED));
   }
 
   @Override

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -85,7 +85,7 @@ class CostlyBatchTest {
     assertThatReceiptOvertakesBatch();
 
     fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
-    assertThat(fleet.readStock(NODE_A, View.COMMITTED)).isEqualTo(WRITE_COUNT + 100);
+    assertThat(fleet.readStock(NODE_A, ReadView.COMMITTED)).isEqualTo(WRITE_COUNT + 100);
     assertThat(fleet.simulation.getCounterTotal("site_uploaded_writes")).isEqualTo(WRITE_COUNT);
   }
 
@@ -96,7 +96,7 @@ class CostlyBatchTest {
 
     fleet.waitUntil(() -> !results.isEmpty());
     assertThat(results).hasSize(WRITE_COUNT).hasOnlyElementsOfType(WriteStatus.class);
-    assertThat(fleet.readStock("hq-1", View.COMMITTED)).isEqualTo(WRITE_COUNT + 100);
+    assertThat(fleet.readStock("hq-1", ReadView.COMMITTED)).isEqualTo(WRITE_COUNT + 100);
   }
 
   private void assertThatReceiptOvertakesBatch() {

@@ -12,8 +12,8 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.storage.LocalDisk;
 import java.io.IOException;
@@ -96,7 +96,7 @@ class DataDirectoryFixtureTest {
       assertThat(pair.submitWrite(pair.siteNode, createReceipt(1, 100)).csn()).isEqualTo(15);
       pair.submitWrite(pair.siteNode, createReceipt(2, 10));
       pair.waitUntilDrained();
-      assertThat(readStock(pair, pair.commitNode, View.COMMITTED)).isEqualTo(110L);
+      assertThat(readStock(pair, pair.commitNode, ReadView.COMMITTED)).isEqualTo(110L);
     }
     assertThat(backup.toFile().list())
         .as("a backup may be on read-only media")
@@ -136,7 +136,7 @@ class DataDirectoryFixtureTest {
       pair.startCommitNode(CommitSettings.DEFAULTS);
 
       assertThat(pair.siteNode.getStatus().tentativeCount()).isEqualTo(3);
-      assertThat(readStock(pair, pair.siteNode, View.TENTATIVE)).isEqualTo(FINAL_STOCK);
+      assertThat(readStock(pair, pair.siteNode, ReadView.TENTATIVE)).isEqualTo(FINAL_STOCK);
       verifyCommittedState(pair, 5, COMMITTED_STOCK);
       List<ExceptionRecord> exceptions =
           pair.sendRequest(responder -> pair.siteNode.listExceptions(CONTEXT, 0, 10, responder));
@@ -153,7 +153,7 @@ class DataDirectoryFixtureTest {
   /** A retry returns the stored verdict only if the content hash has not changed either. */
   private static void verifyCommittedState(NodePair pair, int writeCount, long expectedStock) {
     for (NodeService node : List.of(pair.siteNode, pair.commitNode)) {
-      assertThat(readStock(pair, node, View.COMMITTED)).isEqualTo(expectedStock);
+      assertThat(readStock(pair, node, ReadView.COMMITTED)).isEqualTo(expectedStock);
       for (WriteRequest write : WRITES.subList(0, writeCount)) {
         boolean rejected = List.of(3L, 5L, 8L).contains(write.sequence());
         WriteStatus verdict = pair.submitWrite(node, write);
@@ -164,7 +164,7 @@ class DataDirectoryFixtureTest {
     }
   }
 
-  private static Object readStock(NodePair pair, NodeService node, View view) {
+  private static Object readStock(NodePair pair, NodeService node, ReadView view) {
     RecordKey key = RecordKey.of(SITE, "stock/bolt");
     RecordResult record =
         pair.sendRequest(responder -> node.getRecord(CONTEXT, key, view, responder));

@@ -6,7 +6,7 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import io.oxbow.storage.UnusableDirectoryException;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.ArrayList;
@@ -91,7 +91,7 @@ final class DirectoryOwnershipTest {
     fleet.commitWrite(target, createReceipt("last", 1, 1000));
     fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
 
-    assertThat(fleet.readStock(target, View.LATEST)).isEqualTo(1125);
+    assertThat(fleet.readStock(target, ReadView.LATEST)).isEqualTo(1125);
   }
 
   @Test

@@ -8,10 +8,10 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.ScanRequest;
-import io.oxbow.service.View;
 import io.oxbow.site.node.SiteNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,7 +58,7 @@ final class DuplicateWriteTest extends SessionTestBase {
     scanner.decideWrite(OTHER_SITE_NODE, receipt);
 
     for (String node : List.of(NODE_A, COMMIT_NODE)) {
-      ScanRequest scan = new ScanRequest(PARTITION, "", null, 1, View.TENTATIVE);
+      ScanRequest scan = new ScanRequest(PARTITION, "", null, 1, ReadView.TENTATIVE);
       RecordPage page =
           scanner.requestValue(
               node,

@@ -7,7 +7,7 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import io.oxbow.site.node.SiteNode;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,7 @@ final class EmptyNodeTest {
     fleet.simulation.getNode(NODE_B).crash();
     fleet.startNodes(List.of(NODE_A));
 
-    assertThat(fleet.readStock(NODE_A, View.TENTATIVE)).isEqualTo(105);
+    assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE)).isEqualTo(105);
   }
 
   @Test
@@ -59,7 +59,7 @@ final class EmptyNodeTest {
 
     fleet.startSite(SITE);
 
-    assertThat(fleet.readStock(NODE_B, View.TENTATIVE)).isEqualTo(105);
+    assertThat(fleet.readStock(NODE_B, ReadView.TENTATIVE)).isEqualTo(105);
   }
 
   @Test
@@ -77,6 +77,6 @@ final class EmptyNodeTest {
 
     fleet.startSite(SITE);
 
-    assertThat(fleet.readStock(NODE_A, View.COMMITTED)).isEqualTo(125);
+    assertThat(fleet.readStock(NODE_A, ReadView.COMMITTED)).isEqualTo(125);
   }
 }

@@ -6,7 +6,7 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNode;
@@ -59,7 +59,7 @@ final class FileDamageTest {
       }
 
       assertThat(fleet.cluster.isReady(name)).as("%s: %s", path, failures).isTrue();
-      assertThat(fleet.readStock(name, View.COMMITTED)).as(path).isEqualTo(receiptCount);
+      assertThat(fleet.readStock(name, ReadView.COMMITTED)).as(path).isEqualTo(receiptCount);
       commitReceipt(name);
     }
   }

@@ -7,9 +7,9 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -72,7 +72,7 @@ abstract class FreightFleetTestBase {
             "hq-1",
             (service, responder) ->
                 service.getRecord(
-                    NodePair.CONTEXT, RecordKey.of(partition, key), View.LATEST, responder));
+                    NodePair.CONTEXT, RecordKey.of(partition, key), ReadView.LATEST, responder));
     return record.value() == null ? null : Values.toJavaMap(record.value());
   }
 

@@ -7,9 +7,9 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.SessionStatus;
-import io.oxbow.service.View;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -149,7 +149,7 @@ final class LaggingNodeTest extends SessionTestBase {
             .<RecordResult>sendRequest(
                 NODE_C,
                 (service, responder) ->
-                    service.getRecord(clone.getContext(), key, View.TENTATIVE, responder))
+                    service.getRecord(clone.getContext(), key, ReadView.TENTATIVE, responder))
             .refusal(),
         ErrorCode.SESSION_AHEAD);
   }

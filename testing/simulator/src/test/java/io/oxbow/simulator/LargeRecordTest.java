@@ -8,10 +8,10 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.ScanRequest;
-import io.oxbow.service.View;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -44,7 +44,7 @@ class LargeRecordTest {
     for (int index = 0; index < palletCount; index++) {
       fleet.submitWrite(NODE_A, createMove("p" + index), 0);
     }
-    assertRecords(NODE_A, View.TENTATIVE);
+    assertRecords(NODE_A, ReadView.TENTATIVE);
     long startBytes = countDownloadedBytes();
 
     fleet.simulation.getNetwork().healAll();
@@ -52,8 +52,8 @@ class LargeRecordTest {
 
     assertThat((countDownloadedBytes() - startBytes) / palletCount)
         .isLessThan(TEXT_ENTROPY_BYTES / 20);
-    assertRecords(NODE_A, View.COMMITTED);
-    assertRecords("hq-2", View.LATEST);
+    assertRecords(NODE_A, ReadView.COMMITTED);
+    assertRecords("hq-2", ReadView.LATEST);
   }
 
   @Test
@@ -61,11 +61,11 @@ class LargeRecordTest {
     fleet.startSite(SITE);
     fleet.cutSite(SITE);
     fleet.submitWrite(NODE_A, createPut("k".repeat(RecordKey.MAX_KEY_BYTES), createPallet()), 0);
-    assertRecords(NODE_A, View.TENTATIVE);
+    assertRecords(NODE_A, ReadView.TENTATIVE);
 
     fleet.simulation.getNetwork().healAll();
     fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
-    assertRecords(NODE_A, View.COMMITTED);
+    assertRecords(NODE_A, ReadView.COMMITTED);
   }
 
   /** With the longer pause each body reaches the store, and with the shorter one most do not. */
@@ -101,7 +101,7 @@ class LargeRecordTest {
     assertThat(pageCount).isGreaterThanOrEqualTo(pauseMillis == 0 ? 1 : 7);
   }
 
-  private void assertRecords(String node, View view) {
+  private void assertRecords(String node, ReadView view) {
     ScanRequest scan = new ScanRequest(PARTITION, "", null, 1000, view);
     RecordPage page =
         fleet.sendRequest(

@@ -9,10 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.simulator.SimulatedCluster.Answer;
@@ -75,7 +75,7 @@ final class ReadDurabilityTest {
     fleet.cluster.<RecordResult>sendRequest(
         node,
         RecoveryCluster.TIMEOUT_MILLIS,
-        (service, responder) -> service.getRecord(context, key, View.TENTATIVE, responder),
+        (service, responder) -> service.getRecord(context, key, ReadView.TENTATIVE, responder),
         answers::add);
     fleet.simulation.runFor(STEP_MILLIS);
     return answers;

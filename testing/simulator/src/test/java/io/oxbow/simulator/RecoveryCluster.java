@@ -8,9 +8,9 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Responder;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -138,7 +138,7 @@ final class RecoveryCluster {
     return status;
   }
 
-  long readStock(String name, View view) {
+  long readStock(String name, ReadView view) {
     RecordResult record =
         sendRequest(
             name,

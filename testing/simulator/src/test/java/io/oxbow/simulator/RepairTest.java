@@ -9,11 +9,11 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -233,7 +233,8 @@ class RepairTest {
   private RecordResult readRecord(String name) {
     return sendRequest(
         name,
-        (service, responder) -> service.getRecord(CONTEXT, STOCK_KEY, View.COMMITTED, responder));
+        (service, responder) ->
+            service.getRecord(CONTEXT, STOCK_KEY, ReadView.COMMITTED, responder));
   }
 
   private <T> T sendRequest(String name, BiConsumer<NodeService, Responder<T>> request) {

@@ -10,7 +10,7 @@ import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import io.oxbow.site.SiteSettings;
 import java.nio.file.Path;
 import java.util.List;
@@ -101,8 +101,8 @@ record RestoreRunbook(RecoveryCluster fleet, Path backup) {
       assertThat(second).as("seconds to converge").isLessThan(60);
       fleet.simulation.runFor(1000);
     }
-    long stock = fleet.readStock("hq-1", View.LATEST);
-    assertThat(SITE_NODES).allMatch(name -> fleet.readStock(name, View.TENTATIVE) == stock);
+    long stock = fleet.readStock("hq-1", ReadView.LATEST);
+    assertThat(SITE_NODES).allMatch(name -> fleet.readStock(name, ReadView.TENTATIVE) == stock);
     return stock;
   }
 

@@ -18,7 +18,7 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ForkCheck;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.nio.file.Path;
@@ -52,7 +52,7 @@ final class RestoreTest {
     fleet.simulation.runFor(35);
     fleet.killNodes(stoppedNodes);
     fleet.simulation.runFor(3000);
-    assertThat(fleet.readStock("site-002-a", View.COMMITTED)).isEqualTo(110);
+    assertThat(fleet.readStock("site-002-a", ReadView.COMMITTED)).isEqualTo(110);
 
     runbook.authorizeHistory(runbook.restoreGroup());
     fleet.simulation.runFor(10_000);
@@ -88,7 +88,7 @@ final class RestoreTest {
     fleet.simulation.runFor(15_000);
 
     assertSiteStaysDisconnected("authorize-history");
-    assertThat(fleet.readStock(NODE_A, View.TENTATIVE)).isEqualTo(111);
+    assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE)).isEqualTo(111);
 
     runbook.authorizeHistory(restore);
     assertThat(runbook.waitForCommonStock()).isEqualTo(101);
@@ -106,7 +106,7 @@ final class RestoreTest {
     fleet.simulation.runFor(15_000);
 
     assertSiteStaysDisconnected("site.follow_history_id");
-    assertThat(fleet.readStock(NODE_A, View.COMMITTED)).isEqualTo(100);
+    assertThat(fleet.readStock(NODE_A, ReadView.COMMITTED)).isEqualTo(100);
 
     fleet.submitWrite(NODE_A, createReceipt("pending", 1, 7), 0);
     List<String> names = SimulatedCluster.getNodeNames(SITE);
@@ -120,8 +120,8 @@ final class RestoreTest {
     fleet.waitUntil(
         () -> names.stream().allMatch(name -> fleet.getStatus(name).tentativeCount() == 0));
     fleet.simulation.runFor(2000);
-    assertThat(names).allMatch(name -> fleet.readStock(name, View.COMMITTED) == 7);
-    assertThat(fleet.readStock("hq-1", View.LATEST)).isEqualTo(7);
+    assertThat(names).allMatch(name -> fleet.readStock(name, ReadView.COMMITTED) == 7);
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(7);
   }
 
   @ParameterizedTest

@@ -8,11 +8,11 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -103,7 +103,7 @@ final class ScriptedScanner {
             node,
             (service, responder) ->
                 service.getRecord(
-                    getContext(), RecordKey.of(partition, key), View.TENTATIVE, responder));
+                    getContext(), RecordKey.of(partition, key), ReadView.TENTATIVE, responder));
     return record.value() == null ? null : Values.toJavaMap(record.value());
   }
 

@@ -19,7 +19,7 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.testkit.SimulatedNetwork;
@@ -136,7 +136,7 @@ final class SiteRecoveryTest {
     for (int count = 0; count < 2; count++) {
       recoverGroup(8);
       fleet.waitUntil(() -> fleet.getStatus(NODE_C).csn() == fleet.getStatus("hq-1").csn());
-      assertThat(fleet.readStock(NODE_C, View.COMMITTED)).isEqualTo(300);
+      assertThat(fleet.readStock(NODE_C, ReadView.COMMITTED)).isEqualTo(300);
       fleet.commitWrite(NODE_B, createReservation("b", count + 1, 1));
       fleet.commitWrite(NODE_B, createReceipt("c", count + 1, 1));
       fleet.simulation.runFor(5000);
@@ -243,7 +243,7 @@ final class SiteRecoveryTest {
     fleet.commitWrite("hq-1", createRecovery(restore, 0));
 
     fleet.waitUntil(() -> fleet.getStatus(OTHER_NODE).csn() > 1L << 45);
-    assertThat(fleet.readStock(OTHER_NODE, View.COMMITTED)).isEqualTo(110);
+    assertThat(fleet.readStock(OTHER_NODE, ReadView.COMMITTED)).isEqualTo(110);
   }
 
   @Test
@@ -327,7 +327,7 @@ final class SiteRecoveryTest {
     fleet.startNodes(List.of(NODE_B, NODE_C));
 
     assertThat(fleet.getStatus(NODE_B).csn()).isGreaterThan(1L << 45);
-    assertThat(fleet.readStock(NODE_C, View.COMMITTED)).isEqualTo(110);
+    assertThat(fleet.readStock(NODE_C, ReadView.COMMITTED)).isEqualTo(110);
   }
 
   /** Commits a receipt of 10, whose verdict a one-way cut keeps from the site. */
@@ -337,7 +337,7 @@ final class SiteRecoveryTest {
     for (String member : MEMBERS) {
       SimulatedCluster.getNodeNames(SITE).forEach(node -> network.cutOneWay(member, node));
     }
-    fleet.waitUntil(() -> fleet.readStock("hq-1", View.LATEST) == 110);
+    fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 110);
   }
 
   private void startFleet(SiteSettings settings) {

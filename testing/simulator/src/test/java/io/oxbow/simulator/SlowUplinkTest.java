@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.ScanRequest;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -120,7 +120,7 @@ final class SlowUplinkTest {
   }
 
   private void startScans(int count) {
-    ScanRequest request = new ScanRequest(SITE, "item/", null, RECORD_COUNT, View.LATEST);
+    ScanRequest request = new ScanRequest(SITE, "item/", null, RECORD_COUNT, ReadView.LATEST);
     for (int index = 0; index < count; index++) {
       cluster.<RecordPage>sendRequest(
           NODES.getFirst(),

@@ -8,7 +8,7 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.WriteRequest;
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.util.HexFormat;
@@ -56,7 +56,7 @@ final class UplinkProgressTest {
     fleet.simulation.runFor(10_000);
 
     assertThat(status.isTentative()).isFalse();
-    assertThat(fleet.readStock(NODE_A, View.COMMITTED)).isEqualTo(5);
+    assertThat(fleet.readStock(NODE_A, ReadView.COMMITTED)).isEqualTo(5);
     assertThat(
             SimulatedCluster.COMMIT_NODES.stream()
                 .mapToLong(member -> network.getSentBytes(member, NODE_A))

@@ -5,7 +5,7 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.replay.ReplaySettings;
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -50,15 +50,15 @@ final class ViewCheckpointTest {
     fleet.startNodes(List.of(NODE_A));
 
     assertThat(node.getMetrics().getCount("site_restored_writes")).isEqualTo(SAVED_COUNT);
-    assertThat(fleet.readStock(NODE_A, View.TENTATIVE)).isEqualTo(lastSequence);
+    assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE)).isEqualTo(lastSequence);
     // The restored session recognizes a retry.
     fleet.submitWrite(NODE_A, RecoveryCluster.createReceipt("scanner", 7, 1), 0);
     submitBatch();
-    assertThat(fleet.readStock(NODE_A, View.TENTATIVE)).isEqualTo(lastSequence);
+    assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE)).isEqualTo(lastSequence);
 
     fleet.simulation.getNetwork().healAll();
     fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
-    assertThat(fleet.readStock(NODE_A, View.TENTATIVE)).isEqualTo(lastSequence);
+    assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE)).isEqualTo(lastSequence);
     fleet.waitUntil(() -> node.getDisk().listFiles(ViewCheckpointer.DIRECTORY).isEmpty());
   }
 
@@ -66,14 +66,14 @@ final class ViewCheckpointTest {
   void checkpointOfAnEarlierPrefixIsDiscarded() {
     fleet.commitWrite("hq-1", RecoveryCluster.createReceipt("office", 1, 1_000_000));
     fleet.simulation.getNetwork().healAll();
-    fleet.waitUntil(() -> fleet.readStock(NODE_A, View.COMMITTED) > 0);
+    fleet.waitUntil(() -> fleet.readStock(NODE_A, ReadView.COMMITTED) > 0);
     node.kill();
     assertThat(node.getDisk().exists(ViewCheckpointer.DIRECTORY + "/manifest")).isTrue();
     fleet.cutSite(SITE);
     fleet.startNodes(List.of(NODE_A));
 
     assertThat(node.getMetrics().getCount("site_restored_writes")).isZero();
-    assertThat(fleet.readStock(NODE_A, View.TENTATIVE)).isEqualTo(1_000_000 + lastSequence);
+    assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE)).isEqualTo(1_000_000 + lastSequence);
   }
 
   @Test
@@ -97,7 +97,7 @@ final class ViewCheckpointTest {
     // No peer and no commit node is reachable, so the node must have kept its store and its log.
     fleet.startNodes(List.of(NODE_A));
     assertThat(node.getMetrics().getCount("site_repairs")).isOne();
-    assertThat(fleet.readStock(NODE_A, View.TENTATIVE)).isEqualTo(lastSequence);
+    assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE)).isEqualTo(lastSequence);
   }
 
   private void submitBatch() {

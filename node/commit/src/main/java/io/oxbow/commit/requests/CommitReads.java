@@ -17,6 +17,7 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.DryRun;
 import io.oxbow.service.ReadService;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
@@ -25,7 +26,6 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WriteStatus;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -46,10 +46,10 @@ public final class CommitReads implements ReadService {
 
   @Override
   public void getRecord(
-      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+      RequestContext context, RecordKey key, ReadView view, Responder<RecordResult> responder) {
     reads.read(
         context.token(),
-        view == View.LATEST,
+        view == ReadView.LATEST,
         0,
         responder,
         (state, token, mayWait) ->
@@ -61,7 +61,7 @@ public final class CommitReads implements ReadService {
       RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
     reads.read(
         context.token(),
-        request.view() == View.LATEST,
+        request.view() == ReadView.LATEST,
         0,
         responder,
         (state, token, mayWait) -> {

@@ -4,7 +4,7 @@ import static io.oxbow.server.http.ProblemException.createInvalid;
 import static io.oxbow.server.http.ProblemException.quoteText;
 
 import io.oxbow.api.Protocol;
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -111,12 +111,12 @@ final class QueryParameters {
     return getLong("wait_ms", 0, 0, Protocol.MAX_WAIT_MILLIS);
   }
 
-  View getView() {
+  ReadView getView() {
     return switch (getText("view")) {
-      case null -> View.TENTATIVE;
-      case "tentative" -> View.TENTATIVE;
-      case "committed" -> View.COMMITTED;
-      case "latest" -> View.LATEST;
+      case null -> ReadView.TENTATIVE;
+      case "tentative" -> ReadView.TENTATIVE;
+      case "committed" -> ReadView.COMMITTED;
+      case "latest" -> ReadView.LATEST;
       default -> throw createInvalid("view", "view must be tentative, committed or latest");
     };
   }

@@ -7,11 +7,11 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.ScanRequest;
-import io.oxbow.service.View;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -33,7 +33,7 @@ final class RecordEndpoints {
 
   void getRecord(Exchange exchange) {
     RecordKey key = parseRecordKey(exchange);
-    View view = exchange.getQuery().getView();
+    ReadView view = exchange.getQuery().getView();
     exchange.<RecordResult>callService(
         responder -> service.getRecord(exchange.getContext(), key, view, responder),
         record -> {

@@ -5,12 +5,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WatchCursor;
 import io.oxbow.service.WatchPage;
 import io.oxbow.service.WatchRequest;
@@ -42,7 +42,7 @@ final class WatchEndpoint {
   private static WatchRequest parseRequest(Exchange exchange) {
     QueryParameters query = exchange.getQuery();
     String partition = RecordEndpoints.checkPartition(exchange, exchange.getPathParameter(0));
-    if (query.getView() == View.LATEST) {
+    if (query.getView() == ReadView.LATEST) {
       throw ProblemException.createInvalid("view", "view must be tentative or committed");
     }
     String cursor = EventStream.getResumeText(exchange);
@@ -79,7 +79,7 @@ final class WatchEndpoint {
    */
   private void requestPage(
       RequestContext context, WatchRequest request, Responder<WatchPage> responder) {
-    if (request.view() == View.TENTATIVE) {
+    if (request.view() == ReadView.TENTATIVE) {
       api.service().watchRecords(context, request, responder);
       return;
     }

@@ -15,6 +15,7 @@ import io.oxbow.service.DryRun;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.QueryClient;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
@@ -23,7 +24,6 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.service.WatchPage;
 import io.oxbow.service.WatchRequest;
 import io.oxbow.service.WriteResult;
@@ -153,7 +153,7 @@ public final class SiteNode implements NodeService {
 
   @Override
   public void getRecord(
-      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+      RequestContext context, RecordKey key, ReadView view, Responder<RecordResult> responder) {
     if (admitViewRequest(responder)) {
       recordReads.getRecord(context, key, view, responder);
     }

@@ -10,10 +10,10 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.QueryClient;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.site.replica.SiteStorage;
@@ -91,7 +91,7 @@ public final class TailSalvage {
         .getRecord(
             PROBE_CONTEXT,
             PROBE_KEY,
-            View.LATEST,
+            ReadView.LATEST,
             Responders.create(
                 (result, _) -> waitForCsn(result.csn()),
                 _ -> mainLoop.schedule(POLL_MILLIS, this::requestLatestCsn)));

@@ -10,6 +10,7 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.DryRun;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
@@ -18,7 +19,6 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.Responders;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.View;
 import io.oxbow.site.replica.PublishedView;
 import java.util.Iterator;
 import java.util.function.BooleanSupplier;
@@ -40,7 +40,7 @@ public final class RecordReads {
   }
 
   public void getRecord(
-      RequestContext context, RecordKey key, View view, Responder<RecordResult> responder) {
+      RequestContext context, RecordKey key, ReadView view, Responder<RecordResult> responder) {
     serveRead(
         context,
         key.getPartition(),
@@ -103,7 +103,7 @@ public final class RecordReads {
   <T> void readHeldPartition(
       RequestContext context,
       String partition,
-      View view,
+      ReadView view,
       Supplier<T> read,
       Responder<T> responder) {
     serveRead(
@@ -118,13 +118,13 @@ public final class RecordReads {
   }
 
   RecordPage scanLocally(ScanRequest request) {
-    return request.view() == View.TENTATIVE
+    return request.view() == ReadView.TENTATIVE
         ? CommittedReads.scanRecords(
             published.getPrefix().getState(),
             request,
             this::openOverlay,
             this::readTentativeRow,
-            key -> readRecord(key, View.TENTATIVE))
+            key -> readRecord(key, ReadView.TENTATIVE))
         : CommittedReads.scanRecords(published.getPrefix().getState(), request);
   }
 
@@ -133,7 +133,7 @@ public final class RecordReads {
       RequestContext context,
       String partition,
       @Nullable RecordKey key,
-      View view,
+      ReadView view,
       Supplier<@Nullable Refusal> checkLocally,
       Supplier<T> readLocally,
       Runnable readRemotely,
@@ -141,10 +141,10 @@ public final class RecordReads {
     String site = support.identity().siteName();
     if (!CommittedReads.canRead(published.getPrefix().getCatalog(), site, partition)) {
       responder.refuse(Refusal.createReadForbidden(site, partition));
-    } else if (view == View.LATEST || !published.getPrefix().holdsPartition(partition)) {
+    } else if (view == ReadView.LATEST || !published.getPrefix().holdsPartition(partition)) {
       readRemotely.run();
     } else {
-      new GuardedRead<>(context, key, view == View.TENTATIVE, responder, readLocally)
+      new GuardedRead<>(context, key, view == ReadView.TENTATIVE, responder, readLocally)
           .start(() -> published.getPrefix().holdsPartition(partition), checkLocally, readRemotely);
     }
   }
@@ -156,8 +156,9 @@ public final class RecordReads {
         : CommittedReads.checkScan(published.getPrefix().getState(), request);
   }
 
-  RecordResult readRecord(RecordKey key, View view) {
-    TentativeValue tentative = view == View.TENTATIVE ? published.findTentativeValue(key) : null;
+  RecordResult readRecord(RecordKey key, ReadView view) {
+    TentativeValue tentative =
+        view == ReadView.TENTATIVE ? published.findTentativeValue(key) : null;
     if (tentative == null) {
       return CommittedReads.getRecord(published.getPrefix().getState(), key);
     }

@@ -1,7 +1,7 @@
 package io.oxbow.site.request;
 
 import io.oxbow.engine.RecordKey;
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import io.oxbow.site.replica.ViewChanges;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -28,7 +28,7 @@ final class WatchedRanges implements ViewChanges.Listener {
   /** One prefix in one view. */
   static final class Range {
     private final RecordKey prefix;
-    private final View view;
+    private final ReadView view;
     private final NavigableMap<Long, RecordKey> keysByPosition = new TreeMap<>();
     private final Set<Runnable> waiters = new LinkedHashSet<>();
 
@@ -37,7 +37,7 @@ final class WatchedRanges implements ViewChanges.Listener {
 
     private long usedMillis;
 
-    private Range(RecordKey prefix, View view, long startPosition) {
+    private Range(RecordKey prefix, ReadView view, long startPosition) {
       this.prefix = prefix;
       this.view = view;
       this.startPosition = startPosition;
@@ -91,7 +91,7 @@ final class WatchedRanges implements ViewChanges.Listener {
   }
 
   /** Returns the range, which lists changes from now on if it is new. */
-  Range openRange(RecordKey prefix, View view, long nowMillis) {
+  Range openRange(RecordKey prefix, ReadView view, long nowMillis) {
     Range range = getRanges(view).get(prefix);
     if (range == null) {
       if (rangesByLastUse.size() >= MAX_RANGE_COUNT) {
@@ -135,8 +135,8 @@ final class WatchedRanges implements ViewChanges.Listener {
     }
   }
 
-  private NavigableMap<RecordKey, Range> getRanges(View view) {
-    return view == View.TENTATIVE ? tentativeRanges : committedRanges;
+  private NavigableMap<RecordKey, Range> getRanges(ReadView view) {
+    return view == ReadView.TENTATIVE ? tentativeRanges : committedRanges;
   }
 
   private void removeRange(Range range) {

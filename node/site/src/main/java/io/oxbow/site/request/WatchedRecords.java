@@ -1,8 +1,8 @@
 package io.oxbow.site.request;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
-import io.oxbow.service.View;
 import io.oxbow.site.replica.ViewChanges;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -16,7 +16,7 @@ final class WatchedRecords implements ViewChanges.Listener {
   private static final long MAX_BYTES = 4 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 200;
 
-  private record Key(RecordKey key, View view) {}
+  private record Key(RecordKey key, ReadView view) {}
 
   /** Oldest first. */
   private final SequencedMap<Key, RecordResult> records = new LinkedHashMap<>();
@@ -29,7 +29,7 @@ final class WatchedRecords implements ViewChanges.Listener {
   }
 
   /** The result's {@code csn} is that of its first read since the record last changed. */
-  RecordResult readRecord(RecordKey key, View view) {
+  RecordResult readRecord(RecordKey key, ReadView view) {
     RecordResult record = records.get(new Key(key, view));
     if (record == null) {
       record = reads.readRecord(key, view);
@@ -44,9 +44,9 @@ final class WatchedRecords implements ViewChanges.Listener {
 
   @Override
   public void onKeyChanged(RecordKey key, boolean isCommitted) {
-    byteCount -= getSizeBytes(records.remove(new Key(key, View.TENTATIVE)));
+    byteCount -= getSizeBytes(records.remove(new Key(key, ReadView.TENTATIVE)));
     if (isCommitted) {
-      byteCount -= getSizeBytes(records.remove(new Key(key, View.COMMITTED)));
+      byteCount -= getSizeBytes(records.remove(new Key(key, ReadView.COMMITTED)));
     }
   }
 

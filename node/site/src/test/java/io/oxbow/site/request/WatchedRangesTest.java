@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.oxbow.engine.RecordKey;
-import io.oxbow.service.View;
+import io.oxbow.service.ReadView;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,9 +22,9 @@ class WatchedRangesTest {
     Map<RecordKey, WatchedRanges.Range> rangesByPrefix = new HashMap<>();
     for (int count = 0; count < 40; count++) {
       RecordKey prefix = drawKey(random);
-      rangesByPrefix.put(prefix, ranges.openRange(prefix, View.TENTATIVE, 0));
+      rangesByPrefix.put(prefix, ranges.openRange(prefix, ReadView.TENTATIVE, 0));
     }
-    WatchedRanges.Range committed = ranges.openRange(RecordKey.of("p", ""), View.COMMITTED, 0);
+    WatchedRanges.Range committed = ranges.openRange(RecordKey.of("p", ""), ReadView.COMMITTED, 0);
     LinkedHashSet<RecordKey> changedKeys = new LinkedHashSet<>();
     for (int count = 0; count < 2000; count++) {
       changedKeys.addLast(drawKey(random));
@@ -40,8 +40,8 @@ class WatchedRangesTest {
 
   @Test
   void overflowResetsOnlyTheWatchersThatMissAChange() {
-    WatchedRanges.Range idle = ranges.openRange(RecordKey.of("p", "a"), View.TENTATIVE, 0);
-    WatchedRanges.Range busy = ranges.openRange(RecordKey.of("p", "b"), View.TENTATIVE, 0);
+    WatchedRanges.Range idle = ranges.openRange(RecordKey.of("p", "a"), ReadView.TENTATIVE, 0);
+    WatchedRanges.Range busy = ranges.openRange(RecordKey.of("p", "b"), ReadView.TENTATIVE, 0);
     long position = ranges.getPosition();
     for (int index = 0; index <= WatchedRanges.MAX_CHANGE_COUNT; index++) {
       assertTrue(busy.hasAllChangesAfter(position));
@@ -56,14 +56,14 @@ class WatchedRangesTest {
   @Test
   void anExpiredRangeFreesItsKeysAndResetsItsWatchers() {
     RecordKey key = RecordKey.of("p", "a");
-    var _ = ranges.openRange(key, View.TENTATIVE, 0);
-    ranges.openRange(RecordKey.of("p", "b"), View.TENTATIVE, 0).addWaiter(() -> {});
+    var _ = ranges.openRange(key, ReadView.TENTATIVE, 0);
+    ranges.openRange(RecordKey.of("p", "b"), ReadView.TENTATIVE, 0).addWaiter(() -> {});
     ranges.onKeyChanged(key, /* isCommitted= */ false);
     long position = ranges.getPosition();
     ranges.removeRangesUnusedSince(1);
     assertEquals(1, ranges.getRangeCount());
     assertEquals(0, ranges.getChangeCount());
-    assertFalse(ranges.openRange(key, View.TENTATIVE, 2).hasAllChangesAfter(position));
+    assertFalse(ranges.openRange(key, ReadView.TENTATIVE, 2).hasAllChangesAfter(position));
   }
 
   private static RecordKey drawKey(Random random) {

@@ -1,7 +1,7 @@
 package io.oxbow.service;
 
 /** Which state a read sees. */
-public enum View {
+public enum ReadView {
   /** The node's committed prefix followed by its tentative writes. */
   TENTATIVE,
   /** The node's committed prefix. */

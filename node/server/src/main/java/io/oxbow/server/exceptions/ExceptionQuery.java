@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 
 /** A caller's filter on the lists of some replica sets. */
 public record ExceptionQuery(
-    List<String> replicaSets, ExceptionFilter filter, Caller caller, Catalog catalog) {
+    List<String> replicaSets, ExceptionCriteria filter, Caller caller, Catalog catalog) {
   /** Receives an entry with its group, and returns false to skip the rest of its replica set. */
   interface GroupedVisitor {
     boolean visitEntry(ExceptionEntry entry, long groupId);

@@ -11,7 +11,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.server.exceptions.CsnPage;
 import io.oxbow.server.exceptions.ExceptionEntry;
-import io.oxbow.server.exceptions.ExceptionFilter;
+import io.oxbow.server.exceptions.ExceptionCriteria;
 import io.oxbow.server.exceptions.ExceptionQuery;
 import io.oxbow.server.exceptions.ExceptionSelection;
 import io.oxbow.server.exceptions.ExceptionSummary;
@@ -68,7 +68,7 @@ final class ExceptionEndpoints {
     changeExceptions(
         exchange,
         body,
-        ExceptionFilter.State.OPEN,
+        ExceptionCriteria.State.OPEN,
         ExceptionProcedures.RESOLVE,
         Map.of("note", body.note()));
   }
@@ -77,7 +77,7 @@ final class ExceptionEndpoints {
     changeExceptions(
         exchange,
         ExceptionRequests.parseBody(exchange, "csns"),
-        ExceptionFilter.State.RESOLVED,
+        ExceptionCriteria.State.RESOLVED,
         ExceptionProcedures.REOPEN,
         Map.of());
   }
@@ -97,7 +97,7 @@ final class ExceptionEndpoints {
     long csn = ExceptionRequests.parseCsn(exchange);
     String note = ExceptionRequests.parseBody(exchange, "note").note();
     List<ExceptionEntry> found = new ArrayList<>();
-    ExceptionQuery query = requests.createQuery(exchange, ExceptionFilter.createThrough(csn));
+    ExceptionQuery query = requests.createQuery(exchange, ExceptionCriteria.createThrough(csn));
     runScan(
         exchange,
         query.createScan(csn - 1, found::add),
@@ -146,11 +146,11 @@ final class ExceptionEndpoints {
   private void changeExceptions(
       Exchange exchange,
       ExceptionRequests.Body body,
-      ExceptionFilter.State state,
+      ExceptionCriteria.State state,
       String procedure,
       Map<String, Object> commonArguments) {
     NavigableSet<Long> csns = body.csns();
-    ExceptionFilter filter = ExceptionRequests.parseFilter(exchange.getQuery(), state);
+    ExceptionCriteria filter = ExceptionRequests.parseFilter(exchange.getQuery(), state);
     if (csns == null && exchange.getQuery().getText("through") == null) {
       throw ProblemException.createInvalid(
           "through", "pass csns or through, so that no exception changes that you have not seen");

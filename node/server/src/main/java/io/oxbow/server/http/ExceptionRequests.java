@@ -11,7 +11,7 @@ import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
-import io.oxbow.server.exceptions.ExceptionFilter;
+import io.oxbow.server.exceptions.ExceptionCriteria;
 import io.oxbow.server.exceptions.ExceptionQuery;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
@@ -35,7 +35,7 @@ final class ExceptionRequests {
     this.api = api;
   }
 
-  ExceptionQuery createQuery(Exchange exchange, ExceptionFilter filter) {
+  ExceptionQuery createQuery(Exchange exchange, ExceptionCriteria filter) {
     // As in the write log, a reader sees every write and a scanner no other principal's.
     if (exchange.getCaller().role() == Role.SCANNER) {
       throw new ProblemException(
@@ -75,22 +75,22 @@ final class ExceptionRequests {
         ErrorCode.NOT_FOUND, "site", "no site or replica set is named " + quoteText(selected));
   }
 
-  static ExceptionFilter.State parseState(QueryParameters query) {
+  static ExceptionCriteria.State parseState(QueryParameters query) {
     return switch (query.getText("state")) {
-      case null -> ExceptionFilter.State.OPEN;
-      case "open" -> ExceptionFilter.State.OPEN;
-      case "resolved" -> ExceptionFilter.State.RESOLVED;
-      case "all" -> ExceptionFilter.State.ALL;
+      case null -> ExceptionCriteria.State.OPEN;
+      case "open" -> ExceptionCriteria.State.OPEN;
+      case "resolved" -> ExceptionCriteria.State.RESOLVED;
+      case "all" -> ExceptionCriteria.State.ALL;
       default -> throw createInvalid("state", "state must be open, resolved or all");
     };
   }
 
-  static ExceptionFilter parseFilter(QueryParameters query, ExceptionFilter.State state) {
+  static ExceptionCriteria parseFilter(QueryParameters query, ExceptionCriteria.State state) {
     String group = query.getText("group");
     if (group != null && !group.matches("[0-9a-f]{16}")) {
       throw createInvalid("group", "group must be a group's id, which has 16 hexadecimal digits");
     }
-    return new ExceptionFilter(
+    return new ExceptionCriteria(
         state,
         query.getLong("through", Long.MAX_VALUE, 0, Long.MAX_VALUE),
         group == null ? null : HexFormat.fromHexDigitsToLong(group),

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param text occurs, in any case, in the procedure, arguments, verdict, principal or note
  */
-public record ExceptionFilter(
+public record ExceptionCriteria(
     State state,
     long throughCsn,
     @Nullable Long groupId,
@@ -32,8 +32,8 @@ public record ExceptionFilter(
     }
   }
 
-  public static ExceptionFilter createThrough(long csn) {
-    return new ExceptionFilter(State.ALL, csn, null, null, null, null, null);
+  public static ExceptionCriteria createThrough(long csn) {
+    return new ExceptionCriteria(State.ALL, csn, null, null, null, null, null);
   }
 
   boolean matchesContent(ExceptionEntry entry) {

@@ -219,7 +219,7 @@
   </build>
 
   <profiles>
-    <!-- Runs the timings of docs/interface-timings.md in place of the tests, with default JVM options. -->
+    <!-- Runs the timings of docs/reference/interface-timings.md in place of the tests, with default JVM options. -->
     <profile>
       <id>timings</id>
       <properties>

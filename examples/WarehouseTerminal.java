@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 
 /**
  * A warehouse terminal: commands on standard input, and a live view of the pallets. It works while
- * its site is cut off. docs/tutorial.md takes two of them through an outage.
+ * its site is cut off. docs/developers/tutorial.md takes two of them through an outage.
  */
 public final class WarehouseTerminal implements SessionListener {
   private static final String USAGE =

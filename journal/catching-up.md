@@ -4,7 +4,7 @@
 snapshot. A site node behind its peers' 64 MiB of frames made one scan its store, and got a full copy after ten more minutes, when the tombstones
 were gone. A new subscription stopped verdicts for its whole transfer. A site could also finish its snapshot behind the log, and start again.
 
-docs/storage.md describes the result, and docs/performance.md has the full tables.
+docs/internals/storage.md describes the result, and docs/reference/performance.md has the full tables.
 
 ## A site: where the changed keys come from
 

@@ -22,7 +22,7 @@ These were decided by reasoning; the alternatives were not built.
 
 ## Latency
 
-The first measurement. The current figures and their command are in [docs/interface-timings.md](../docs/interface-timings.md).
+The first measurement. The current figures and their command are in [docs/reference/interface-timings.md](../docs/reference/interface-timings.md).
 
 Five commit nodes and one site of three on loopback, without TLS. The machine had 32 cores and other work (load average 55 to 70), so these are upper
 bounds and small differences mean nothing. Each client times its own calls, one at a time. A write runs from submission to acknowledgement, and includes the sync of the

@@ -1,6 +1,6 @@
 # The whole fleet
 
-905 processes on 80 machines; [docs/performance.md](../docs/performance.md) has the setup and the final figures. Later runs have 125 and 41 processes. The machines are 8-core virtual machines, 3 ms apart, with traffic tunnelled in software.
+905 processes on 80 machines; [docs/reference/performance.md](../docs/reference/performance.md) has the setup and the final figures. Later runs have 125 and 41 processes. The machines are 8-core virtual machines, 3 ms apart, with traffic tunnelled in software.
 Their speed differs, and the commit group moved to the less contended ones after run 3. Each run is single, and most contain several changes, so few gains are isolated.
 
 ## Every run

@@ -3,7 +3,7 @@
 ## Problem
 
 The storm benchmark exercises one path. `InterfaceBenchmark` and `ClientBenchmark` time the others at two sizes, 100 times apart, to find fixed costs and costs that grow faster than
-their input. All times are from a quiet 32-core virtual machine. [docs/interface-timings.md](../docs/interface-timings.md) has the current ones.
+their input. All times are from a quiet 32-core virtual machine. [docs/reference/interface-timings.md](../docs/reference/interface-timings.md) has the current ones.
 
 No request grew faster than its input. The gaps were the start of a command, the Java client's verdicts after a long outage, import and export.
 

@@ -1,6 +1,6 @@
 # Measurements
 
-Every benchmark run behind [docs/performance.md](../docs/performance.md), and the earlier ones. [baseline.md](baseline.md) has the comparisons with the baseline commit, and
+Every benchmark run behind [docs/reference/performance.md](../docs/reference/performance.md), and the earlier ones. [baseline.md](baseline.md) has the comparisons with the baseline commit, and
 [fleet.md](fleet.md) the runs on separate machines. Unless a section says otherwise, the machine is a 32-core AMD EPYC virtual machine with Java 25 that ran nothing else.
 
 ## Before tuning
@@ -65,7 +65,7 @@ Not measured on these builds: `storm --kill-leader`, and TLS against plaintext.
 
 ## After the third round of the commit pipeline
 
-Runs at `4ed52f0`, with no violation. [docs/performance.md](../docs/performance.md) has the four alternations with PostgreSQL.
+Runs at `4ed52f0`, with no violation. [docs/reference/performance.md](../docs/reference/performance.md) has the four alternations with PostgreSQL.
 
 `storm --sites 12 --cut-sites 5 --backlog 400000`, in the order run:
 

@@ -61,7 +61,7 @@ was seen to be necessary by itself.
 
 The observer's check was wrong twice, and correct code failed it. A node that lags accepts a write on the token's word and defers it, so later writes
 run without it. The first correction exempted views below the token's CSN, and about 2% of seeds still failed: the gap lasts until the deferred
-write itself commits. The check now skips those views, and [guarantees.md](../docs/guarantees.md#not-promised) states the gap.
+write itself commits. The check now skips those views, and [guarantees.md](../docs/reference/guarantees.md#not-promised) states the gap.
 
 `reuse-origin-id` is now the weakest catch. A fault that restarted an isolated node on an old disk did not catch it in 60 seeds, and was dropped.
 

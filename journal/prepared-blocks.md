@@ -71,7 +71,7 @@ CPU time is over backlog and live writes together. A short run's p99 is mostly i
   The last row's two options, which were not separated, took the fastest member's pauses from 25 ms to 11, and the slowest one's from 38 to 22.
 - **The number of workers hardly matters**, although a guess was that fewer would keep the evaluator in the processors' caches. With 3 or 4 the p99 was higher, so the default is 8 again.
 
-The full storms of [performance.md](../docs/performance.md#the-commit-group-alone) ran c8a2352 on rig B, as did the comparison with PostgreSQL on a machine of its own and the leader's kills on A.
+The full storms of [performance.md](../docs/reference/performance.md#the-commit-group-alone) ran c8a2352 on rig B, as did the comparison with PostgreSQL on a machine of its own and the leader's kills on A.
 The dead member ran on A with 4 workers, and the 20 ms on B with 16b6e7d.
 
 On one machine the members' total counts. There `bench commit --workload reservations` fell from 382,000 a second with release 0.1.0 (one run, with its own driver and freight pack) to 175,000-192,000.

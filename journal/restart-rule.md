@@ -4,7 +4,7 @@
 
 Raft assumes that a member never forgets. In the prototypes, a wiped member that voted while the leader was down lost
 100 acknowledged entries, with MicroRaft and with SOFAJRaft. Refusing to vote on an empty disk is not enough, because
-an old disk looks like any other. So every start is treated as possibly forgetful; docs/consensus.md states the rule.
+an old disk looks like any other. So every start is treated as possibly forgetful; docs/internals/consensus.md states the rule.
 
 ## Decisions
 

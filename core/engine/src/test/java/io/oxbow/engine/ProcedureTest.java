@@ -19,7 +19,7 @@ class ProcedureTest {
 
   @Test
   void documentedExampleAppliesThenMergesThenRejects() throws Exception {
-    String page = Files.readString(Path.of("../../docs/procedures.md"));
+    String page = Files.readString(Path.of("../../docs/developers/procedures.md"));
     int start = page.indexOf("```json") + "```json".length();
     store.register(page.substring(start, page.indexOf("```", start)));
     String args = "{`partition`:`p`,`forklift`:`F1`,`driver`:`ada`,`alternatives`:[`F2`]}";

@@ -7,8 +7,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of a {@link SegmentLog}; docs/storage.md has the format. One thread at a time writes,
- * and any thread reads.
+ * One file of a {@link SegmentLog}; docs/internals/storage.md has the format. One thread at a time
+ * writes, and any thread reads.
  *
  * <p>The header holds a sync mark, which is written after each sync and so never exceeds what is
  * durable. An invalid record below the mark is damage, and one at or above it is a torn write. The

@@ -17,7 +17,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** Describes the group and the sites for operators; docs/commit-group.md lists the fields. */
+/**
+ * Describes the group and the sites for operators; docs/internals/commit-group.md lists the fields.
+ */
 final class FleetStatus {
   private FleetStatus() {}
 

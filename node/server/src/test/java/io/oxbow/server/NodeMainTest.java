@@ -162,7 +162,8 @@ final class NodeMainTest extends FleetTestBase {
   /** Adds each documented key and its default. {@code siteKeys} also gets those of all nodes. */
   private static void readDocumentedSettings(
       Map<String, String> siteKeys, Map<String, String> commitKeys) throws IOException {
-    for (String page : List.of("docs/configuration.md", "docs/internal-settings.md")) {
+    for (String page :
+        List.of("docs/operators/configuration.md", "docs/reference/internal-settings.md")) {
       String text = Files.readString(Path.of("../..", page));
       int commitStart = text.indexOf("# Commit nodes");
       siteKeys.putAll(parseSettings(text.substring(text.indexOf("# All nodes"), commitStart)));

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the data directories that each release wrote, as its nodes left them when they were killed.
- * docs/formats.md says how to add a fixture.
+ * docs/internals/formats.md says how to add a fixture.
  */
 class DataDirectoryFixtureTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/fixtures");

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.commonmark.ext.heading.anchor.HeadingAnchorExtension;
 import org.commonmark.node.AbstractVisitor;
@@ -24,6 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 class DocumentationLinksTest {
   private static final Path CHECKOUT = Path.of("../..").toAbsolutePath().normalize();
   private static final Set<String> GENERATED_DIRECTORIES = Set.of("target", "node_modules", "dist");
+  private static final Pattern SOURCE_FILE =
+      Pattern.compile(".*\\.(java|ts|js|py|sh|proto|xml|yml|json|service)");
+  private static final Pattern PAGE_PATH = Pattern.compile("\\b(docs|journal)/[\\w/-]+\\.md");
   private static final Parser PARSER = Parser.builder().build();
   private static final HtmlRenderer RENDERER =
       HtmlRenderer.builder().extensions(List.of(HeadingAnchorExtension.create())).build();
@@ -48,6 +53,23 @@ class DocumentationLinksTest {
         .contains(directory.resolve("README.md"))
         .noneMatch(Files::isSymbolicLink);
     assertThat(findDeadLinks(directory)).isEmpty();
+  }
+
+  @Test
+  void sourceFilesNameOnlyExistingPages() throws IOException {
+    List<String> missingPages = new ArrayList<>();
+    for (Path file : listFiles(CHECKOUT)) {
+      if (SOURCE_FILE.matcher(file.toString()).matches()) {
+        PAGE_PATH
+            .matcher(Files.readString(file))
+            .results()
+            .map(MatchResult::group)
+            .filter(page -> !Files.exists(CHECKOUT.resolve(page)))
+            .forEach(page -> missingPages.add(CHECKOUT.relativize(file) + ": " + page));
+      }
+    }
+
+    assertThat(missingPages).isEmpty();
   }
 
   @Test

@@ -25,7 +25,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/operations.md on one machine, with TLS. The site has one node, to save time. */
+/**
+ * Follows docs/operators/operations.md on one machine, with TLS. The site has one node, to save
+ * time.
+ */
 @Timeout(900)
 class FleetOperationsTest {
   private static final String SITE = "depot";

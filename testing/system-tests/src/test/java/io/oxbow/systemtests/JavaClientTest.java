@@ -386,7 +386,7 @@ class JavaClientTest implements SessionListener {
     assertThat(client.scanRecords(SITE, "stock/" + key, View.COMMITTED)).hasSize(1);
   }
 
-  /** Follows docs/tutorial.md, with headquarters as the second warehouse. */
+  /** Follows docs/developers/tutorial.md, with headquarters as the second warehouse. */
   @Test
   void tutorialRunsThroughAnOutageWithAConflict() throws Exception {
     try (ExampleTerminal ana = new ExampleTerminal(cluster, directory, SITE, SITE);

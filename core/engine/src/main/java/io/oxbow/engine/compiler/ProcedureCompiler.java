@@ -20,9 +20,9 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
- * Compiles a definition, as docs/procedures.md describes it, to a {@link Procedure}'s program.
- * Errors are {@code InvalidFieldException}s that name the offending part. The static methods are
- * thread-safe.
+ * Compiles a definition, as docs/developers/procedures.md describes it, to a {@link Procedure}'s
+ * program. Errors are {@code InvalidFieldException}s that name the offending part. The static
+ * methods are thread-safe.
  */
 public final class ProcedureCompiler {
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z][A-Za-z0-9_]{0,63}");

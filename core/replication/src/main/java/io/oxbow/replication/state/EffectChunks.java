@@ -17,7 +17,8 @@ import java.util.zip.CRC32C;
 
 /**
  * Encodes one partition's effects, in their order, for frames and snapshots. A chunk is versioned,
- * checksummed, and compressed if that pays; docs/storage.md has the format. Any thread may use it.
+ * checksummed, and compressed if that pays; docs/internals/storage.md has the format. Any thread
+ * may use it.
  */
 public final class EffectChunks {
   /** The most bytes that a chunk's effects may take before compression. */

@@ -43,7 +43,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the operator's questions about a recovery; docs/operations.md lists the fields. */
+/**
+ * Answers the operator's questions about a recovery; docs/operators/operations.md lists the fields.
+ */
 public final class RecoveryReads {
   private static final int MAX_LISTED_RANGES = 1000;
   private static final int MAX_PAGE_WRITES = 1000;

@@ -6,7 +6,10 @@ import io.oxbow.checker.history.Operation;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Runs valid calls of the freight procedures, one at a time, as docs/freight.md specifies them. */
+/**
+ * Runs valid calls of the freight procedures, one at a time, as docs/reference/freight.md specifies
+ * them.
+ */
 public final class FreightModel {
   /**
    * Stands for the further fields of a pallet from the benchmarks' {@code create_detailed_pallet},

@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Examples from docs/freight.md, chiefly the cases that the standard workload does not reach. */
+/**
+ * Examples from docs/reference/freight.md, chiefly the cases that the standard workload does not
+ * reach.
+ */
 final class FreightModelTest {
   private static final ObjectMapper MAPPER =
       new ObjectMapper().enable(DeserializationFeature.USE_LONG_FOR_INTS);

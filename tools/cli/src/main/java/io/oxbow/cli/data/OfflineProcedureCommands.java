@@ -53,7 +53,7 @@ final class OfflineProcedureCommands {
     @Parameters(
         arity = "1..*",
         paramLabel = "FILE",
-        description = "Tests in JSON; see docs/procedures.md.")
+        description = "Tests in JSON; see docs/developers/procedures.md.")
     private List<Path> files = new ArrayList<>();
 
     @Mixin private Output output;

@@ -17,6 +17,9 @@ import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.WatchCursor;
+import io.oxbow.service.WatchPage;
+import io.oxbow.service.WatchRequest;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.storage.DamagedDataException;
@@ -24,6 +27,8 @@ import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -125,6 +130,22 @@ final class CommitServiceTest {
   }
 
   @Test
+  void watchPageHasOnlyTheLastChangeOfARecreatedRecord() {
+    group.addSite("site-1");
+    WatchCursor cursor = watchNotes(null).cursor();
+    for (Map<String, ?> note : Arrays.asList(Map.of("n", 1L), null, Map.of("n", 2L))) {
+      group.runAdminWrite(
+          "put_records",
+          Map.of("partition", "global", "records", Collections.singletonMap("note/1", note)));
+    }
+    group.waitUntilReady();
+
+    assertThat(watchNotes(cursor).records())
+        .singleElement()
+        .satisfies(record -> assertThat(Values.toJavaMap(record.value())).containsEntry("n", 2L));
+  }
+
+  @Test
   void restoredGroupHasTheBackupsStateAndRefusesTheOldHistory(@TempDir Path directory)
       throws Exception {
     ScriptedSite site = group.addSite("site-1");
@@ -180,6 +201,14 @@ final class CommitServiceTest {
 
   private List<WriteResult> submit(WriteRequest... requests) {
     return group.submit(follower, TestGroup.SCANNER, List.of(requests)).value();
+  }
+
+  private WatchPage watchNotes(WatchCursor cursor) {
+    WatchRequest request =
+        new WatchRequest(RecordKey.of("global", "note/"), ReadView.COMMITTED, cursor, 0);
+    return group
+        .<WatchPage>call(reply -> group.getMember(follower).watchRecords(NO_TOKEN, request, reply))
+        .value();
   }
 
   private Reply<RecordResult> readStock(String member, RequestContext context, ReadView view) {

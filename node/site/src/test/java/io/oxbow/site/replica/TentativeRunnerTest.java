@@ -25,6 +25,7 @@ final class TentativeRunnerTest {
 
   @Test
   void successorOfAnOvertakenCopyWaitsWithTheWriteThatOvertookIt() {
+    assertThat(runWrite(createWrite(createNoop("other", 1)))).isEqualTo(Outcome.APPLIED);
     runWrite(
         createWrite(createNoop("s", 183).withCsns(895, 2097)).withPrediction(Execution.DEFERRED));
     runWrite(createWrite(createNoop("s", 173).withCsns(895, 0)).withPrediction(Execution.DEFERRED));
@@ -48,6 +49,6 @@ final class TentativeRunnerTest {
   }
 
   private static Write createWrite(WriteRequest request) {
-    return Write.create(request, SCANNER, "site-001", 0);
+    return Write.create(request, SCANNER, Catalog.HEADQUARTERS, 0);
   }
 }

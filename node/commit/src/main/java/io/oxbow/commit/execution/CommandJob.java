@@ -70,7 +70,7 @@ final class CommandJob {
     int expectedWrites = Math.min(MAX_EXPECTED_WRITES, payloadBytes / COMPRESSED_BYTES_PER_WRITE);
     records = new WorkingSet(state, predecessors, budget, KEYS_PER_WRITE * expectedWrites);
     runner = new CommandWriteRunner(records, executor, expectedWrites);
-    sessions = new CommandSessions(state, records);
+    sessions = new CommandSessions(state, records, formatVersion);
     for (Command.Section section : command.sections()) {
       LoadedHint hint = hints.get(sections.size());
       sections.add(

@@ -26,10 +26,15 @@ import org.jspecify.annotations.Nullable;
 final class CommandSessions {
   private final CommitState state;
   private final WorkingSet records;
+
+  /** A command of release 0.1.0 must store what it did at the members that have flushed it. */
+  private final boolean writesMarks;
+
   private final Map<SessionKey, SessionProgress> sessions = new HashMap<>();
   private final List<SessionProgress> readSessions = new ArrayList<>();
 
-  CommandSessions(CommitState state, WorkingSet records) {
+  CommandSessions(CommitState state, WorkingSet records, int commandVersion) {
+    this.writesMarks = commandVersion > 1;
     this.state = state;
     this.records = records;
   }
@@ -186,6 +191,9 @@ final class CommandSessions {
   }
 
   private void writeSession(SessionProgress session, SessionRecord record) {
+    if (!writesMarks) {
+      session.changedPartitionKeys.clear();
+    }
     for (RecordKey changedKey : session.changedPartitionKeys) {
       String partition = changedKey.getPartition();
       record.addMarkedPartition(partition);

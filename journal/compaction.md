@@ -58,3 +58,50 @@ Members of one group get the same input, so each ran other options in the same r
 | Oldest first | 304-357 | 13.3-14.0 |
 | Also `bottommost_file_compaction_delay` of a day | 0 | 11.5 |
 | Also files of 32 MiB, and 4 subcompactions in place of 2 at the lowest priority | 0 | 7.1 |
+
+The first row is two members, one of which also cut files at range boundaries. A member with only that cut still had the default order. Rewrites are those of the second cause.
+
+### Three storms
+
+```
+oxbow bench commit --workload standard --sites 120 --writes 144000000 --storms 3 --outage 40s --live-sites 180 --live-rate 222 --topology ...
+```
+
+Three members ran 336ee1f, one its parent, and one the parent with only the order changed. In 16 minutes of live load, the storms healed in 192, 180 and 211 s, with a live verdict p99 of 205 to 216 ms. All 183,000,000 verdicts were checked, without a violation.
+
+| Member | Parent | Oldest first alone | All changes |
+| --- | --- | --- | --- |
+| Written by compaction in all, GiB | 16.8 | 18.5 | 11.8-12.3 |
+| Of that, rewrites of the last level | 2.3 | 3.9 | 0 |
+| Compaction's CPU time in all, s | 552, on the busiest host | 490 | 346-409 |
+| Compaction during the third storm, cores | 0.74 | 0.84 | 0.11-0.15 |
+| Disk writes in the third storm, bytes a write | 320 | 365 | 220-238 |
+| Most files in level 0, by storm | 84, 109, 137 | 78, 96, 120 | 139, 143, 151 |
+| The write stop, in files | 216 | 216 | 1,024 |
+| Most debt by RocksDB's estimate, by storm, GB | 0.9, 3.2, 2.0 | 0.8, 2.0, 1.8 | 1.3, 3.8, 6.7 |
+
+**The order alone gains nothing on the standard workload**, which has no bodies, and no member reached the stop in this run. The gain here is from the pause and from the rewrites.
+
+**The peak of debt does not level off in these three storms.** It is now a whole storm's files by design; after the third, level 0 was empty about a minute after the pause had ended. But the storms also grew: the disks allowed only 6 GB of `write_log.retention_bytes`, which the second storm exceeded.
+From then on the flush loop spent 0.6 cores moving expired verdict runs into the store. The earlier run of three storms had 5 GB, so it had that load too. The default of 64 GiB would postpone it beyond a storm. A run that is long enough to show a steady state needs larger disks.
+
+### Small caches
+
+The run of [a member's return](member-catch-up.md#with-compaction-repaired) has 288 MiB of caches, with which members had spent up to a third of their time at the stop under the live warehouse load alone.
+Now none logged a stop or a delay in 19 minutes. Level 0 peaked at 132 to 149 files while the pallets were loaded.
+
+### A short warehouse drain
+
+Five members and the driver on one machine of 32 cores, three alternating runs, all checked:
+
+```
+oxbow bench commit --workload warehouse --records 15000 --sites 40 --writes 1600000 --live-sites 10 --live-rate 1500 --outage 5s --truncated --set log.retention_bytes=4194304
+```
+
+| Build | Heal time, s | Disk writes of the median member, bytes a write |
+| --- | --- | --- |
+| Parent | 6.2, 5.1, 6.6 | 226, 168, 252 |
+| 336ee1f | 5.3, 6.0, 5.9 | 217, 198, 191 |
+
+There is no certain difference: a drain of 6 s over 800 MB ends before level 0 matters. It was meant to reproduce the [one slow return by snapshot](catching-up.md#120-sites-at-once), and did not.
+In that run each member wrote about 4 GB during the drain, which is about the size of its bodies and fits the first or third cause. That is an inference.

@@ -55,7 +55,7 @@ an earlier build, took 22.9 s.
 In the slow run the transfers had ended within 10 s, and the drain then halved its rate. Each member wrote 1,300-1,650 bytes for each write, against 340-1,180 in the other two runs by snapshot and 270-530 from the log.
 The cause was not found. One guess is that a 64 MiB log makes the members sweep the replaced bodies of the initial load during the drain, which the other runs never do.
 
-With 12,000,000 writes, the backlog twice stopped for 45 s or more while level 0 had 120-220 files and compaction used one core. That run was abandoned, and the backlog made smaller.
+With 12,000,000 writes, the backlog twice stopped for 45 s or more while level 0 had 120-220 files and compaction used one core. That run was abandoned, and the backlog made smaller. [compaction.md](compaction.md) has the cause.
 
 ## What still grows
 

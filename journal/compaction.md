@@ -88,7 +88,8 @@ From then on the flush loop spent 0.6 cores moving expired verdict runs into the
 ### Small caches
 
 The run of [a member's return](member-catch-up.md#with-compaction-repaired) has 288 MiB of caches, with which members had spent up to a third of their time at the stop under the live warehouse load alone.
-Now none logged a stop or a delay in 19 minutes. Level 0 peaked at 132 to 149 files while the pallets were loaded.
+Now none logged a stop or a delay in 19 minutes, and execution never waited for a flush once the pallets were loaded. **Debt stayed level**: on the four members that kept running, its peak in each three minutes was 60 to 72 MB, and level 0's was 33 to 48 files.
+Compaction wrote 40 GiB in 10 CPU-minutes, or about 850 bytes a write.
 
 ### A short warehouse drain
 
@@ -105,3 +106,23 @@ oxbow bench commit --workload warehouse --records 15000 --sites 40 --writes 1600
 
 There is no certain difference: a drain of 6 s over 800 MB ends before level 0 matters. It was meant to reproduce the [one slow return by snapshot](catching-up.md#120-sites-at-once), and did not.
 In that run each member wrote about 4 GB during the drain, which is about the size of its bodies and fits the first or third cause. That is an inference.
+
+## The warehouse workload's next limit
+
+`--workload warehouse --records 5000 --sites 120 --writes 12000000 --live-sites 180 --live-rate 222`, two single runs on contended hosts. Both were checked, without a violation, and neither stalled.
+
+| Build | The old deferral, with the other changes and cuts at range boundaries | eea7313 |
+| --- | --- | --- |
+| Most time that a member lost to its host | 13% | 26% |
+| Backlog verdicts/s | 137,000 | 114,000 |
+| Live verdict p99, ms | 249 | 359 |
+| Disk writes of the median member, bytes a write | 369 | 394 |
+| Compaction during the drain, cores | Up to 0.13 | Up to 0.04 |
+| Members' idle time | 30-60% | 25-56% |
+
+**The rate is no higher than the 163,000 measured earlier on other machines, and the target of 533,000 is missed.** The wrong guess was that compaction bounded it. It now takes almost no time in a drain, and no member is busy.
+The group follows its slowest member, whose serial stage runs 65% of the time. Less the live load, that stage takes 1.5 to 2.8 µs a backlog write, against 0.7 in the standard workload; the target allows about 1.4.
+Its samples are 57% final passes, which include executing again the 9% of writes whose reads changed, and 29% installing results in the cache. The driver was 70% busy too, and was not ruled out.
+
+Disk writes miss the target of 280 as well. The table files of the drain are about 60 bytes a write, so most of the rest is the three logs, in which the quarter of the writes that are live cost the most. The figures also include what was left of the pallets' compaction.
+The 32-core machine above, with 6% live writes, wrote 191 to 217.

@@ -59,3 +59,18 @@ The second had a write log of 5.5 GB, 288 MiB of caches, and 2.6 GB of tables at
 
 **So catching up under the load was not shown.** The installation is bound by the [compaction of level 0](sustained-load.md#why-level-0-reaches-the-write-stop), which also stalls the running members with caches this small.
 The wrong guess was that going through the flusher costs nothing: with a small cache it makes hundreds of small table files. Merging the whole range into a few sorted runs before ingestion is the next design to try. So is fetching the write log after the member is ready.
+
+## With compaction repaired
+
+The same command with `--outage 1140s`, on 3f7f9d7, after [compaction.md](compaction.md). The members had 6 cores and 288 MiB of caches, and their tables ended at 5.9 GB. The member was killed at CSN 3,000,000, and restarted 600 s later.
+
+| Incremental checkpoint | Download, s | Installation, s | CSN reached |
+| --- | --- | --- | --- |
+| First | 99 | 76 | 27,600,000 |
+| Second | 34 | 19 | 34,600,000 |
+| Third, and then the Raft log | 9 | 26 | 38,100,000, and healthy |
+
+**It caught up under the full load, 273 s after its restart.** The first installation ran at 325,000 CSNs a second in place of 107,000, and level 0 stayed below 106 files. So merging the range into a few runs was not needed. The download's gain is the machines'.
+This is one run. Its check of the answers had not finished when the machines were given back; all five members ended at the same CSN.
+
+During the first download the group replaced its leader once, for lagging behind its followers. Another member was the sender, and the cause was not found.

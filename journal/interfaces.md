@@ -46,3 +46,68 @@ The refusal now has the field `headers`, and the clients keep the write.
 ## Variants of import files
 
 Of 57 variants of the CSV sample and 22 of a JSON Lines sample, none was misread. `1.20E+02` as an integer stays refused, since a spreadsheet rounds what it writes in that form.
+
+## Earlier timings, on a quiet machine
+
+The timings command had stopped working: it read the change feed of an unknown partition, which is now refused, and its two benchmarks ran at the same time. The rerun after the repair had only a loaded
+machine, and its commands took about twice as long as those below. Most of that is the load. Run alternately at a load average of 60, `oxbow write` took 1.17, 1.15, 1.04 and 1.15 s with 0.1.0, and
+1.55, 1.48, 1.48 and 1.25 s with the current build, so about a quarter is a real slowdown. The command loads 888 classes that are not in its class-data archive, at least a third of them for TLS,
+although the request is plain HTTP. The other differences were not investigated. These figures are of release 0.1.0.
+
+Five commit nodes, one site of three and the caller share a 32-core AMD EPYC virtual machine, on loopback and without TLS. Calls run one at a time. A figure is the median
+of an operation's calls, and a range spans separate runs or rounds.
+
+### Commands
+
+Times include the start of the JVM.
+
+| Command | Time |
+| --- | --- |
+| `write`, `write --wait`, `get`, `verdict`, `scan` of one record | 0.7-0.8 s |
+| `cluster status`, `fault heal` | 0.7-0.8 s |
+| `export`, `import` of one record | 0.9 s, 1.1 s |
+| `scan` of 10,000 records | 1.0-1.1 s |
+| `cluster stop` | 1.1 s |
+| `cluster start --sites 1` | 6.8-9.0 s |
+| The same with 6,500,000 stored records | 5.9 s |
+
+Records have a key and three fields, and are imported in no key order.
+
+| Command | 30,000 records | 3,000,000 records | Records/s |
+| --- | --- | --- | --- |
+| `import` of CSV, commit nodes only, three runs | | 9.3-11.6 s | 258,000-322,000 |
+| `import` of CSV into a partition that the site holds | 1.7 s | 10.3 s, and 2.4 s more until the site is current | 290,000 |
+| `import` of JSON Lines, in key order, as the group's second import | 1.6 s | 25.3 s | 119,000 |
+| `export` to JSON Lines, four runs | 1.6 s | 16.2-18.5 s | 162,000-185,000 |
+| `export` to CSV | 1.7 s | 21.4 s | 140,000 |
+| `admin backup`; the large store holds two such partitions | 1.2 s | 2.3 s | |
+
+### HTTP
+
+Requests go to a site node.
+
+| Request | 30,000 records | 3,000,000 records |
+| --- | --- | --- |
+| Read of a random key | 0.8-1.1 ms | 0.8-1.3 ms |
+| The same with `view=latest` | 3.6-3.8 ms | 3.0-4.9 ms |
+| Scan of 10 | 0.8-0.9 ms | 0.9-1.6 ms |
+| Scan of 10,000 | 24-30 ms | 31-32 ms |
+| Change feed of all records, from a commit node through the Java client | 0.26-0.33 s | 8.1-10.1 s |
+| Change feed of an idle partition over the same CSNs | 5 ms | 3-6 ms |
+
+The site is cut off, and one session builds a tail. The last four rows follow the healing. These are from one run.
+
+| Request | Tail of 4,000 | Tail of 400,000 |
+| --- | --- | --- |
+| Write | 2.1 ms | 2.0 ms |
+| Batch of 1,000 writes | 40 ms | 24 ms |
+| Tentative read | 0.6 ms | 0.8 ms |
+| Tentative scan of 10 | 0.6 ms | 0.9 ms |
+| Look-up of a prediction | 0.6 ms | 0.8 ms |
+| Session state, with 1,000 pending writes | 2.8 ms | 3.4 ms |
+| Restart of all three nodes, until ready | 2.0 s | 4.7 s |
+| Healing, on an unlimited link | 0.4 s | 1.7 s |
+| Look-up of a verdict | 1.5 ms | 1.4 ms |
+| Page of 1,000 verdicts | 3.9 ms | 4.7 ms |
+| Stream of all verdicts | 47 ms | 595 ms |
+| Write with `wait_ms`, until its verdict | 11 ms | 9 ms |

@@ -413,13 +413,17 @@ public final class Write {
 
   /** Returns whether {@code execution} has another outcome or result than predicted. */
   public boolean differsFromPrediction(Execution execution) {
+    return differsFromPrediction(execution.getOutcome(), execution.getDetail());
+  }
+
+  /** Returns whether the prediction has another outcome, or a result other than {@code detail}. */
+  public boolean differsFromPrediction(Outcome outcome, byte @Nullable [] detail) {
     Outcome predicted = getPredictedOutcome();
     if (predicted == null || predicted == Outcome.DEFERRED) {
       return false;
     }
-    return predicted != execution.getOutcome()
-        || (predicted != Outcome.CONFLICT
-            && !Arrays.equals(readPredictionPayload(), execution.getResult()));
+    return predicted != outcome
+        || (predicted != Outcome.CONFLICT && !Arrays.equals(readPredictionPayload(), detail));
   }
 
   /** Returns the reason of a predicted conflict that the client made binding, otherwise null. */

@@ -146,6 +146,34 @@ final class CommitRulesTest {
   }
 
   @Test
+  void writeIsListedOnceIfAnyCopyWasMispredicted() {
+    Execution applied =
+        Execution.createSuccess(
+            Outcome.APPLIED, Values.fromJson("{\"quantity\": 1}"), new LinkedHashMap<>());
+    Execution conflict = Execution.createConflict("insufficient_stock", "none", Map.of());
+    ScriptedSite other = group.addSite("site-2");
+    site.addEntry(
+        site.createWrite(createReservation(1)).withPrediction(conflict),
+        site.createWrite(createReservation(2)).withPrediction(applied),
+        site.createWrite(createReservation(3)).withPrediction(conflict));
+    site.waitUntilDrained();
+    for (int copy = 0; copy < 2; copy++) {
+      other.addEntry(
+          other.createWrite(createReservation(1)).withPrediction(applied),
+          other.createWrite(createReservation(2)).withPrediction(applied),
+          other.createWrite(createReservation(3)).withPrediction(conflict));
+      other.waitUntilDrained();
+    }
+
+    assertThat(site.listExceptions())
+        .extracting(exception -> exception.write().getSequence())
+        .containsExactly(2L);
+    assertThat(other.listExceptions())
+        .extracting(exception -> exception.verdict().csn())
+        .containsExactly(site.listVerdicts("s").getFirst().csn());
+  }
+
+  @Test
   void entryOfAnotherReplicaSetIsSkippedAndCommitsThroughItsOwn() {
     ScriptedSite other = group.addSite("site-2");
     BlockBuilder builder = new BlockBuilder(VersionVector.EMPTY);

@@ -8,6 +8,7 @@ import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.Write;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
@@ -179,6 +180,9 @@ final class VerdictWriter {
             && isReadableAtSite(catalog, pending, first))) {
       verdict = first.withholdDetail();
     }
+    if (first != null && verdict != null && verdict.csn() == first.csn() && commandVersion > 1) {
+      addCopyException(source, pending, record, verdict, csn);
+    }
     if (ownRun == null) {
       OpenRun run = extendRun(source, pending, verdict == null, csn);
       run.isExplicit = true;
@@ -186,6 +190,38 @@ final class VerdictWriter {
         run.builder.addVerdict(verdict);
       }
     }
+  }
+
+  /**
+   * Lists a write whose duplicate has another prediction than the verdict, since the client may
+   * have had only that answer. The entry has the verdict's CSN, so a write is listed once at most,
+   * and cannot be retried twice.
+   *
+   * @param verdict the first verdict, as the duplicate's replica set may see it
+   */
+  private void addCopyException(
+      Source source, PendingWrite duplicate, SessionRecord record, Verdict verdict, long csn) {
+    if (duplicate.isRecovered || !differsFromPrediction(duplicate.write, verdict)) {
+      return;
+    }
+    // A withheld result differs from every prediction.
+    Verdict first = findFirstVerdict(duplicate, record);
+    RecordKey key = source.setRecords().createExceptionKey(verdict.csn());
+    boolean isListed =
+        hasRecord(key)
+            || record.getReplicaSets().stream()
+                .anyMatch(set -> hasRecord(new SetRecords(set).createExceptionKey(verdict.csn())));
+    if (first != null && differsFromPrediction(duplicate.write, first) && !isListed) {
+      writeRecord(key, csn, new ExceptionRecord(duplicate.write, verdict, List.of()).encode());
+    }
+  }
+
+  private static boolean differsFromPrediction(Write write, Verdict verdict) {
+    return write.differsFromPrediction(verdict.outcome(), verdict.detail());
+  }
+
+  private boolean hasRecord(RecordKey key) {
+    return records.readNow(records.getSlot(key)) != null;
   }
 
   /** Returns the verdict of the write that first used the sequence, or null if it has expired. */

@@ -86,3 +86,42 @@ The driver of `torture` and of the fleet runs changed after it had reported stal
 | Can it still fail? | Yes. During `bench steady`, all three nodes of a site were stopped for 17 s without an outage in the history: 29 `AlwaysWritable` violations. Earlier in that run the preferred node alone was stopped for 20 s, and no write waited that long |
 
 A tentative read is now abandoned later, so `unanswered_reads` is not comparable with earlier runs. No check uses that counter, and the read's whole wait counts as latency.
+
+## The check before the second release
+
+A tester that had written none of the code listed the promises again, and drove 14 real nodes through both shipped clients. Its harness is not in this repository. Ten devices call its own procedures and the freight pack's,
+with cold fields, indexes, range reads and scheduled calls in backlogs of 4,000 to 60,000 writes. Its own model replays the write log. It found each of five mutations that were planted in a history.
+
+### What it found
+
+Each fault lay between two features that had passed their own tests.
+
+| Found by | Wrong answer | Cause | Fix |
+| --- | --- | --- | --- |
+| Reading `ConflictComponents` | A member with a hint and one without stored different records and verdicts | A write resolved or checked the exception of an earlier write in its own block. Only the final pass writes exceptions, so the hint said "absent", which was true before the block | A write that uses an exception's key is left out of the hint. `HintValidationTest` |
+| 15 of 669 updates of committed watches | A watch at a commit node lacked a record until its next change | The record was deleted and created again within one page. A reply lists deletions apart, and the clients apply them last | A page has only each key's last change. `CommitServiceTest` |
+| The first upgrade under load | The member that had taken the backup stopped as damaged, a minute after the upgrade | The others replayed commands of 0.1.0 that it had flushed, and wrote session marks for them. The fixture has one member and one site, so it needs no marks | A command of version 1 writes none. `CommandVersionTest` |
+| 16 of 2,081 overturned predictions | A scanner was told "applied", the write was rejected, and no list had it | After a failover two nodes held the write. The copy that committed had predicted the rejection, and the other copy's prediction was ignored. The simulator exempts writes that were sent twice | A duplicate whose prediction differs lists the write. `CommitRulesTest` |
+
+The last entry takes the verdict's CSN, not the duplicate's. With the duplicate's, a third copy would list the write again, and a supervisor could retry it twice. The cost is that it can appear behind a reader's cursor.
+
+To look for other differences in replay, one member flushed 7,002 commits as 0.1.0, and another replayed them all as this release. They had every built-in procedure of 0.1.0, duplicates, dependencies, revocations and expired verdicts.
+All 2,665 rows were then equal byte for byte, apart from 57 that two later expiry steps had deleted.
+
+It left one weakness: a reservation whose principal is revoked no longer expires, because a scheduled call needs its principal's rights. The site gets an exception for each.
+
+### Changed tests
+
+| Test or check | As strict as before? |
+| --- | --- |
+| `SnapshotTransferTest`, staged chunks | Yes. The old input now expects the opposite, because frames of another partition no longer supersede the chunks. A new case still demands their deletion |
+| `HintTest` | Yes, for what it counts: the count is still exact. It no longer shows that hints arrive in time on a fast network, which is a matter of speed. The other two cases now audit one hint in four, and all compare the members' records |
+| `anAuditStopsOnAWrongExecution` | Yes. Only the message changed, and the audit now compares every record |
+| `ScriptedSite` after `HistoryUnauthorized` | Yes. It closes the link and asks again, as a site node does, and applies nothing |
+| `holding_changed` after a restore | **Weaker than it needs to be.** The rule is off for every later CSN, not only for holdings that a lost write made. The model still checks those verdicts, where it runs |
+| Session order after a restore | **Weaker than the manual.** Every recovered write is exempt, while the manual excuses only late reports. The tester's own check of session order has no exemption, and passed its restores |
+| `FailoverTimeoutTest`, `failover.test.ts` | Yes. They follow the new rule, keep the decay and the cap, and add two cases |
+| `reportsChangedPredictionAndVerdictAfterOutage` | Yes. It waits for the state that it assumed, and has the same assertions |
+| `UplinkSharingTest` | Stricter: it gained the seed that had failed |
+| `SimulatedCluster.limitCache` | Yes. It only lowers caches above 64 MiB, which no simulated run fills, and keeps the small ones |
+| `MarkSweepDeadRatio=0` | Yes. The limit is the same, and a collection removes no live object, so a leak still counts |

@@ -244,8 +244,8 @@ final class GenerationFlusher {
       Part part, AppliedState end, boolean ingest, Map<Long, Effect> referencesByVersion) {
     CacheWindow window = end.window();
     EffectRuns run = ingest ? new EffectRuns(state.getStore()) : null;
-    EffectBatch batch =
-        new EffectBatch(ingest ? 2 * RUN_BATCH_BYTES : Math.toIntExact(part.sizeBytes));
+    long batchBytes = ingest ? Math.min(part.sizeBytes, 2 * RUN_BATCH_BYTES) : part.sizeBytes;
+    EffectBatch batch = new EffectBatch(Math.toIntExact(batchBytes));
     for (PartitionChanges changes : part.partitions) {
       long[] sorted = EntrySorter.sortLatest(window, changes.copyAddresses(0, end.endAddress()));
       boolean hasVerdicts = changes.getPartition().startsWith(Catalog.getSetPartition(""));

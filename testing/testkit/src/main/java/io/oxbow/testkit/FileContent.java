@@ -1,7 +1,8 @@
 package io.oxbow.testkit;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -13,10 +14,15 @@ final class FileContent {
   /** Older changes are written back, which bounds the memory of a file that is never synced. */
   private static final int MAX_UNSYNCED_CHANGES = 1024;
 
-  private final List<Change> unsyncedChanges = new ArrayList<>();
+  private static final byte[] EMPTY = new byte[0];
+
+  private final Deque<Change> unsyncedChanges = new ArrayDeque<>();
   private Image cached = new Image();
   private Image durable = new Image();
   private boolean scratch;
+
+  /** The array of the last change that was written back, which the next page write reuses. */
+  private byte[] spareBytes = EMPTY;
 
   /** The index of the sector that cannot be read, or -1. */
   private int badSectorIndex = -1;
@@ -40,7 +46,10 @@ final class FileContent {
     if (scratch) {
       cached.write(position, source, offset, length);
     } else {
-      addChange(new Write(position, Arrays.copyOfRange(source, offset, offset + length)));
+      byte[] bytes = spareBytes.length == length ? spareBytes : new byte[length];
+      spareBytes = EMPTY;
+      System.arraycopy(source, offset, bytes, 0, length);
+      addChange(new Write(position, bytes));
     }
   }
 
@@ -116,7 +125,9 @@ final class FileContent {
       unsyncedChanges.add(change);
     }
     if (unsyncedChanges.size() > MAX_UNSYNCED_CHANGES) {
-      unsyncedChanges.removeFirst().accept(durable);
+      Change oldest = unsyncedChanges.removeFirst();
+      oldest.accept(durable);
+      spareBytes = oldest instanceof Write write ? write.bytes() : EMPTY;
     }
   }
 

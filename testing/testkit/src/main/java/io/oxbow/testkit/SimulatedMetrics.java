@@ -1,19 +1,21 @@
 package io.oxbow.testkit;
 
 import io.oxbow.runtime.Metrics;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 
 /** A node's metrics. Counters add up across restarts, so a test can show that a rare path ran. */
 public final class SimulatedMetrics implements Metrics {
-  private final SortedMap<String, Long> counts = new TreeMap<>();
+  private final Map<String, long[]> counts = new HashMap<>();
   private final SortedMap<String, DoubleSupplier> gauges = new TreeMap<>();
 
   @Override
   public Counter getCounter(String name, String description) {
-    return amount -> counts.merge(name, amount, Long::sum);
+    long[] count = counts.computeIfAbsent(name, _ -> new long[1]);
+    return amount -> count[0] += amount;
   }
 
   /** Adds to the counts {@code name_count} and {@code name_nanos}. */
@@ -33,11 +35,8 @@ public final class SimulatedMetrics implements Metrics {
   }
 
   public long getCount(String name) {
-    return counts.getOrDefault(name, 0L);
-  }
-
-  public SortedMap<String, Long> getCounts() {
-    return Collections.unmodifiableSortedMap(counts);
+    long[] count = counts.get(name);
+    return count == null ? 0 : count[0];
   }
 
   public double readGauge(String name) {

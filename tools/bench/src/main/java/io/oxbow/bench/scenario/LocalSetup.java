@@ -4,6 +4,7 @@ import io.oxbow.cluster.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isEverythingKept whether to keep the history and the nodes' data of a run that passed
  * @param settings node settings by dotted key
  * @param cpuLists taskset lists by node, site or {@code sites}
+ * @param siteJvmOptions added to the default options of site nodes
  */
 public record LocalSetup(
     @Nullable Path outputDirectory,
@@ -22,13 +24,15 @@ public record LocalSetup(
     int basePort,
     boolean isSecure,
     Map<String, String> settings,
-    Map<String, String> cpuLists) {
+    Map<String, String> cpuLists,
+    List<String> siteJvmOptions) {
 
   public ClusterOptions createOptions(Path directory, int siteCount) {
     ClusterOptions options =
         new ClusterOptions(directory, siteCount).setBasePort(basePort).setSecure(isSecure);
     settings.forEach(options::putSetting);
     cpuLists.forEach(options::putCpuList);
+    siteJvmOptions.forEach(option -> options.addJvmOption(ClusterOptions.ALL_SITES, option));
     return options;
   }
 

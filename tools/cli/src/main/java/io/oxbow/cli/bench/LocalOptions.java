@@ -3,7 +3,9 @@ package io.oxbow.cli.bench;
 import io.oxbow.bench.scenario.LocalSetup;
 import io.oxbow.cluster.ClusterOptions;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -37,10 +39,14 @@ final class LocalOptions {
       description = "Pins a node, a site, `hq` or `sites` to CPUs, such as hq-1=0-7.")
   Map<String, String> cpuLists = new LinkedHashMap<>();
 
+  @Option(names = "--site-jvm-option", paramLabel = "OPTION", description = "For site nodes.")
+  List<String> siteJvmOptions = new ArrayList<>();
+
   /** Returns the setup, in which {@code --set} overrides {@code defaultSettings}. */
   LocalSetup createSetup(Map<String, String> defaultSettings) {
     Map<String, String> merged = new LinkedHashMap<>(defaultSettings);
     merged.putAll(settings);
-    return new LocalSetup(directory, isEverythingKept, basePort, isSecure, merged, cpuLists);
+    return new LocalSetup(
+        directory, isEverythingKept, basePort, isSecure, merged, cpuLists, siteJvmOptions);
   }
 }

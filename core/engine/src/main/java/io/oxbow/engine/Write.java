@@ -54,6 +54,10 @@ public final class Write {
 
   private static final Role[] ROLES_BY_RANK = {Role.SCANNER, Role.SUPERVISOR, Role.ADMIN};
   private static final long[] NO_SEQUENCES = {};
+  private static final byte[] NO_BYTES = {};
+
+  /** Enough for the numbers and the procedure name of most writes. */
+  private static final int TYPICAL_FIELD_BYTES = 72;
 
   private final byte[] buffer;
   private final int start;
@@ -144,8 +148,11 @@ public final class Write {
     checkRange("argument length", argsEnd - argsStart, MAX_ARGUMENT_BYTES);
   }
 
-  /** Copies the offsets of {@code source}, which {@code encoded} equals up to the prediction. */
-  private Write(Write source, byte[] encoded) {
+  /**
+   * Copies the offsets of {@code source}, which {@code encoded} equals up to the prediction, apart
+   * from any observed values of {@code newObservedBytes} bytes that it adds.
+   */
+  private Write(Write source, byte[] encoded, int newObservedBytes) {
     buffer = encoded;
     start = 0;
     end = encoded.length;
@@ -155,10 +162,14 @@ public final class Write {
     procedureVersion = source.procedureVersion;
     contentStart = source.contentStart - source.start;
     contextStart = source.contextStart - source.start;
-    contextFlags = source.contextFlags;
+    contextFlags = newObservedBytes > 0 ? source.contextFlags | HAS_OBSERVED : source.contextFlags;
     acceptedCsn = source.acceptedCsn;
-    observedStart = source.observedStart - source.start;
-    predictionStart = source.predictionStart - source.start;
+    observedStart =
+        source.observedStart
+            - source.start
+            + (newObservedBytes > 0 ? ByteWriter.computeVarintLength(newObservedBytes) : 0);
+    predictionStart =
+        observedStart + source.predictionStart - source.observedStart + newObservedBytes;
     siteStart = source.siteStart - source.start;
     siteEnd = source.siteEnd - source.start;
     principalStart = source.principalStart - source.start;
@@ -188,23 +199,30 @@ public final class Write {
    */
   public static Write create(
       WriteRequest request, Caller caller, String site, long acceptTimeMillis) {
-    ByteWriter writer = new ByteWriter(128 + request.args().length);
+    byte[] session = SessionKey.encodeNames(caller.principal(), request.session());
+    ByteWriter writer =
+        new ByteWriter(
+            TYPICAL_FIELD_BYTES
+                + site.length()
+                + session.length
+                + caller.credentialId().length()
+                + request.args().length);
     writer.writeByte(FORMAT_VERSION);
     writer.writeByte(caller.role().getRank());
     writer.writeString(site);
-    writer.writeBytes(SessionKey.encodeNames(caller.principal(), request.session()));
+    writer.writeBytes(session);
     writer.writeString(caller.credentialId());
     writer.writeVarint(request.acknowledgedSequence());
     writeContent(writer, request);
     writer.writeVarint(request.version());
     byte[] program = request.program();
-    writer.writeBytes(program == null ? new byte[0] : program);
+    writer.writeBytes(program == null ? NO_BYTES : program);
     writer.writeVarint(request.sequence());
     writer.writeVarint(acceptTimeMillis);
     writeContext(writer, request);
     writer.writeByte(0);
     writer.writeVarint(0);
-    return wrap(writer.toByteArray());
+    return wrap(writer.getBuffer(), 0, writer.getLength());
   }
 
   /** Returns the {@link #getContentHash} that {@code request} has once it is accepted. */
@@ -216,35 +234,43 @@ public final class Write {
 
   /** Returns a copy that records what {@code execution} observed, and what the client is told. */
   public Write withPrediction(Execution execution) {
-    byte[] observed = execution.getObserved();
-    return (observed == null ? this : withObserved(observed)).replacePrediction(execution);
-  }
-
-  private Write replacePrediction(Execution execution) {
     byte[] payload =
         switch (execution.getOutcome()) {
           case APPLIED, MERGED -> execution.getResult();
           case CONFLICT -> isRejectOnPredictedConflict() ? execution.getReason() : null;
           case DEFERRED -> null;
         };
-    ByteWriter writer = new ByteWriter(predictionStart - start + 16);
-    writer.writeRaw(buffer, start, predictionStart - start);
-    writer.writeByte(execution.getOutcome().getCode() + 1);
-    writer.writeBytes(payload == null ? new byte[0] : payload);
-    return new Write(this, writer.toByteArray());
+    return copyWith(execution.getObserved(), execution.getOutcome().getCode() + 1, payload);
   }
 
   /** Returns a copy with {@code observed}, a canonical value. This write must have none yet. */
   public Write withObserved(byte[] observed) {
-    Invariants.check(
-        getFormatVersion() > 1 && !hasField(HAS_OBSERVED), "%s cannot take observed values", this);
-    ByteWriter writer = new ByteWriter(getLength() + observed.length + 5);
-    writer.writeRaw(buffer, start, contextStart - start);
-    writer.writeByte(contextFlags | HAS_OBSERVED);
-    writer.writeRaw(buffer, contextStart + 1, predictionStart - contextStart - 1);
-    writer.writeBytes(observed);
-    writer.writeRaw(buffer, predictionStart, end - predictionStart);
-    return wrap(writer.toByteArray());
+    return copyWith(observed, buffer[predictionStart], readPredictionPayload());
+  }
+
+  /** Returns a copy with another prediction, and with {@code observed} unless that is null. */
+  private Write copyWith(
+      byte @Nullable [] observed, int predictionCode, byte @Nullable [] payload) {
+    byte[] payloadBytes = payload == null ? NO_BYTES : payload;
+    ByteWriter writer =
+        new ByteWriter(
+            predictionStart
+                - start
+                + (observed == null ? 0 : ByteWriter.computeBytesLength(observed.length))
+                + 1
+                + ByteWriter.computeBytesLength(payloadBytes.length));
+    writer.writeRaw(buffer, start, predictionStart - start);
+    if (observed != null) {
+      Invariants.check(
+          getFormatVersion() > 1 && !hasField(HAS_OBSERVED),
+          "%s cannot take observed values",
+          this);
+      writer.getBuffer()[contextStart - start] = (byte) (contextFlags | HAS_OBSERVED);
+      writer.writeBytes(observed);
+    }
+    writer.writeByte(predictionCode);
+    writer.writeBytes(payloadBytes);
+    return new Write(this, writer.getBuffer(), observed == null ? 0 : observed.length);
   }
 
   /** Returns a copy of the observed values, or null. Like the arguments, they may be malformed. */
@@ -469,14 +495,7 @@ public final class Write {
     writer.writeByte(
         (request.rejectOnPredictedConflict() ? REJECT_ON_PREDICTED_CONFLICT : 0)
             | (requiredIds.isEmpty() ? 0 : HAS_REQUIRED_IDS));
-    long[] distances =
-        request.requires().isEmpty()
-            ? NO_SEQUENCES
-            : request.requires().stream()
-                .mapToLong(required -> request.sequence() - required)
-                .sorted()
-                .distinct()
-                .toArray();
+    long[] distances = computeDistances(request);
     writer.writeVarint(distances.length);
     for (long distance : distances) {
       writer.writeVarint(distance);
@@ -488,6 +507,21 @@ public final class Write {
     String procedure = request.procedure();
     writer.writeString(procedure == null ? "" : procedure);
     writer.writeBytes(request.args());
+  }
+
+  /** Returns the distinct distances back to the required sequences, in ascending order. */
+  private static long[] computeDistances(WriteRequest request) {
+    List<Long> requires = request.requires();
+    return switch (requires.size()) {
+      case 0 -> NO_SEQUENCES;
+      case 1 -> new long[] {request.sequence() - requires.getFirst()};
+      default ->
+          requires.stream()
+              .mapToLong(required -> request.sequence() - required)
+              .sorted()
+              .distinct()
+              .toArray();
+    };
   }
 
   private static void writeContext(ByteWriter writer, WriteRequest request) {

@@ -73,7 +73,10 @@ public final class WriteValidator {
     checkSession(request);
     checkEncoding(request);
     long acknowledged = Math.clamp(request.acknowledgedSequence(), 0, request.sequence() - 1);
-    WriteRequest clamped = request.withAcknowledgedSequence(acknowledged);
+    WriteRequest clamped =
+        acknowledged == request.acknowledgedSequence()
+            ? request
+            : request.withAcknowledgedSequence(acknowledged);
     String name = request.procedure();
     if (name == null) {
       checkRole(caller, Role.ADMIN);

@@ -6,6 +6,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.runtime.ByteWriter;
+import java.util.List;
 
 /**
  * Encodes entries as a {@link Block}, which {@link Blocks} decodes. The payload is a version byte,
@@ -43,6 +44,16 @@ public final class BlockBuilder {
     lastTimestamp = entry.timestamp();
     end = end.advance(entry.originId(), entry.timestamp());
     writeCount += entry.writeCount();
+  }
+
+  /** Adds the next entries, for which the buffer grows at most once. */
+  public void addEntries(List<Entry> entries) {
+    int maxBytes = 0;
+    for (Entry entry : entries) {
+      maxBytes += Long.BYTES + ByteWriter.MAX_VARINT_BYTES + entry.getBodyLength();
+    }
+    payload.reserveCapacity(maxBytes);
+    entries.forEach(this::addEntry);
   }
 
   public int getRawBytes() {

@@ -17,7 +17,11 @@ public record Entry(
     long originId, long timestamp, int writeCount, byte[] buffer, int offset, int length) {
 
   public static Entry fromWrites(long originId, long timestamp, List<Write> writes) {
-    ByteWriter output = new ByteWriter(192 * writes.size());
+    int length = 0;
+    for (Write write : writes) {
+      length += ByteWriter.computeBytesLength(write.getLength());
+    }
+    ByteWriter output = new ByteWriter(length);
     for (Write write : writes) {
       output.writeVarint(write.getLength());
       output.writeRaw(write.getBuffer(), write.getOffset(), write.getLength());
@@ -41,6 +45,15 @@ public record Entry(
     output.writeVarint(writeCount);
     output.writeVarint(length);
     output.writeRaw(buffer, offset, length);
+  }
+
+  /** Returns the number of bytes that {@link #writeBody} writes. */
+  public int getBodyLength() {
+    return ByteWriter.computeVarintLength(writeCount) + ByteWriter.computeBytesLength(length);
+  }
+
+  public Write decodeFirstWrite() {
+    return readWrite(new ByteReader(buffer, offset, length));
   }
 
   public Stamp getStamp(int index) {
@@ -71,9 +84,13 @@ public record Entry(
     ByteReader input = new ByteReader(buffer, offset, length);
     List<Write> writes = new ArrayList<>(writeCount);
     for (int index = 0; index < writeCount; index++) {
-      int writeLength = input.readLength();
-      writes.add(Write.wrap(buffer, input.skip(writeLength), writeLength));
+      writes.add(readWrite(input));
     }
     return writes;
+  }
+
+  private Write readWrite(ByteReader input) {
+    int writeLength = input.readLength();
+    return Write.wrap(buffer, input.skip(writeLength), writeLength);
   }
 }

@@ -5,11 +5,23 @@ import java.util.Arrays;
 
 /** A growable buffer for Oxbow's binary formats. {@link ByteReader} reads what it writes. */
 public final class ByteWriter {
+  public static final int MAX_VARINT_BYTES = 10;
+
   private byte[] buffer;
   private int length;
 
   public ByteWriter(int initialCapacity) {
     buffer = new byte[initialCapacity];
+  }
+
+  /** Returns the number of bytes that {@link #writeVarint} writes for {@code value}. */
+  public static int computeVarintLength(long value) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+  }
+
+  /** Returns the number of bytes that {@link #writeBytes} writes for {@code byteCount} bytes. */
+  public static int computeBytesLength(int byteCount) {
+    return computeVarintLength(byteCount) + byteCount;
   }
 
   public int getLength() {
@@ -37,7 +49,9 @@ public final class ByteWriter {
 
   /** Writes {@code value} as unsigned, 7 bits a byte, least significant first. */
   public void writeVarint(long value) {
-    reserveCapacity(10);
+    if (buffer.length - length < MAX_VARINT_BYTES) {
+      reserveCapacity(computeVarintLength(value));
+    }
     long rest = value;
     while ((rest & ~0x7fL) != 0) {
       buffer[length++] = (byte) (rest | 0x80);

@@ -24,8 +24,14 @@ public final class MapValues {
   }
 
   public static byte[] joinMap(Map<String, byte[]> entries) {
-    ValueBuilder map = new ValueBuilder(0);
-    entries.forEach(map::addEntry);
-    return map.buildMap();
+    ValueBuilder builder = new ValueBuilder();
+    int contentStart = builder.beginContainer();
+    entries.forEach(
+        (key, value) -> {
+          builder.addString(key);
+          builder.addEncoded(value);
+        });
+    builder.endMap(contentStart);
+    return builder.build();
   }
 }

@@ -6,30 +6,44 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Assembles one list or map from encoded parts, and enforces the limits of {@link Values}. */
+/**
+ * Encodes one value into one buffer, from its parts in document order, and enforces the limits of
+ * {@link Values}. A map's content is its keys and values alternately, in any order of the keys.
+ */
 final class ValueBuilder {
-  /** The elements of a list, or the entries (a key followed by its value) of a map. */
-  private final List<byte[]> parts = new ArrayList<>();
+  /** The header of a container of up to 127 bytes. A longer one moves the content. */
+  private static final int RESERVED_HEADER_BYTES = 2;
 
-  private int contentLength;
+  private final byte[] header = new byte[Encoding.MAX_HEADER_BYTES];
+  private byte[] buffer = new byte[128];
+  private int length;
+  private int depth;
 
-  ValueBuilder(int depth) {
-    if (depth >= Values.MAX_DEPTH) {
-      throw new MalformedDataException("value is nested deeper than " + Values.MAX_DEPTH);
-    }
+  byte[] build() {
+    return Arrays.copyOf(buffer, length);
   }
 
-  static byte[] encodeInt(long value) {
-    byte[] buffer = new byte[Encoding.MAX_HEADER_BYTES];
-    return Arrays.copyOf(buffer, Encoding.writeInt(buffer, 0, value));
+  void addNull() {
+    reserveCapacity(1);
+    buffer[length++] = Encoding.NULL;
   }
 
-  static byte[] encodeDecimal(String text) {
+  void addBoolean(boolean value) {
+    reserveCapacity(1);
+    buffer[length++] = value ? Encoding.TRUE : Encoding.FALSE;
+  }
+
+  void addInt(long value) {
+    reserveCapacity(Encoding.MAX_HEADER_BYTES);
+    length = Encoding.writeInt(buffer, length, value);
+  }
+
+  void addDecimal(String text) {
     ValueValidator.validateDecimal(text);
-    return encodeText(Encoding.DECIMAL, text);
+    addText(Encoding.DECIMAL, text);
   }
 
-  static byte[] encodeString(String text) {
+  void addString(String text) {
     for (int index = 0; index < text.length(); index++) {
       if (Character.isSurrogate(text.charAt(index))
           && Character.isBmpCodePoint(text.codePointAt(index++))) {
@@ -37,64 +51,107 @@ final class ValueBuilder {
             "string has an unpaired surrogate at index " + (index - 1));
       }
     }
-    return encodeText(Encoding.STRING, text);
+    addText(Encoding.STRING, text);
   }
 
-  void addElement(byte[] element) {
-    contentLength += element.length;
-    checkLength(contentLength);
-    parts.add(element);
+  void addEncoded(byte[] bytes) {
+    reserveCapacity(bytes.length);
+    System.arraycopy(bytes, 0, buffer, length, bytes.length);
+    length += bytes.length;
   }
 
-  void addEntry(String key, byte[] value) {
-    byte[] encodedKey = encodeString(key);
-    byte[] entry = Arrays.copyOf(encodedKey, encodedKey.length + value.length);
-    System.arraycopy(value, 0, entry, encodedKey.length, value.length);
-    addElement(entry);
+  /** Returns the offset of the content, for {@link #endList} or {@link #endMap}. */
+  int beginContainer() {
+    if (depth >= Values.MAX_DEPTH) {
+      throw new MalformedDataException("value is nested deeper than " + Values.MAX_DEPTH);
+    }
+    reserveCapacity(RESERVED_HEADER_BYTES);
+    length += RESERVED_HEADER_BYTES;
+    depth++;
+    return length;
   }
 
-  byte[] buildList() {
-    return concatenateParts(Encoding.LIST);
+  void endList(int contentStart) {
+    endContainer(Encoding.LIST, contentStart);
   }
 
-  byte[] buildMap() {
-    parts.sort((left, right) -> Encoding.compareStrings(left, 0, right, 0));
-    for (int index = 1; index < parts.size(); index++) {
-      if (Encoding.compareStrings(parts.get(index - 1), 0, parts.get(index), 0) == 0) {
+  void endMap(int contentStart) {
+    if (findUnorderedKey(contentStart) >= 0) {
+      sortEntries(contentStart);
+      int duplicateKey = findUnorderedKey(contentStart);
+      if (duplicateKey >= 0) {
         throw new MalformedDataException(
             "object has the duplicate key '%.100s'"
-                .formatted(Encoding.readString(parts.get(index), 0)));
+                .formatted(Encoding.readString(buffer, duplicateKey)));
       }
     }
-    return concatenateParts(Encoding.MAP);
+    endContainer(Encoding.MAP, contentStart);
   }
 
-  private byte[] concatenateParts(byte tag) {
-    byte[] value = allocateValue(tag, contentLength);
-    int position = value.length - contentLength;
-    for (byte[] part : parts) {
-      System.arraycopy(part, 0, value, position, part.length);
-      position += part.length;
+  private void endContainer(byte tag, int contentStart) {
+    int contentLength = length - contentStart;
+    checkLength(contentLength);
+    depth--;
+    int headerLength = Encoding.writeHeader(header, 0, tag, contentLength);
+    int addedBytes = headerLength - RESERVED_HEADER_BYTES;
+    if (addedBytes > 0) {
+      reserveCapacity(addedBytes);
+      System.arraycopy(buffer, contentStart, buffer, contentStart + addedBytes, contentLength);
+      length += addedBytes;
     }
-    return value;
+    System.arraycopy(header, 0, buffer, contentStart - RESERVED_HEADER_BYTES, headerLength);
   }
 
-  private static byte[] encodeText(byte tag, String text) {
+  /** Returns the offset of the first key that is not above the previous one, or -1. */
+  private int findUnorderedKey(int contentStart) {
+    for (int key = contentStart, previous = -1; key < length; key = getEntryEnd(buffer, key)) {
+      if (previous >= 0 && Encoding.compareStrings(buffer, previous, buffer, key) >= 0) {
+        return key;
+      }
+      previous = key;
+    }
+    return -1;
+  }
+
+  private void sortEntries(int contentStart) {
+    byte[] entries = Arrays.copyOfRange(buffer, contentStart, length);
+    List<Integer> keys = new ArrayList<>();
+    for (int key = 0; key < entries.length; key = getEntryEnd(entries, key)) {
+      keys.add(key);
+    }
+    keys.sort((left, right) -> Encoding.compareStrings(entries, left, entries, right));
+    int position = contentStart;
+    for (int key : keys) {
+      int entryLength = getEntryEnd(entries, key) - key;
+      System.arraycopy(entries, key, buffer, position, entryLength);
+      position += entryLength;
+    }
+  }
+
+  private void addText(byte tag, String text) {
     byte[] content = text.getBytes(StandardCharsets.UTF_8);
     checkLength(content.length);
-    byte[] value = allocateValue(tag, content.length);
-    System.arraycopy(content, 0, value, value.length - content.length, content.length);
-    return value;
+    reserveCapacity(Encoding.MAX_HEADER_BYTES);
+    length = Encoding.writeHeader(buffer, length, tag, content.length);
+    addEncoded(content);
   }
 
-  private static byte[] allocateValue(byte tag, int contentLength) {
-    byte[] header = new byte[Encoding.MAX_HEADER_BYTES];
-    int length = Encoding.writeHeader(header, 0, tag, contentLength) + contentLength;
-    return Arrays.copyOf(header, length);
+  private void reserveCapacity(int byteCount) {
+    if (byteCount > buffer.length - length) {
+      if (depth > 0) {
+        // The outermost container is refused before it ends, which bounds the buffer.
+        checkLength(length - RESERVED_HEADER_BYTES);
+      }
+      buffer = Arrays.copyOf(buffer, Math.max(length + byteCount, 2 * buffer.length));
+    }
   }
 
-  private static void checkLength(int length) {
-    if (length > Values.MAX_BYTES) {
+  private static int getEntryEnd(byte[] entries, int key) {
+    return Encoding.getEnd(entries, Encoding.getEnd(entries, key));
+  }
+
+  private static void checkLength(int byteCount) {
+    if (byteCount > Values.MAX_BYTES) {
       throw new MalformedDataException("value exceeds " + Values.MAX_BYTES + " bytes");
     }
   }

@@ -46,7 +46,9 @@ public final class Values {
     if (!parser.hasCurrentToken()) {
       parser.nextToken();
     }
-    return readJsonValue(parser, 0);
+    ValueBuilder builder = new ValueBuilder();
+    addJsonValue(parser, builder);
+    return builder.build();
   }
 
   public static void writeJson(byte[] value, JsonGenerator generator) throws IOException {
@@ -80,7 +82,9 @@ public final class Values {
    * String keys. The iteration order of a map does not affect the result.
    */
   public static byte[] fromJava(@Nullable Object object) {
-    return encodeObject(object, 0);
+    ValueBuilder builder = new ValueBuilder();
+    addObject(object, builder);
+    return builder.build();
   }
 
   /** Returns null, a Boolean, a Long, a BigDecimal, a String, a List, or a Map in key order. */
@@ -109,36 +113,36 @@ public final class Values {
     return decodeMap(value, 0);
   }
 
-  private static byte[] readJsonValue(JsonParser parser, int depth) throws IOException {
-    return switch (parser.currentToken()) {
-      case VALUE_NULL -> encodeObject(null, depth);
-      case VALUE_TRUE, VALUE_FALSE -> encodeObject(parser.getBooleanValue(), depth);
+  private static void addJsonValue(JsonParser parser, ValueBuilder builder) throws IOException {
+    switch (parser.currentToken()) {
+      case VALUE_NULL -> builder.addNull();
+      case VALUE_TRUE, VALUE_FALSE -> builder.addBoolean(parser.getBooleanValue());
       case VALUE_NUMBER_INT -> {
         if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
           throw new MalformedDataException("integer does not fit in 64 bits");
         }
-        yield ValueBuilder.encodeInt(parser.getLongValue());
+        builder.addInt(parser.getLongValue());
       }
-      case VALUE_NUMBER_FLOAT -> ValueBuilder.encodeDecimal(parser.getText());
-      case VALUE_STRING -> ValueBuilder.encodeString(parser.getText());
+      case VALUE_NUMBER_FLOAT -> builder.addDecimal(parser.getText());
+      case VALUE_STRING -> builder.addString(parser.getText());
       case START_ARRAY -> {
-        ValueBuilder list = new ValueBuilder(depth);
+        int contentStart = builder.beginContainer();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          list.addElement(readJsonValue(parser, depth + 1));
+          addJsonValue(parser, builder);
         }
-        yield list.buildList();
+        builder.endList(contentStart);
       }
       case START_OBJECT -> {
-        ValueBuilder map = new ValueBuilder(depth);
+        int contentStart = builder.beginContainer();
         while (parser.nextToken() != JsonToken.END_OBJECT) {
-          String key = parser.currentName();
+          builder.addString(parser.currentName());
           parser.nextToken();
-          map.addEntry(key, readJsonValue(parser, depth + 1));
+          addJsonValue(parser, builder);
         }
-        yield map.buildMap();
+        builder.endMap(contentStart);
       }
       case null, default -> throw new MalformedDataException("expected a JSON value");
-    };
+    }
   }
 
   private static void writeJsonValue(byte[] buffer, int offset, JsonGenerator generator)
@@ -171,31 +175,32 @@ public final class Values {
     }
   }
 
-  private static byte[] encodeObject(@Nullable Object object, int depth) {
-    return switch (object) {
-      case null -> new byte[] {Encoding.NULL};
-      case Boolean flag -> new byte[] {flag ? Encoding.TRUE : Encoding.FALSE};
-      case Integer number -> ValueBuilder.encodeInt(number);
-      case Long number -> ValueBuilder.encodeInt(number);
+  private static void addObject(@Nullable Object object, ValueBuilder builder) {
+    switch (object) {
+      case null -> builder.addNull();
+      case Boolean flag -> builder.addBoolean(flag);
+      case Integer number -> builder.addInt(number);
+      case Long number -> builder.addInt(number);
       case BigDecimal number ->
-          ValueBuilder.encodeDecimal(number.scale() == 0 ? number + "e0" : number.toString());
-      case String text -> ValueBuilder.encodeString(text);
+          builder.addDecimal(number.scale() == 0 ? number + "e0" : number.toString());
+      case String text -> builder.addString(text);
       case Collection<?> elements -> {
-        ValueBuilder list = new ValueBuilder(depth);
+        int contentStart = builder.beginContainer();
         for (Object element : elements) {
-          list.addElement(encodeObject(element, depth + 1));
+          addObject(element, builder);
         }
-        yield list.buildList();
+        builder.endList(contentStart);
       }
       case Map<?, ?> entries -> {
-        ValueBuilder map = new ValueBuilder(depth);
+        int contentStart = builder.beginContainer();
         for (Map.Entry<?, ?> entry : entries.entrySet()) {
-          map.addEntry((String) entry.getKey(), encodeObject(entry.getValue(), depth + 1));
+          builder.addString((String) entry.getKey());
+          addObject(entry.getValue(), builder);
         }
-        yield map.buildMap();
+        builder.endMap(contentStart);
       }
       default -> throw new IllegalArgumentException("cannot encode a " + object.getClass());
-    };
+    }
   }
 
   private static List<@Nullable Object> decodeList(byte[] buffer, int offset) {

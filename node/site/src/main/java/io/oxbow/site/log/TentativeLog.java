@@ -14,6 +14,7 @@ import io.oxbow.runtime.Invariants;
 import io.oxbow.storage.GroupCommit;
 import io.oxbow.storage.SegmentLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -134,12 +135,17 @@ public final class TentativeLog {
 
   /** Appends the next entry of its origin. It becomes durable after {@link #requestSync}. */
   public void appendEntry(Entry entry) {
-    ByteWriter output = new ByteWriter(entry.length() + 32);
+    ByteWriter output =
+        new ByteWriter(
+            1
+                + Long.BYTES
+                + ByteWriter.computeVarintLength(entry.timestamp())
+                + entry.getBodyLength());
     output.writeByte(FORMAT_VERSION);
     output.writeLong(entry.originId());
     output.writeVarint(entry.timestamp());
     entry.writeBody(output);
-    byte[] record = output.toByteArray();
+    byte[] record = output.getBuffer();
     long position = log.append(record);
     boolean isFirstOfOrigin = !origins.containsKey(entry.originId());
     indexEntry(entry, position);
@@ -175,14 +181,15 @@ public final class TentativeLog {
 
   /** Adds the entries after {@code cursor} to {@code block}, up to about {@code targetBytes}. */
   public void fillBlock(BlockBuilder block, VersionVector cursor, long targetBytes) {
+    List<Entry> entries = new ArrayList<>();
     VersionVector position = cursor;
-    for (Entry entry = readEntryAfter(position); entry != null; entry = readEntryAfter(position)) {
-      block.addEntry(entry);
-      if (block.getRawBytes() >= targetBytes) {
-        return;
-      }
+    long byteCount = 0;
+    for (Entry entry; byteCount < targetBytes && (entry = readEntryAfter(position)) != null; ) {
+      entries.add(entry);
+      byteCount += Long.BYTES + entry.getBodyLength();
       position = position.advance(entry.originId(), entry.timestamp());
     }
+    block.addEntries(entries);
   }
 
   public Write readWrite(Stamp stamp) {
@@ -206,8 +213,7 @@ public final class TentativeLog {
   /** Runs whenever the first entry may have changed, so that a status request reads no disk. */
   private void readOldestAcceptTime() {
     Entry oldest = readEntryAfter(VersionVector.EMPTY);
-    oldestAcceptTimeMillis =
-        oldest == null ? 0 : oldest.decodeWrites().getFirst().getAcceptTimeMillis();
+    oldestAcceptTimeMillis = oldest == null ? 0 : oldest.decodeFirstWrite().getAcceptTimeMillis();
   }
 
   public long countWritesAfter(VersionVector cursor) {

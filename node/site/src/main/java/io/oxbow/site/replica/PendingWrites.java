@@ -119,7 +119,11 @@ final class PendingWrites {
 
   /** Returns the last row at or before {@code sequence}, or NULL. */
   int findFloorRow(int node, long sequence) {
-    return node == NULL ? NULL : rows.findLast(node, row -> getSequence(row) <= sequence);
+    int last = node == NULL ? NULL : rows.getLast(node);
+    // Each new write asks several times, and follows the last row.
+    return last == NULL || getSequence(last) <= sequence
+        ? last
+        : rows.findLast(node, row -> getSequence(row) <= sequence);
   }
 
   long getSequence(int row) {

@@ -21,7 +21,6 @@ final class TailUploadSource implements UploadSource {
   private final int blockBytes;
   private VersionVector leaderVector = VersionVector.EMPTY;
   private VersionVector sentVector = VersionVector.EMPTY;
-  private long unsentWriteCount;
 
   TailUploadSource(
       Replica replica,
@@ -45,7 +44,6 @@ final class TailUploadSource implements UploadSource {
   public void restartUpload(VersionVector leaderVector) {
     this.leaderVector = leaderVector;
     sentVector = VersionVector.EMPTY;
-    unsentWriteCount = 0;
   }
 
   @Override
@@ -59,19 +57,14 @@ final class TailUploadSource implements UploadSource {
   public Upload buildUpload() {
     TentativeLog tail = replica.getTail();
     // The commit group knows what has committed, so the base names only what may be in flight.
-    BlockBuilder builder =
-        new BlockBuilder(
-            sentVector.subtract(replica.getCommittedVector()),
-            // A block that follows a full one is probably full too, and its last entry exceeds the
-            // target.
-            unsentWriteCount > 0 ? blockBytes * 3 / 2 : 0);
+    BlockBuilder builder = new BlockBuilder(sentVector.subtract(replica.getCommittedVector()));
     tail.fillBlock(builder, sentVector, blockBytes);
     sentVector = sentVector.merge(builder.getEnd());
     tracer.recordUpload(builder.getEnd().getTimestamp(replica.getOriginId()));
-    unsentWriteCount = tail.countWritesAfter(sentVector);
+
     return Upload.newBuilder()
         .setBlock(builder.build(/* allowCompression= */ true))
-        .setUnsentWriteCount(unsentWriteCount)
+        .setUnsentWriteCount(tail.countWritesAfter(sentVector))
         .build();
   }
 

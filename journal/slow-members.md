@@ -41,6 +41,25 @@ With 0.1.0, both throttled members stayed ready, and the delay grew until the fa
 Two runs looked for false alarms, with every process pinned to the same two cores: `bench storm` with 14 nodes and two backlogs of 100,000 writes, and
 `bench commit` with 2,000,000 reservations. Neither had an election or a change of health after its start.
 
+## Uploads at every member
+
+Once followers forwarded uploads, a slow link could throttle the writes before they reached the log. The log then stayed within the link's rate, so no quorum was delayed and
+nobody lagged, while the site's verdicts waited in the forwarder's queue. With eight seeds, `SlowMemberTest`'s throttled leader was replaced after 3.6 s in seven, and its
+throttled follower left after 5 s in two. The test's one seed had passed by chance, and failed when other changes moved the upload to another member. It now runs three.
+
+| Option | Outcome |
+| --- | --- |
+| Followers probe the leader when a minority's Raft link is delayed | Not enough. The forwarding link is another connection, and the Raft link stays idle. |
+| Count a late echo on the forwarding link as a delayed Raft link | Not built. That echo passes both main loops, so one stall of the leader's would delay every follower and depose it. |
+| The age of the oldest forwarded block | Not built. Backlog waits for seconds at a healthy leader, so probes would have backed off when they are needed. |
+| A late echo only starts a probe of both ends, on the Raft links | A busy main loop then causes only probes. But the probe of the follower failed, in both sizes below. |
+| That probe with the bytes of the last second | Too small. The echo is 0.6 s old after 0.9 s, when only 7 kB have passed a link of 10 kB/s. The follower passed the first probe, and left after 3.9-4.2 s in five seeds of eight. |
+| With twice those bytes | Worse: 6.6-7.1 s. The report that names the follower waits behind the probe on its slow link. In a saturated network, a member also became unready. |
+| Probe the leader, and the followers only if the leader is late | Chosen. A fast leader and a prober whose own forwarding is timely leave only the follower to blame. In 14 seeds, the leader is replaced after 1.7-1.9 s, and the follower leaves after 1.8-2.2 s. |
+
+A probe delays the acknowledgements behind it, so the leader counts a probe's arriving bytes as a response. MicroRaft's own quorum check
+needs to be told too: without that, a saturated network cost the leader its term in 2 seeds of 14.
+
 ## Left open
 
 - A member whose links carry its Raft traffic but not its feeds stays ready. A site cannot tell that from its own slow uplink.

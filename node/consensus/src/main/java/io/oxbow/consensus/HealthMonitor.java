@@ -43,7 +43,8 @@ final class HealthMonitor {
     remainingDeposedTicks = Math.max(0, remainingDeposedTicks - 1);
   }
 
-  void recordDeposition() {
+  /** Makes a deposed leader, or a follower that failed a probe, count as lagging for a while. */
+  void recordSlowness() {
     remainingDeposedTicks = DEPOSED_TICKS;
   }
 

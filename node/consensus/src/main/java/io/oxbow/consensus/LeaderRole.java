@@ -19,6 +19,7 @@ final class LeaderRole {
   private final MemberContext context;
   private final RaftCore core;
   private final EntryLog log;
+  private final GroupLinks links;
   private final LogSender sender;
   private final MemberReplacement replacement;
   private final int term;
@@ -42,6 +43,7 @@ final class LeaderRole {
     this.context = context;
     this.core = core;
     this.log = log;
+    this.links = messenger.links();
     this.term = core.getTerm();
     this.firstIndex = log.getLastIndex();
     this.sender = new LogSender(context, log, messenger, term);
@@ -77,6 +79,13 @@ final class LeaderRole {
     sender.scheduleHeartbeats();
     replacement.runTick();
     responseTicksByMember.put(context.name(), ++tickCount);
+    // On a slow link, responses wait behind a probe, so its arriving bytes stand in for them.
+    for (String voter : log.getLatestMembership().getVotersList()) {
+      if (links.isReceiving(voter)) {
+        responseTicksByMember.put(voter, tickCount);
+        core.recordFollowerActivity(voter);
+      }
+    }
     if (!Quorums.isQuorum(log.getLatestMembership(), this::hasRespondedRecently)) {
       LOG.warn("{} steps down in term {}: no quorum of voters responds", context.name(), term);
       core.abandonLeader();

@@ -118,6 +118,10 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     stateDurableIndex = Math.max(stateDurableIndex, index);
   }
 
+  void setForwardingDelayed(boolean isDelayed) {
+    supervisor.setForwardingDelayed(isDelayed);
+  }
+
   void requestReadIndex(CompletableFuture<Long> result) {
     readIndexRequests.add(result);
   }

@@ -86,6 +86,11 @@ final class MemberHost implements ReplicatedLog {
   }
 
   @Override
+  public void setForwardingDelayed(boolean isDelayed) {
+    submitEvent(current -> current.setForwardingDelayed(isDelayed));
+  }
+
+  @Override
   public CompletableFuture<Long> requestReadIndex() {
     CompletableFuture<Long> result = new CompletableFuture<>();
     return submitRequest(result, current -> current.requestReadIndex(result));

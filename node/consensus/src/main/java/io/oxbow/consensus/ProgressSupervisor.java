@@ -24,6 +24,8 @@ final class ProgressSupervisor {
   private final PeerReports reports;
   private final HealthMonitor monitor = new HealthMonitor();
   private final SlowLeaderDetector slowLeader;
+  private final ForwardingDelayCheck forwarding;
+  private List<String> slowVoters = List.of();
   private boolean canLead;
   private int deposedTerm;
 
@@ -33,10 +35,15 @@ final class ProgressSupervisor {
     this.log = log;
     this.reports = reports;
     this.slowLeader = new SlowLeaderDetector(context, messenger, reports);
+    this.forwarding = new ForwardingDelayCheck(context, messenger, reports);
   }
 
   MemberHealth getHealth() {
     return monitor.getHealth();
+  }
+
+  void setForwardingDelayed(boolean isDelayed) {
+    forwarding.setOwnForwardingDelayed(isDelayed);
   }
 
   boolean permitsCandidacy() {
@@ -62,8 +69,17 @@ final class ProgressSupervisor {
     }
     boolean isLagging = getHealth() == MemberHealth.LAGGING;
     canLead = isActive && !isLagging;
-    slowLeader.runTick(
-        core.getTerm(), isActive && !core.isLeader() ? core.getLeader() : null, membership);
+    String leader = isActive && !core.isLeader() ? core.getLeader() : null;
+    slowLeader.runTick(core.getTerm(), leader, membership);
+    slowVoters =
+        forwarding.runTick(
+            core.getTerm(),
+            slowLeader.getDelayedTerm() == 0 ? leader : null,
+            membership,
+            slowLeader.getRecentLeaderBytes());
+    if (leader != null && slowVoters.contains(leader)) {
+      deposeLeader(core, core.getTerm(), "it did not answer a probe that its followers answered");
+    }
     if (core.isLeader()
         && isLagging
         && Quorums.isQuorum(
@@ -77,6 +93,8 @@ final class ProgressSupervisor {
         .setAppliedIndex(context.listener().getAppliedIndex())
         .setCanLead(canLead)
         .setDelayedTerm(slowLeader.getDelayedTerm())
+        .setIsForwardingDelayed(forwarding.isOwnForwardingDelayed())
+        .addAllSlowVoters(slowVoters)
         .setDeposedTerm(deposedTerm);
   }
 
@@ -84,9 +102,13 @@ final class ProgressSupervisor {
     if (report.getDeposedTerm() > deposedTerm) {
       deposeLeader(core, report.getDeposedTerm(), sender + " reports it as slow");
     }
+    if (report.getSlowVotersList().contains(context.name())) {
+      monitor.recordSlowness();
+    }
   }
 
   void handleProbeReply(RaftCore core, String sender, long probeId) {
+    forwarding.handleProbeReply(sender, probeId);
     int slowTerm = slowLeader.handleProbeReply(sender, probeId, log.getLatestMembership());
     deposeLeader(core, slowTerm, "its links are slower than those between its followers");
   }
@@ -99,7 +121,7 @@ final class ProgressSupervisor {
     context.incrementCounter("consensus_deposed_leaders", "Terms that ended for a slow leader");
     deposedTerm = term;
     if (core.isLeader()) {
-      monitor.recordDeposition();
+      monitor.recordSlowness();
     }
     core.abandonLeader();
   }

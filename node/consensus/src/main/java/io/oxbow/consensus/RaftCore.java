@@ -250,6 +250,16 @@ final class RaftCore {
     node.leaderHeartbeatReceived();
   }
 
+  /** Postpones the library's own check that a quorum responds to this leader. */
+  void recordFollowerActivity(String member) {
+    LeaderState leaderState = node.state().leaderState();
+    FollowerState follower =
+        leaderState == null ? null : leaderState.getFollowerStateOrNull(new Endpoint(member));
+    if (follower != null) {
+      follower.responseReceived(/* flowControlSequenceNumber= */ -1, scheduler.millis());
+    }
+  }
+
   /** Steps down as the leader, or stops waiting for its heartbeats, so that an election starts. */
   void abandonLeader() {
     if (getLeader() != null) {

@@ -37,6 +37,12 @@ public interface ReplicatedLog {
   void markStateDurable(long index);
 
   /**
+   * Reports whether the caller's link for forwarding proposals to the leader has a long round trip.
+   * While it has, the other members test the links of both ends.
+   */
+  void setForwardingDelayed(boolean isDelayed);
+
+  /**
    * Returns an index that is at least that of every entry committed before this call. A read is
    * linearizable once the state machine has applied that index. Any member may call this.
    */

@@ -2,15 +2,10 @@ package io.oxbow.consensus;
 
 import static io.oxbow.consensus.MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
 
-import com.google.protobuf.UnsafeByteOperations;
-import io.oxbow.consensus.wire.Envelope;
 import io.oxbow.consensus.wire.Membership;
-import io.oxbow.consensus.wire.Probe;
 import io.oxbow.consensus.wire.Report;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +20,6 @@ final class SlowLeaderDetector {
   /** On an idle link, an echo is up to two ticks old. */
   private static final int MAX_ECHO_AGE_TICKS = HEARTBEATS_PER_LEADER_TIMEOUT + 2;
 
-  private static final int REQUIRED_SPEEDUP = 5;
-  private static final int MIN_BACKOFF_TICKS = HEARTBEATS_PER_LEADER_TIMEOUT / 2;
-  private static final int MAX_BACKOFF_TICKS = 30 * HEARTBEATS_PER_LEADER_TIMEOUT;
-
   private final MemberContext context;
   private final Messenger messenger;
   private final PeerReports reports;
@@ -36,17 +27,15 @@ final class SlowLeaderDetector {
   /** The total received from the leader, at each tick of the last leader timeout. */
   private final Deque<Long> receivedByteCounts = new ArrayDeque<>();
 
-  private final Set<String> probeReceivers = new HashSet<>();
+  private final LinkProbe probe;
   private int term;
   private long echoedTick;
-  private long probeTick;
-  private long probeDeadlineMillis = Long.MIN_VALUE;
-  private int backoffTicks;
 
   SlowLeaderDetector(MemberContext context, Messenger messenger, PeerReports reports) {
     this.context = context;
     this.messenger = messenger;
     this.reports = reports;
+    this.probe = new LinkProbe(context, messenger, reports);
   }
 
   /** Returns the term whose leader's messages reach this member late, or 0. */
@@ -64,8 +53,7 @@ final class SlowLeaderDetector {
       term = currentTerm;
       echoedTick = reports.getTickCount();
       receivedByteCounts.clear();
-      probeDeadlineMillis = Long.MIN_VALUE;
-      backoffTicks = 0;
+      probe.reset();
       return;
     }
     receivedByteCounts.addLast(messenger.links().getReceivedBytes(leader));
@@ -76,18 +64,25 @@ final class SlowLeaderDetector {
     if (leaderReport != null) {
       echoedTick = Math.max(echoedTick, leaderReport.getEchoedTick());
     }
-    if (reports.getTickCount() >= probeTick + backoffTicks && isQuorumDelayed(membership)) {
-      sendProbe(leader, membership);
+    if (probe.isBackoffOver() && isQuorumDelayed(membership)) {
+      probe.sendProbe(membership, voter -> !voter.equals(leader), getRecentLeaderBytes());
+      context.incrementCounter(
+          "consensus_link_probes", "Comparisons with a delayed leader's links");
     }
+  }
+
+  /** Returns the bytes that the leader has delivered in the last leader timeout. */
+  long getRecentLeaderBytes() {
+    return receivedByteCounts.isEmpty()
+        ? 0
+        : receivedByteCounts.getLast() - receivedByteCounts.getFirst();
   }
 
   /** Returns the term whose leader this reply proves slow, or 0. */
   int handleProbeReply(String sender, long probeId, Membership membership) {
-    if (probeId != probeTick || context.getMonotonicMillis() > probeDeadlineMillis) {
-      return 0;
-    }
-    probeReceivers.add(sender);
-    return Quorums.isQuorum(membership, probeReceivers::contains) ? getDelayedTerm() : 0;
+    return probe.recordReply(sender, probeId) && Quorums.isQuorum(membership, probe::isFast)
+        ? getDelayedTerm()
+        : 0;
   }
 
   private boolean isQuorumDelayed(Membership membership) {
@@ -97,27 +92,5 @@ final class SlowLeaderDetector {
             voter ->
                 voter.equals(context.name())
                     || reports.hasRecentReport(voter, report -> report.getDelayedTerm() == term));
-  }
-
-  private void sendProbe(String leader, Membership membership) {
-    boolean isRetry = reports.getTickCount() - probeTick <= 2L * MAX_BACKOFF_TICKS;
-    backoffTicks =
-        Math.clamp(isRetry ? 2L * backoffTicks : 0, MIN_BACKOFF_TICKS, MAX_BACKOFF_TICKS);
-    probeTick = reports.getTickCount();
-    ConsensusSettings settings = context.settings();
-    probeDeadlineMillis =
-        context.getMonotonicMillis() + settings.leaderTimeoutMillis() / REQUIRED_SPEEDUP;
-    probeReceivers.clear();
-    probeReceivers.add(context.name());
-    long receivedBytes = receivedByteCounts.getLast() - receivedByteCounts.getFirst();
-    byte[] padding = new byte[Math.clamp(receivedBytes, 0, settings.maxBatchBytes())];
-    Probe.Builder probe =
-        Probe.newBuilder().setId(probeTick).setPadding(UnsafeByteOperations.unsafeWrap(padding));
-    for (String voter : membership.getVotersList()) {
-      if (!voter.equals(leader) && !voter.equals(context.name())) {
-        messenger.send(voter, Envelope.newBuilder().setProbe(probe));
-      }
-    }
-    context.incrementCounter("consensus_link_probes", "Comparisons with a delayed leader's links");
   }
 }

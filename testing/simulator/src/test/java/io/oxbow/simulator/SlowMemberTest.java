@@ -16,13 +16,18 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A site writes steadily while a commit member is slow. All times are simulated. */
+@ParameterizedClass
+@MethodSource("listSeeds")
 final class SlowMemberTest {
   private static final String SITE = SITES.getFirst();
   private static final List<String> NODES = SimulatedCluster.getNodeNames(SITE);
@@ -40,10 +45,21 @@ final class SlowMemberTest {
     DISK_BLOCKED
   }
 
-  private final Simulation simulation = new Simulation(Long.getLong("firstSeed", 1));
-  private final SimulatedCluster cluster =
-      new SimulatedCluster(simulation, SiteSettings.DEFAULTS, CommitSettings.DEFAULTS, false);
+  private final Simulation simulation;
+  private final SimulatedCluster cluster;
   private final List<Long> acceptTimesMillis = new ArrayList<>();
+
+  /** The seed decides which members lead, feed the site and terminate its upload. */
+  SlowMemberTest(long seed) {
+    simulation = new Simulation(seed);
+    cluster =
+        new SimulatedCluster(simulation, SiteSettings.DEFAULTS, CommitSettings.DEFAULTS, false);
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.iterate(Long.getLong("firstSeed", 1), seed -> seed + 1)
+        .limit(Long.getLong("seeds", 3));
+  }
 
   @BeforeEach
   void startCluster() {
@@ -110,6 +126,7 @@ final class SlowMemberTest {
 
     assertGroupIsSlowAndStable();
     assertThat(simulation.getCounterTotal("consensus_link_probes")).isBetween(1L, 20L);
+    assertThat(simulation.getCounterTotal("consensus_forwarding_checks")).isLessThanOrEqualTo(20);
   }
 
   @Test

@@ -155,7 +155,10 @@ final class MemberSession {
   }
 
   private void receiveBatch(MemberBatch batch) {
-
+    if (batch.getTick() != 0) {
+      reply.setEchoedTick(batch.getTick());
+      scheduleReply();
+    }
     if (batch.hasCsn()) {
       leadership.recordProgress(memberName, batch.getCsn());
     }

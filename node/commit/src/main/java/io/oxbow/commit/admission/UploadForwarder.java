@@ -40,6 +40,9 @@ final class UploadForwarder implements LeaderLink.Listener {
   /** After this long without a session, the sites are better served by another member. */
   private static final long MAX_DISCONNECTED_MILLIS = 2_500;
 
+  /** An older echo makes the other members probe this member and the leader. */
+  private static final long MAX_ECHO_AGE_TICKS = 6;
+
   private static final long REDIRECT_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -58,6 +61,9 @@ final class UploadForwarder implements LeaderLink.Listener {
   private boolean isBatchScheduled;
   private long lastUploadId;
   private long disconnectedMillis;
+  private long tickCount;
+  private long echoedTick;
+  private boolean isDelayed;
 
   UploadForwarder(
       Environment environment,
@@ -124,6 +130,7 @@ final class UploadForwarder implements LeaderLink.Listener {
 
   @Override
   public void onLeaderConnected() {
+    echoedTick = tickCount;
     clearBatch();
     for (UploadLink upload : uploadsById.values()) {
       resentBlocks.add(upload.getForwardedBlockCount());
@@ -138,7 +145,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     }
     LeaderReply reply = message.getLeaderReply();
     pacing = reply.getPacing();
-
+    echoedTick = Math.max(echoedTick, reply.getEchoedTick());
     for (long uploadId : reply.getExecutedUploadIdsList()) {
       UploadLink upload = uploadsById.get(uploadId);
       if (upload != null) {
@@ -159,8 +166,20 @@ final class UploadForwarder implements LeaderLink.Listener {
       // Each site then tries the next member.
       List.copyOf(uploadsById.values()).forEach(upload -> closeUpload(upload, ""));
     }
+    batch.setTick(++tickCount);
     sendBatch();
+    reportDelay();
     loop.schedule(TICK_MILLIS, this::runTick);
+  }
+
+  private void reportDelay() {
+    if (!leader.isConnected()) {
+      echoedTick = tickCount;
+    }
+    if (isDelayed != (tickCount - echoedTick > MAX_ECHO_AGE_TICKS)) {
+      isDelayed = !isDelayed;
+      components.log().setForwardingDelayed(isDelayed);
+    }
   }
 
   private boolean acceptsUploads() {

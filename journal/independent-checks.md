@@ -102,8 +102,9 @@ Each fault lay between two features that had passed their own tests.
 | 15 of 669 updates of committed watches | A watch at a commit node lacked a record until its next change | The record was deleted and created again within one page. A reply lists deletions apart, and the clients apply them last | A page has only each key's last change. `CommitServiceTest` |
 | The first upgrade under load | The member that had taken the backup stopped as damaged, a minute after the upgrade | The others replayed commands of 0.1.0 that it had flushed, and wrote session marks for them. The fixture has one member and one site, so it needs no marks | A command of version 1 writes none. `CommandVersionTest` |
 | 16 of 2,081 overturned predictions | A scanner was told "applied", the write was rejected, and no list had it | After a failover two nodes held the write. The copy that committed had predicted the rejection, and the other copy's prediction was ignored. The simulator exempts writes that were sent twice | A duplicate whose prediction differs lists the write. `CommitRulesTest` |
+| 2 picks, in the fourth restore | An expiry rejected a pick that the site had acknowledged | The recovery ran the seal markers of the lost history. Their round numbers were those that the new notice waited for, so the seal ended before the site had seen the notice | A marker from before a restore does not count. `CutoffRuleTest` |
 
-The last entry takes the verdict's CSN, not the duplicate's. With the duplicate's, a third copy would list the write again, and a supervisor could retry it twice. The cost is that it can appear behind a reader's cursor.
+A duplicate's exception takes the verdict's CSN, not the duplicate's. With the duplicate's, a third copy would list the write again, and a supervisor could retry it twice. The cost is that it can appear behind a reader's cursor.
 
 To look for other differences in replay, one member flushed 7,002 commits as 0.1.0, and another replayed them all as this release. They had every built-in procedure of 0.1.0, duplicates, dependencies, revocations and expired verdicts.
 All 2,665 rows were then equal byte for byte, apart from 57 that two later expiry steps had deleted.

@@ -139,7 +139,10 @@ public record Seal(
         fields.getField("requested_round").withDefault(0L).getLong(0, Long.MAX_VALUE));
   }
 
-  /** Counts a marker, unless it is of another round or of a node that its site does not have. */
+  /**
+   * Counts a marker, unless it is of another round or history, or of a node that its site does not
+   * have.
+   */
   static final class MarkApplied extends BuiltInProcedure {
     MarkApplied() {
       super(MARKER_PROCEDURE, Role.SCANNER, "{\"node\": \"name\", \"round\": \"int\"}");
@@ -156,7 +159,10 @@ public record Seal(
       List<String> nodes = listNodes(catalog, site.replicaSet());
       Seal seal = readFrom(reader, site.replicaSet());
       long round = arguments.getField("round").getLong(Long.MIN_VALUE, Long.MAX_VALUE);
-      if (nodes.isEmpty() || round != seal.round()) {
+      // A restore repeats the numbers of the rounds that it lost, and recovers their markers.
+      boolean precedesRestore =
+          catalog.getRestores().findFirstAfter(write.getAcceptedCsn()) != null;
+      if (nodes.isEmpty() || round != seal.round() || precedesRestore) {
         return Execution.NO_CHANGE;
       }
       return Execution.createApplied(

@@ -105,6 +105,20 @@ class CutoffRuleTest {
   }
 
   @Test
+  void markerLoggedBeforeARestoreDoesNotCountAfterIt() throws Exception {
+    store.commitCall("revoke", "{`principal`:`scanner`}");
+    Write lostMarker = createMarker("a1");
+    RestoreRecord restore = new RestoreRecord(1, 7, store.csn, true);
+    store.csn = restore.getStartCsn();
+    store.catalog = store.catalog.withEffects(restore.createUpdate(), store.csn);
+
+    store.commit(lostMarker);
+    assertThat(readSeal().listBlockingNodes(store.catalog, "a")).containsExactly("a1", "a2");
+    store.commit(createMarker("a1"));
+    assertThat(readSeal().listBlockingNodes(store.catalog, "a")).containsExactly("a2");
+  }
+
+  @Test
   void changeDuringARoundNeedsTwoFullRounds() throws Exception {
     store.commitCall("revoke", "{`principal`:`other`}");
     store.commit(createMarker("a1"));

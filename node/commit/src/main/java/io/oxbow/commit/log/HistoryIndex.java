@@ -36,11 +36,19 @@ public final class HistoryIndex {
    * descending.
    */
   public static List<Long> findCsns(WriteLog log, RecordKey key, long beforeCsn, int limit) {
-    Search search = new Search(Postings.hashKey(key), beforeCsn, limit);
+    return findCsns(log, key, 0, beforeCsn, limit);
+  }
+
+  /** The same for the CSNs above {@code afterCsn}. */
+  public static List<Long> findCsns(
+      WriteLog log, RecordKey key, long afterCsn, long beforeCsn, int limit) {
+    Search search = new Search(Postings.hashKey(key), afterCsn, beforeCsn, limit);
     // A record enters its batch before it leaves the recent ones, so this order misses none.
     log.listRecentPostings().forEach(search::addMatches);
     IndexedLog batches = log.getBatches();
-    for (long csn = Long.MAX_VALUE; csn > 0 && !search.isFull(); ) {
+    Batch newest = batches.findBatchAfter(beforeCsn - 1);
+    for (long csn = newest == null ? Long.MAX_VALUE : newest.toCsn();
+        csn > afterCsn && !search.isFull(); ) {
       long throughCsn = csn;
       // The lock is taken for each run, so that truncation never waits for a whole look-up.
       csn =
@@ -115,11 +123,13 @@ public final class HistoryIndex {
   private static final class Search {
     final List<Long> csns = new ArrayList<>();
     final long hash;
+    final long afterCsn;
     final int limit;
     long beforeCsn;
 
-    Search(long hash, long beforeCsn, int limit) {
+    Search(long hash, long afterCsn, long beforeCsn, int limit) {
       this.hash = hash;
+      this.afterCsn = afterCsn;
       this.beforeCsn = beforeCsn;
       this.limit = limit;
     }
@@ -130,7 +140,9 @@ public final class HistoryIndex {
 
     void addMatches(Postings postings) {
       for (int index = postings.size() - 1; index >= 0 && !isFull(); index--) {
-        if (postings.getHash(index) == hash && postings.getCsn(index) < beforeCsn) {
+        if (postings.getHash(index) == hash
+            && postings.getCsn(index) > afterCsn
+            && postings.getCsn(index) < beforeCsn) {
           beforeCsn = postings.getCsn(index);
           csns.add(beforeCsn);
         }

@@ -53,6 +53,8 @@ async function checkDoubleClickAndUndo(): Promise<void> {
   );
   await page.mouse.click(box.x + 5, box.y + 5);
   await findButton("Undo", cards.nth(1)).click();
+  // A poll may update the counts before the action has its reply.
+  await cards.nth(1).getByText("Undone.").waitFor();
   await waitForCounts("3,000 open · 0 resolved");
 }
 

@@ -190,7 +190,10 @@ public final class PageCache implements AutoCloseable {
    * @return false if nothing was left to do
    */
   public boolean reclaimSpace() {
-    return files.deleteEmptyFile() || detachStoredPages() || reclaimSlab();
+    return files.deleteEmptyFile()
+        || detachStoredPages()
+        || reclaimSlab()
+        || files.compactFiles(MAX_LOADS_PER_RECLAIM, 2 * getFrameLimit());
   }
 
   /** Calls {@link #reclaimSpace} on the owner's {@code loop} from now on, while it has work. */

@@ -6,25 +6,32 @@ import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.DiskFile;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The stored pages of a {@link PageCache}, in the slots of numbered files, with shadow paging: a
- * slot that a checkpoint refers to is never overwritten. Owned by one thread.
+ * slot that a checkpoint refers to is never overwritten. It creates a file only when all others are
+ * full, including those that await deletion. Owned by one thread.
  */
 final class PageFiles implements AutoCloseable {
   static final String DAMAGE_MESSAGE_PREFIX = "page file ";
 
   private static final int SLOTS_PER_FILE = 512;
 
-  /** {@code id} is never reused, since the releaser may not have deleted an earlier file yet. */
+  /** No two files have one {@code id}, since the releaser may not have deleted the first yet. */
   record PageFile(int index, long id, DiskFile content) {}
 
   private final Disk disk;
@@ -34,6 +41,10 @@ final class PageFiles implements AutoCloseable {
 
   private final Executor releaser;
   private final NavigableMap<Integer, PageFile> filesByIndex = new TreeMap<>();
+
+  /** Empty files. The releaser deletes one in each task, unless they have been reused by then. */
+  private final Queue<PageFile> releasedFiles = new ConcurrentLinkedQueue<>();
+
   private final List<SlotTable> pinnedTables = new ArrayList<>();
   private final BitSet pinnedSlots = new BitSet();
 
@@ -44,6 +55,13 @@ final class PageFiles implements AutoCloseable {
   private final byte[] pageBytes = new byte[PAGE_BYTES];
   private final CRC32C checksum = new CRC32C();
   private SlotTable current = new SlotTable();
+
+  /** Valid for the slots of {@link #current}. */
+  private int[] pageBySlot = new int[0];
+
+  /** The file whose pages {@link #compactFiles} is moving, which gets no others. */
+  private @Nullable PageFile evacuatedFile;
+
   private long nextFileId;
 
   PageFiles(Disk disk, @Nullable String directory, Executor releaser) {
@@ -53,7 +71,7 @@ final class PageFiles implements AutoCloseable {
   }
 
   long getSizeBytes() {
-    return (long) filesByIndex.size() * SLOTS_PER_FILE * PAGE_BYTES;
+    return (long) (filesByIndex.size() + releasedFiles.size()) * SLOTS_PER_FILE * PAGE_BYTES;
   }
 
   /** Returns the pages that have a slot. The caller must not modify the set. */
@@ -66,6 +84,11 @@ final class PageFiles implements AutoCloseable {
   }
 
   void readPage(int page, long framePointer) {
+    readPageBytes(page);
+    NativeMemory.putBytes(framePointer, pageBytes, 0, PAGE_BYTES);
+  }
+
+  private void readPageBytes(int page) {
     int slot = current.getSlot(page);
     PageFile file = Objects.requireNonNull(filesByIndex.get(slot / SLOTS_PER_FILE));
     try {
@@ -81,19 +104,83 @@ final class PageFiles implements AutoCloseable {
       throw new DamagedDataException(
           DAMAGE_MESSAGE_PREFIX + getPath(file.id()) + ": " + e.getMessage(), e);
     }
-    NativeMemory.putBytes(framePointer, pageBytes, 0, PAGE_BYTES);
   }
 
   void writePage(int page, long framePointer) {
     boolean isInPlace = current.getPages().get(page) && !pinnedSlots.get(current.getSlot(page));
-    int slot = isInPlace ? current.getSlot(page) : occupiedSlots.nextClearBit(0);
-    releasePage(page);
     NativeMemory.getBytes(framePointer, pageBytes, 0, PAGE_BYTES);
+    writePageBytes(page, isInPlace ? current.getSlot(page) : findFreeSlot());
+  }
+
+  private void writePageBytes(int page, int slot) {
+    releasePage(page);
     PageFile file = filesByIndex.computeIfAbsent(slot / SLOTS_PER_FILE, this::createFile);
     file.content().write(getOffset(slot), pageBytes);
     unsyncedFileIndexes.set(file.index());
     current.putPage(page, slot, computeChecksum());
     occupiedSlots.set(slot);
+    setPageOfSlot(slot, page);
+  }
+
+  private void setPageOfSlot(int slot, int page) {
+    if (slot >= pageBySlot.length) {
+      pageBySlot = Arrays.copyOf(pageBySlot, 2 * slot + 1);
+    }
+    pageBySlot[slot] = page;
+  }
+
+  /** Returns the lowest free slot of an existing file, or else the first of a new one. */
+  private int findFreeSlot() {
+    for (int slot = occupiedSlots.nextClearBit(0); ; ) {
+      Map.Entry<Integer, PageFile> next = filesByIndex.ceilingEntry(slot / SLOTS_PER_FILE);
+      if (next == null) {
+        evacuatedFile = null;
+        return occupiedSlots.nextClearBit(0);
+      }
+      boolean isEvacuated = next.getValue().equals(evacuatedFile);
+      if (next.getKey() == slot / SLOTS_PER_FILE && !isEvacuated) {
+        return slot;
+      }
+      slot = occupiedSlots.nextClearBit((next.getKey() + (isEvacuated ? 1 : 0)) * SLOTS_PER_FILE);
+    }
+  }
+
+  /**
+   * Moves up to {@code pageBudget} pages out of the sparsest file. A draining tail leaves a few
+   * long-lived pages in every file, which would otherwise keep all of them until its end.
+   *
+   * @return false if more than half of the slots are occupied, or at most {@code maxFreeSlotCount}
+   *     are free
+   */
+  boolean compactFiles(int pageBudget, long maxFreeSlotCount) {
+    if (hasPinnedTable()) {
+      return false;
+    }
+    PageFile file = evacuatedFile != null ? evacuatedFile : findSparseFile(maxFreeSlotCount);
+    evacuatedFile = file;
+    for (int count = 0; count < pageBudget && evacuatedFile != null; count++) {
+      if (hasSlot(occupiedSlots, evacuatedFile)) {
+        int page = pageBySlot[occupiedSlots.nextSetBit(evacuatedFile.index() * SLOTS_PER_FILE)];
+        readPageBytes(page);
+        writePageBytes(page, findFreeSlot());
+      } else {
+        releaseFile(evacuatedFile);
+      }
+    }
+    return file != null;
+  }
+
+  private @Nullable PageFile findSparseFile(long maxFreeSlotCount) {
+    int occupiedCount = occupiedSlots.cardinality();
+    long freeCount = (long) filesByIndex.size() * SLOTS_PER_FILE - occupiedCount;
+    return freeCount > Math.max(maxFreeSlotCount, occupiedCount + SLOTS_PER_FILE)
+        ? Collections.min(filesByIndex.values(), Comparator.comparingInt(this::countOccupiedSlots))
+        : null;
+  }
+
+  private int countOccupiedSlots(PageFile file) {
+    int firstSlot = file.index() * SLOTS_PER_FILE;
+    return occupiedSlots.get(firstSlot, firstSlot + SLOTS_PER_FILE).cardinality();
   }
 
   /** Forgets the stored version of {@code page}, if it has one. */
@@ -154,6 +241,7 @@ final class PageFiles implements AutoCloseable {
   void restoreTable(SlotTable table, NavigableMap<Integer, Long> fileIds) {
     current = table;
     occupiedSlots.or(table.getSlots());
+    table.getPages().stream().forEach(page -> setPageOfSlot(table.getSlot(page), page));
     fileIds.forEach(
         (index, id) -> {
           filesByIndex.put(index, new PageFile(index, id, disk.openFile(getPath(id))));
@@ -165,18 +253,29 @@ final class PageFiles implements AutoCloseable {
   boolean deleteEmptyFile() {
     for (PageFile file : filesByIndex.descendingMap().values()) {
       if (!hasSlot(occupiedSlots, file)) {
-        filesByIndex.remove(file.index());
-        releaser.execute(
-            () -> {
-              file.content().close();
-              if (directory != null) {
-                disk.delete(getPath(file.id()));
-              }
-            });
+        releaseFile(file);
         return true;
       }
     }
     return false;
+  }
+
+  private void releaseFile(PageFile file) {
+    filesByIndex.remove(file.index());
+    evacuatedFile = file.equals(evacuatedFile) ? null : evacuatedFile;
+    releasedFiles.add(file);
+    releaser.execute(this::deleteReleasedFile);
+  }
+
+  /** Runs on the releaser's thread. */
+  private void deleteReleasedFile() {
+    PageFile file = releasedFiles.poll();
+    if (file != null) {
+      file.content().close();
+      if (directory != null) {
+        disk.delete(getPath(file.id()));
+      }
+    }
   }
 
   static String getFileName(long id) {
@@ -190,6 +289,10 @@ final class PageFiles implements AutoCloseable {
   }
 
   private PageFile createFile(int index) {
+    PageFile released = releasedFiles.poll();
+    if (released != null) {
+      return new PageFile(index, released.id(), released.content());
+    }
     long id = nextFileId++;
     return new PageFile(
         index, id, directory == null ? disk.createScratchFile() : disk.openFile(getPath(id)));

@@ -69,6 +69,48 @@ final class PageCheckpointsTest {
     assertThat(disk.listFiles(DIRECTORY)).isEmpty();
   }
 
+  @Test
+  void filesThatAwaitDeletionAreReused() {
+    var _ = restartCache();
+    PageCache pages = checkpoints.getPages();
+    for (int round = 0; round < 3; round++) {
+      valuesByPage.keySet().forEach(pages::freePage);
+      valuesByPage.clear();
+      reclaimAllSpace();
+      allocatePages(1000);
+      assertThat(disk.listFiles(DIRECTORY)).hasSize(2);
+    }
+    runTasks();
+
+    assertValues();
+  }
+
+  @Test
+  void longLivedPagesDoNotKeepSparseFiles() {
+    var _ = restartCache();
+    allocatePages(4000);
+    beginCheckpoint();
+    assertThat(checkpoints.writePages(10)).isTrue();
+    checkpoints.commitCheckpoint();
+    runTasks();
+    assertThat(restartCache()).isTrue();
+    assertThat(checkpoints.tryDeleteCheckpoints()).isTrue();
+    runTasks();
+    assertThat(disk.listFiles(DIRECTORY)).hasSize(8);
+
+    for (int page : List.copyOf(valuesByPage.keySet())) {
+      if (page % 10 != 0) {
+        checkpoints.getPages().freePage(page);
+        valuesByPage.remove(page);
+      }
+    }
+    reclaimAllSpace();
+    runTasks();
+
+    assertThat(disk.listFiles(DIRECTORY)).hasSizeLessThanOrEqualTo(2);
+    assertValues();
+  }
+
   @ParameterizedTest
   @EnumSource
   void damagedManifestDiscardsTheCheckpoint(SimulatedDisk.Damage damage) {
@@ -102,13 +144,21 @@ final class PageCheckpointsTest {
 
   private void saveCheckpoint() {
     var _ = restartCache();
-    for (int count = 0; count < 10; count++) {
-      writeValue(checkpoints.getPages().allocatePage());
-    }
+    allocatePages(10);
     beginCheckpoint();
     assertThat(checkpoints.writePages(10)).isTrue();
     checkpoints.commitCheckpoint();
     runTasks();
+  }
+
+  private void allocatePages(int pageCount) {
+    for (int count = 0; count < pageCount; count++) {
+      writeValue(checkpoints.getPages().allocatePage());
+    }
+  }
+
+  private void reclaimAllSpace() {
+    while (checkpoints.getPages().reclaimSpace()) {}
   }
 
   private void runUntilCrash() {

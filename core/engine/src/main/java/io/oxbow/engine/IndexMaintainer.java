@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the {@link IndexEntries} of records. An entry depends on the record alone, and not on
- * how it is stored. Expressions run in a frame of their own, so they use none of a write's limits.
- * An instance reuses its buffers and belongs to one thread.
+ * how it is stored. Expressions run in a frame of their own, so they use none of a
+ * procedure's limits. An instance reuses its buffers and belongs to one thread.
  */
 final class IndexMaintainer {
   /** The compiler admits no expression that would use the transaction or the context. */
@@ -30,9 +30,13 @@ final class IndexMaintainer {
    * Returns {@code execution} with the changes of entries that its effects on rows imply.
    *
    * @param previousRows the rows before the write
+   * @param checkLimits runs after each entry, and may throw
    */
   Execution addEntryEffects(
-      List<IndexRecord> indexes, Execution execution, RecordReader previousRows) {
+      List<IndexRecord> indexes,
+      Execution execution,
+      RecordReader previousRows,
+      Runnable checkLimits) {
     SequencedMap<RecordKey, byte @Nullable []> effects = null;
     RecordReader rows = null;
     for (int effect = 0; effect < execution.getEffectCount(); effect++) {
@@ -48,6 +52,7 @@ final class IndexMaintainer {
         rows = rows == null ? new ChangedRows(execution, previousRows) : rows;
         RecordKey previous = computeEntryKey(index, key, previousRows.read(key), previousRows);
         RecordKey current = computeEntryKey(index, key, execution.getEffectValue(effect), rows);
+        checkLimits.run();
         if (Objects.equals(previous, current)) {
           continue;
         }

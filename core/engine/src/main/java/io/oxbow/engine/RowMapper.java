@@ -1,5 +1,6 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.expression.BodyRequiredException;
 import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.value.FieldNames;
@@ -104,7 +105,35 @@ final class RowMapper implements RecordReader {
     }
     Execution mapped = effects == null ? execution : execution.withEffects(effects);
     List<IndexRecord> indexes = catalog.getMaintainedIndexes();
-    return indexes.isEmpty() ? mapped : maintainer.addEntryEffects(indexes, mapped, this::readRow);
+    return indexes.isEmpty() ? mapped : addEntryEffects(indexes, write, mapped);
+  }
+
+  /** Rejects a write whose entries take too much work, such as an import over many large records. */
+  private Execution addEntryEffects(List<IndexRecord> indexes, Write write, Execution execution) {
+    long maxByteCount = readByteCount + ExecutionLimits.MAX_INDEX_READ_BYTES;
+    long maxCostSteps = maintainer.getTotalCostSteps() + ExecutionLimits.MAX_INDEX_STEPS;
+    try {
+      return maintainer.addEntryEffects(
+          indexes, execution, this::readRow, () -> checkLimits(write, maxByteCount, maxCostSteps));
+    } catch (AbortException e) {
+      return Execution.createConflict(
+          e.getCode(), Objects.requireNonNull(e.getMessage()), Map.of());
+    }
+  }
+
+  private void checkLimits(Write write, long maxByteCount, long maxCostSteps) {
+    boolean isWithinLimits =
+        readByteCount <= maxByteCount && maintainer.getTotalCostSteps() <= maxCostSteps;
+    // The write of a scheduled call must delete that call. It changes at most MAX_RECORDS records.
+    if (isWithinLimits
+        || (!write.isInline() && write.getProcedure().equals(ScheduledCalls.RUN_PROCEDURE))) {
+      return;
+    }
+    throw readByteCount > maxByteCount
+        ? AbortException.createLimitExceeded(
+            "the count of bytes read to update indexes", ExecutionLimits.MAX_INDEX_READ_BYTES)
+        : AbortException.createLimitExceeded(
+            "the index expressions' step count", ExecutionLimits.MAX_INDEX_STEPS);
   }
 
   /** A head can be stored only beside the body that it was read with. */

@@ -1,5 +1,6 @@
 package io.oxbow.engine;
 
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -103,6 +104,24 @@ final class IndexTest {
     store.commitCall("fill", "{`keys`: " + keys + "}");
 
     assertThat(listIndexedKeys()).hasSize(ExecutionLimits.MAX_RECORDS);
+  }
+
+  @Test
+  void importOverManyLargeRecordsIsRejected() throws WriteRefusedException {
+    // Records that precede the index have its field in their bodies.
+    Map<String, Object> replacements = new TreeMap<>();
+    for (int index = 0; index < 110; index++) {
+      putRecord("k/" + index, Map.of("text", "a", "padding", "x".repeat(500_000)));
+      replacements.put("k/" + index, Map.of("text", "b"));
+    }
+    registerIndex("i", "[`value.padding`]");
+
+    Execution execution =
+        commitCall("put_records", Map.of("partition", "a", "records", replacements));
+
+    TestStore.assertRejected(execution, "limit_exceeded");
+    assertThat(execution.toString()).contains("bytes read to update indexes");
+    assertThat(putRecord("k/0", Map.of("text", "b")).getOutcome()).isEqualTo(Outcome.APPLIED);
   }
 
   @Test

@@ -41,6 +41,12 @@ public final class ExecutionLimits {
   /** The records that the rules of one write read and write. */
   public static final int MAX_RULE_BYTES = 32 << 20;
 
+  /** Applies to the index expressions of one write together. */
+  public static final int MAX_INDEX_STEPS = 8 * MAX_STEPS;
+
+  /** The rows that one write reads only to maintain its index entries. */
+  public static final int MAX_INDEX_READ_BYTES = 32 << 20;
+
   public static final int MAX_SCHEDULED_CALLS = 16;
   public static final int MAX_SCHEDULED_ARGUMENT_BYTES = 16 << 10;
 

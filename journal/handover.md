@@ -27,7 +27,22 @@ destination was accepted. The accepting node now checks the catalog.
 ## Checks
 
 The checker has its own model of the three procedures, and counts titles across pallet records, shipments and `title/` records: each created pallet must have exactly one.
-A fifth of the simulated scanners' contended writes hand two pallets between the sites. The simulator does not call `redirect_shipment`.
+A fifth of the simulated scanners' contended writes hand two pallets between the sites. The supervisor at headquarters redirects some of their shipments.
+
+## Provisional pallets and `reserve_oldest_pallet`
+
+A pallet that was received before its departure has no SKU until its record is confirmed, so the index of pallets did not list it, even after its title had arrived.
+
+| Option | Outcome |
+| --- | --- |
+| The shipment confirms the record | Impossible without a right to the destination's partition |
+| The receipt schedules calls that poll for the title | Not built. The pallet is missed until the next poll, and a mistaken receipt polls for ever |
+| Each reservation reads the titles of all provisional pallets | Not built. A long outage at the sending site leaves hundreds, and a write reads at most 1,024 records |
+| An index of the titles, by destination and SKU | Chosen. A partition that never had a provisional pallet pays one read of an absent key |
+
+The transit partition is read only while a provisional pallet of it exists. Reading it always would have given every reservation fleet scope.
+
+`set_attributes` on a provisional pallet was lost when the title replaced the record. It now confirms the pallet or is rejected, like a claim.
 
 ## Limits
 

@@ -77,12 +77,12 @@ public final class FreightPack {
   }
 
   /**
-   * Returns the arguments of {@code register_index} for the index that {@code
-   * reserve_oldest_pallet} needs. It is not registered with the procedures, because it makes every
-   * write of a pallet costlier (journal/indexes.md). Register it where that procedure is used.
+   * Returns the arguments of {@code register_index} for each index that {@code
+   * reserve_oldest_pallet} needs. They are not registered with the procedures, because they make every
+   * write of a pallet costlier (journal/indexes.md). Register them where that procedure is used.
    */
-  public static Map<String, ?> getPalletIndexArgs() {
-    return readResource("pallets_by_sku");
+  public static List<Map<String, ?>> getIndexArgs() {
+    return List.of(readResource("titles_by_sku"), readResource("pallets_by_sku"));
   }
 
   /** Returns the registration writes, compiled once per process, as sequences 1 onwards. */

@@ -109,14 +109,16 @@ final class FreightStore {
     return applyEffects(execution);
   }
 
-  /** Registers the pallets' index. It is built in one step, so call it before creating any. */
+  /** Registers the pack's indexes. Each is built in one step, so call it before creating pallets. */
   void registerPalletIndex() throws WriteRefusedException {
-    WriteRequest request =
-        WriteRequest.createCall("index", 1, "register_index", FreightPack.getPalletIndexArgs());
-    catalog = FreightPack.applyRequest(catalog, WriteValidator.compile(request), 1);
-    applyEffects(
-        new IndexStep(1, false, new byte[0], List.of(), new byte[0])
-            .execute(catalog, records::get));
+    int id = 0;
+    for (Map<String, ?> arguments : FreightPack.getIndexArgs()) {
+      WriteRequest request = WriteRequest.createCall("index", ++id, "register_index", arguments);
+      catalog = FreightPack.applyRequest(catalog, WriteValidator.compile(request), id);
+      applyEffects(
+          new IndexStep(id, false, new byte[0], List.of(), new byte[0])
+              .execute(catalog, records::get));
+    }
   }
 
   private record SortedReader(Map<RecordKey, byte[]> records) implements RecordReader {

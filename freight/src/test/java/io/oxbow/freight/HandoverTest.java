@@ -1,5 +1,9 @@
 package io.oxbow.freight;
 
+import java.util.Map;
+import io.oxbow.engine.value.Values;
+import io.oxbow.engine.Execution;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +60,43 @@ class HandoverTest {
         .containsEntry("carrier", "DHL")
         .doesNotContainKey("provisional_receipt");
     assertThat(listKeys("transit")).isEmpty();
+  }
+
+  @Test
+  void oldestPalletIsFoundOnceItsTitleArrives() throws Exception {
+    store.records.clear();
+    store.registerPalletIndex();
+    for (String fields :
+        List.of(
+            "'partition':'a','pallet_id':'P','received_at':'2030-01-02T00:00:00Z'",
+            "'partition':'b','pallet_id':'O1','received_at':'2030-01-01T00:00:00Z'",
+            "'partition':'b','pallet_id':'O2','received_at':'2030-01-02T00:00:00Z'",
+            "'partition':'b','pallet_id':'Q','received_at':'2030-01-02T00:00:00Z'")) {
+      store.assertApplied("create_pallet", fields + ",'sku':'TEA','location':'bay'");
+    }
+    receivePallet("b", "s1");
+    FreightStore cut = store.cutSite("b");
+    shipPallet("a", "s1", "b");
+
+    assertThat(reserveAllPallets(cut)).containsExactly("O1", "O2", "Q");
+    assertThat(reserveAllPallets(store)).containsExactly("O1", "O2", "P", "Q");
+    assertThat(store.getRecord("b", "pallet/P"))
+        .containsEntry("sku", "TEA")
+        .doesNotContainKey("provisional_receipt");
+    assertThat(listKeys("transit")).isEmpty();
+  }
+
+  @Test
+  void attributesAreNeverSetOnARecordThatTheTitleReplaces() throws Exception {
+    String fields = "'partition':'b','key':'pallet/P','attributes':{'damaged':true}";
+    receivePallet("b", "s1");
+    store.assertVerdict("set_attributes", fields, "pallet_provisional");
+    shipPallet("a", "s1", "b");
+    store.assertApplied("set_attributes", fields);
+    assertThat(claimPallet("b")).isEqualTo("APPLIED");
+    assertThat(store.getRecord("b", "pallet/P"))
+        .containsEntry("attributes", Map.of("damaged", true))
+        .containsEntry("carrier", "DHL");
   }
 
   @Test
@@ -127,6 +168,19 @@ class HandoverTest {
       assertThat(shipPallet("b", "out" + index, "c")).isEqualTo("APPLIED");
     }
     assertThat(receivePallet("b", "last")).isEqualTo("handover_full");
+  }
+
+  private static List<Object> reserveAllPallets(FreightStore caller) throws Exception {
+    List<Object> palletIds = new ArrayList<>();
+    while (true) {
+      Execution execution =
+          caller.execute("reserve_oldest_pallet", "'partition':'b','sku':'TEA','holder':'x'");
+      if (execution.getResult() == null) {
+        assertThat(FreightStore.formatVerdict(execution)).isEqualTo("no_free_pallet");
+        return palletIds;
+      }
+      palletIds.add(Values.toJavaMap(execution.getResult()).get("pallet_id"));
+    }
   }
 
   private static SiteRecord createSite(String name) {

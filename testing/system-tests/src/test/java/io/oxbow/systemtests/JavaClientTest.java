@@ -419,9 +419,8 @@ class JavaClientTest implements SessionListener {
           "verdict: reserve_oldest_pallet no_free_pallet",
           "pallet/G1 in YARD, order-3",
           "verdict: ship_pallet APPLIED");
-      ben.runCommand("receive T3 S7 BAY-3", "firm: APPLIED");
-      ben.runCommand("unmatched", "unmatched: []");
       ben.runCommand("reserve TEA order-4", "firm: APPLIED {\"pallet_id\":\"T3\"}");
+      ben.runCommand("unmatched", "unmatched: []");
     }
   }
 

@@ -1,5 +1,6 @@
 package io.oxbow.checker.model;
 
+import java.util.Objects;
 import static io.oxbow.checker.model.Fields.createRejection;
 
 import java.time.Duration;
@@ -204,6 +205,10 @@ final class DockModel {
   private ModelResult grantSlot(
       Fields arguments, @Nullable Slot current, Slot slot, boolean isAsRequested) {
     String partition = arguments.getText("partition");
+    Map<String, Object> booking =
+        new HashMap<>(
+            Objects.requireNonNullElse(
+                state.getValue(partition, getBookingKey(arguments)), Map.of()));
     if (current == null) {
       holders.addHolding(arguments, getBookingKey(arguments));
     } else {
@@ -222,7 +227,8 @@ final class DockModel {
       bookings.add(new Fields(Map.copyOf(entry)));
       putBookings(partition, dayKey, bookings);
     }
-    state.putValue(partition, getBookingKey(arguments), value);
+    booking.putAll(value);
+    state.putValue(partition, getBookingKey(arguments), booking);
     return ModelResult.createGranted(isAsRequested, value);
   }
 

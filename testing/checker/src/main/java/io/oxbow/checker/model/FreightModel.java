@@ -87,6 +87,7 @@ public final class FreightModel {
       case "ship_pallet" -> pallets.shipPallet(arguments);
       case "receive_pallet" -> handovers.receivePallet(arguments);
       case "redirect_shipment" -> handovers.redirectShipment(arguments);
+      case "set_attributes" -> setAttributes(arguments);
       case "set_docks" -> docks.setDocks(arguments);
       case "reserve_oldest_pallet" -> pallets.reserveOldestPallet(arguments);
       case "book_next_slot" -> docks.bookNextSlot(arguments);
@@ -96,5 +97,28 @@ public final class FreightModel {
       default ->
           throw new IllegalArgumentException("the model has no procedure " + operation.procedure());
     };
+  }
+
+  private ModelResult setAttributes(Fields arguments) {
+    String partition = arguments.getText("partition");
+    String key = arguments.getText("key");
+    Map<String, Object> value = state.getValue(partition, key);
+    if (value == null) {
+      return Fields.createRejection("unknown_record", partition, key);
+    }
+    ModelResult rejection = holders.findRejection(partition, key);
+    if (rejection != null) {
+      return rejection;
+    }
+    Fields record = new Fields(value);
+    Fields titled = handovers.findTitledPallet(partition, key, record);
+    if (titled == null) {
+      return HandoverModel.rejectProvisional(partition, key, record);
+    }
+    handovers.deleteTitle(partition, key, record);
+    Map<String, Object> changed = titled.copyMap();
+    changed.put("attributes", arguments.getObject("attributes").copyMap());
+    state.putValue(partition, key, changed);
+    return ModelResult.createApplied(Map.of());
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Shipments, receipts and the titles of provisional pallets. */
 final class HandoverModel {
   private static final String RECEIPT_FIELD = "provisional_receipt";
+  private static final String TRANSIT_KEY = "config/transit_partitions";
   private static final int MAX_UNMATCHED_COUNT = 16;
 
   private final ModelState state;
@@ -101,10 +102,22 @@ final class HandoverModel {
     Fields titled = findTitledPallet(partition, key, pallet);
     if (titled != null) {
       deleteTitle(partition, key, pallet);
+    } else {
+      addTransitPartition(partition, handover.partition);
     }
     state.putValue(partition, key, (titled == null ? pallet : titled).copyMap());
     state.putValue(partition, MARKER_PREFIX + palletId, null);
     return ModelResult.createApplied(Map.of("pallet_id", palletId));
+  }
+
+  private void addTransitPartition(String partition, String transitPartition) {
+    Map<String, Object> stored = state.getValue(partition, TRANSIT_KEY);
+    List<Object> partitions =
+        new ArrayList<>(new Fields(stored == null ? Map.of() : stored).getList("partitions"));
+    if (!partitions.contains(transitPartition)) {
+      partitions.add(transitPartition);
+      state.putValue(partition, TRANSIT_KEY, Map.of("partitions", partitions));
+    }
   }
 
   ModelResult redirectShipment(Fields arguments) {
@@ -241,7 +254,7 @@ final class HandoverModel {
           return;
         }
       }
-      newTitles.put(getTitleKey(destination, PALLET_PREFIX + palletId), Map.of("pallet", pallet));
+      newTitles.put(getTitleKey(destination, PALLET_PREFIX + palletId), Map.of("partition", destination, "pallet_id", palletId, "pallet", pallet));
     }
 
     private String getKey() {

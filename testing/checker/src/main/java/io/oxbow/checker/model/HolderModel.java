@@ -69,9 +69,10 @@ final class HolderModel {
   @Nullable ModelResult findRejection(String partition, String key) {
     String winningSite = getWinningSite(partition, key);
     boolean isForeign =
-        isUncertain(partition, key)
-            ? isSiteRejection("not_holder") && !site.equals(winningSite)
-            : !isUsable(partition, key);
+        state.getHolderSite(partition, key) != null
+            && (isUncertain(partition, key)
+                ? isSiteRejection("not_holder") && !site.equals(winningSite)
+                : !isUsable(partition, key));
     if (isForeign && !(site.equals(HEADQUARTERS) && isSupervisor)) {
       return createRejection("not_holder", partition, key, "site", winningSite);
     }

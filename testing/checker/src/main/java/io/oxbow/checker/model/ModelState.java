@@ -127,6 +127,14 @@ public final class ModelState {
     lastChanges.add(new Change(partitionName, key, previous == null ? null : previous.value()));
   }
 
+  /** Stores one field of a record, which it creates if necessary, and keeps the other fields. */
+  void putField(String partition, String key, String name, Object field) {
+    Map<String, Object> value =
+        new HashMap<>(Objects.requireNonNullElse(getValue(partition, key), Map.of()));
+    value.put(name, field);
+    putValue(partition, key, value);
+  }
+
   private Partition getPartition(String name) {
     return partitions.computeIfAbsent(name, _ -> new Partition());
   }

@@ -124,10 +124,9 @@ final class PalletModel {
         partition,
         PALLET_PREFIX,
         (key, value) -> {
-          if (sku.equals(value.get("sku"))
-              && value.get("holder") == null
-              && !value.containsKey("provisional_receipt")) {
-            receiptTimes.put(key, Instant.parse(new Fields(value).getText("received_at")));
+          Fields titled = handovers.findTitledPallet(partition, key, new Fields(value));
+          if (titled != null && sku.equals(titled.findText("sku")) && value.get("holder") == null) {
+            receiptTimes.put(key, Instant.parse(titled.getText("received_at")));
           }
         });
     if (receiptTimes.isEmpty()) {

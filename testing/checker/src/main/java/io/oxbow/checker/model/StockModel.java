@@ -99,10 +99,7 @@ final class StockModel {
             requested);
       }
       if (requested < reserved) {
-        state.putValue(
-            partition,
-            key,
-            Map.of("sku", reservation.getText("sku"), "quantity", reserved - requested));
+        state.putField(partition, key, "quantity", reserved - requested);
         return ModelResult.createApplied(Map.of("quantity", requested));
       }
     }
@@ -115,7 +112,7 @@ final class StockModel {
       }
     }
     return ModelResult.createApplied(
-        isOrder ? value : Map.of("quantity", reservation.getInteger("quantity")));
+        isOrder ? Map.of("lines", reservation.getList("lines")) : Map.of("quantity", reservation.getInteger("quantity")));
   }
 
   ModelResult countStock(Fields arguments) {
@@ -157,7 +154,7 @@ final class StockModel {
 
   private void addStock(String partition, String sku, long delta) {
     long available = Math.addExact(getAvailable(partition, sku), delta);
-    state.putValue(partition, STOCK_PREFIX + sku, Map.of("available", available));
+    state.putField(partition, STOCK_PREFIX + sku, "available", available);
   }
 
   static String getReservationKey(Fields arguments) {

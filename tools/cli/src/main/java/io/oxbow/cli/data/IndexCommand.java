@@ -87,7 +87,7 @@ public final class IndexCommand {
         description = "Expressions, such as value.location.")
     private List<String> fields = new ArrayList<>();
 
-    @Option(names = "--freight", description = "Registers the index of reserve_oldest_pallet.")
+    @Option(names = "--freight", description = "Registers the indexes of reserve_oldest_pallet.")
     private boolean isFreight;
 
     @Mixin private Change change;
@@ -97,12 +97,13 @@ public final class IndexCommand {
       if (isFreight ? !name.isEmpty() : fields.isEmpty()) {
         throw new CommandException("give either NAME PREFIX FIELD... or --freight");
       }
-      change.commitChange(
-          "register_index",
+      List<Map<String, ?>> definitions =
           isFreight
-              ? FreightPack.getPalletIndexArgs()
-              : Map.of("name", name, "prefix", prefix, "fields", fields),
-          IndexRecord.State.BUILDING);
+              ? FreightPack.getIndexArgs()
+              : List.of(Map.of("name", name, "prefix", prefix, "fields", fields));
+      for (Map<String, ?> definition : definitions) {
+        change.commitChange("register_index", definition, IndexRecord.State.BUILDING);
+      }
       return ExitCode.OK;
     }
   }

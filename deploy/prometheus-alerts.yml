@@ -104,6 +104,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has dropped writes that are not archived, so a recovery would be incomplete."
+      - alert: OxbowExceptionsUnresolved
+        expr: max by (site) (oxbow_open_exceptions{site!="hq"}) > 0
+        for: 8h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.site }} has had open exceptions for 8 hours, and now has {{ $value }}."
       - alert: OxbowDiskFilling
         expr: predict_linear(oxbow_node_disk_free_bytes[1h], 6 * 3600) < 2^30
         for: 15m

@@ -43,6 +43,25 @@ A fixed write id for each exception would make a retry idempotent, but only for 
 of a new session: a check that the exception is open, the call that requires it, and the resolution that requires the call. The cost is that a mispredicted retry lists two further entries.
 A trial showed that one of those could be retried as well as the original, which would have run the call twice. A retry's own write is now not retryable.
 
-## Not solved
+## Naming the winner
 
-A merged verdict has no reason, and `insufficient_stock` does not know who took the stock. Recording either would add to every such verdict, so the text says only what was unavailable.
+A merged verdict has no reason, and `insufficient_stock` does not know who took the stock. In a trial outage, 3,004 of the 3,005 exceptions that were not dependent writes named no winner.
+
+| Option | Outcome |
+| --- | --- |
+| The stock record keeps its last takers | Not built. Every reservation pays for it, the losing site's own earlier writes overwrite it, and a taker from last week would be blamed |
+| A procedure gives a reason with its alternative | Not built. Hints would have to carry it, and it still cannot know who took stock |
+| Store the keys that the write used | Not built. `reserve_oldest_pallet` never reads the pallet that it lost, because the index no longer lists it |
+| Search the write log when the entry is shown | Chosen. A write has the CSN that its site had seen, so the record's history between that and the verdict holds exactly the competing writes. Committing pays nothing |
+
+A rejection names its record. For other outcomes the procedure declares it, as a function of the arguments and the predicted result. The last change is not always the cause:
+another site's receipt can follow the winner's reservation. The text therefore lists each site that changed the record, and names a winner only if there is one.
+The price is that a site needs its uplink for the first showing, and that the answer ends with the log's retention.
+
+## Session guarantees
+
+A site node scanned its list without waiting for the request's token, so a resolution made at one node could look undone at another. The simulator's `ExceptionResolver` checks this now.
+
+## The metric
+
+It was first counted on demand: a scrape reported the last count and started the next. The first scrape then gave NaN, and a rare scrape a stale value. Each node now counts periodically, for at most 2% of a thread.

@@ -78,8 +78,9 @@ public final class FreightPack {
 
   /**
    * Returns the arguments of {@code register_index} for each index that {@code
-   * reserve_oldest_pallet} needs. They are not registered with the procedures, because they make every
-   * write of a pallet costlier (journal/indexes.md). Register them where that procedure is used.
+   * reserve_oldest_pallet} needs. They are not registered with the procedures, because they make
+   * every write of a pallet costlier (journal/indexes.md). Register them where that procedure is
+   * used.
    */
   public static List<Map<String, ?>> getIndexArgs() {
     return List.of(readResource("titles_by_sku"), readResource("pallets_by_sku"));

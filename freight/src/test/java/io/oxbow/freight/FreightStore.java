@@ -109,7 +109,9 @@ final class FreightStore {
     return applyEffects(execution);
   }
 
-  /** Registers the pack's indexes. Each is built in one step, so call it before creating pallets. */
+  /**
+   * Registers the pack's indexes. Each is built in one step, so call it before creating pallets.
+   */
   void registerPalletIndex() throws WriteRefusedException {
     int id = 0;
     for (Map<String, ?> arguments : FreightPack.getIndexArgs()) {

@@ -1,18 +1,18 @@
 package io.oxbow.freight;
 
-import java.util.Map;
-import io.oxbow.engine.value.Values;
-import io.oxbow.engine.Execution;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oxbow.engine.Execution;
 import io.oxbow.engine.PartitionSet;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.value.Values;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the {@link IndexEntries} of records. An entry depends on the record alone, and not on
- * how it is stored. Expressions run in a frame of their own, so they use none of a
- * procedure's limits. An instance reuses its buffers and belongs to one thread.
+ * how it is stored. Expressions run in a frame of their own, so they use none of a procedure's
+ * limits. An instance reuses its buffers and belongs to one thread.
  */
 final class IndexMaintainer {
   /** The compiler admits no expression that would use the transaction or the context. */

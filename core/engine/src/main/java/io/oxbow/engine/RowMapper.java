@@ -108,7 +108,9 @@ final class RowMapper implements RecordReader {
     return indexes.isEmpty() ? mapped : addEntryEffects(indexes, write, mapped);
   }
 
-  /** Rejects a write whose entries take too much work, such as an import over many large records. */
+  /**
+   * Rejects a write whose entries take too much work, such as an import over many large records.
+   */
   private Execution addEntryEffects(List<IndexRecord> indexes, Write write, Execution execution) {
     long maxByteCount = readByteCount + ExecutionLimits.MAX_INDEX_READ_BYTES;
     long maxCostSteps = maintainer.getTotalCostSteps() + ExecutionLimits.MAX_INDEX_STEPS;

@@ -115,6 +115,18 @@ public interface NodeService extends ReadService, AutoCloseable {
     responder.refuse(createNoWriteLog());
   }
 
+  /**
+   * Responds with each site's last change in each window, newest first, from the commit group's
+   * write log. A window that the log does not cover has none. The response may cover only the first
+   * windows, if the rest would take too long.
+   */
+  default void listSiteChanges(
+      RequestContext context,
+      List<ChangeWindow> windows,
+      Responder<List<List<SiteChange>>> responder) {
+    responder.refuse(createNoWriteLog());
+  }
+
   private static Refusal createNoWriteLog() {
     return new Refusal(
         ErrorCode.FAILED_PRECONDITION, "a site node has no write log; ask a commit node");

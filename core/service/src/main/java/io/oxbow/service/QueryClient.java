@@ -101,6 +101,16 @@ public final class QueryClient implements ReadService {
     sendQuery(startQuery(QueryCodec.RESOLVE_TOKEN, context), 0, ByteReader::readVarint, responder);
   }
 
+  /** Implements {@link NodeService#listSiteChanges}. */
+  public void listSiteChanges(
+      RequestContext context,
+      List<ChangeWindow> windows,
+      Responder<List<List<SiteChange>>> responder) {
+    ByteWriter query = startQuery(QueryCodec.LIST_SITE_CHANGES, context);
+    QueryCodec.writeWindows(query, windows);
+    sendQuery(query, 0, QueryCodec::readSiteChanges, responder);
+  }
+
   private static ByteWriter startQuery(int kind, RequestContext context) {
     ByteWriter query = new ByteWriter(256);
     query.writeByte(QueryCodec.FORMAT_VERSION);

@@ -26,6 +26,7 @@ final class QueryCodec {
   static final int GET_SESSION = 4;
   static final int LIST_VERDICTS = 5;
   static final int RESOLVE_TOKEN = 6;
+  static final int LIST_SITE_CHANGES = 7;
 
   private QueryCodec() {}
 
@@ -137,6 +138,46 @@ final class QueryCodec {
   static SessionStatus readSession(ByteReader input) {
     long verdictSequence = input.readVarint();
     return new SessionStatus(verdictSequence + 1, verdictSequence, 0, List.of());
+  }
+
+  static void writeWindows(ByteWriter output, List<ChangeWindow> windows) {
+    output.writeVarint(windows.size());
+    for (ChangeWindow window : windows) {
+      output.writeBytes(window.key().getEncoded());
+      output.writeVarint(window.afterCsn());
+      output.writeVarint(window.beforeCsn());
+    }
+  }
+
+  static List<ChangeWindow> readWindows(ByteReader input) {
+    return readList(
+        input,
+        _ ->
+            new ChangeWindow(
+                RecordKey.wrap(input.readBytes()),
+                SessionToken.readCounter(input),
+                SessionToken.readCounter(input)));
+  }
+
+  static void writeSiteChanges(ByteWriter output, List<List<SiteChange>> changesByWindow) {
+    output.writeVarint(changesByWindow.size());
+    for (List<SiteChange> changes : changesByWindow) {
+      output.writeVarint(changes.size());
+      for (SiteChange change : changes) {
+        output.writeString(change.site());
+        output.writeString(change.procedure());
+        output.writeVarint(change.csn());
+      }
+    }
+  }
+
+  static List<List<SiteChange>> readSiteChanges(ByteReader input) {
+    return readList(
+        input,
+        _ ->
+            readList(
+                input,
+                _ -> new SiteChange(input.readString(), input.readString(), input.readVarint())));
   }
 
   private static <T> List<T> readList(ByteReader input, Function<ByteReader, T> reader) {

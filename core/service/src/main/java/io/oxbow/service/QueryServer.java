@@ -101,6 +101,15 @@ public final class QueryServer {
                 service.listVerdicts(
                     verified, session, afterSequence, limit, waitMillis, responder));
       }
+      case QueryCodec.LIST_SITE_CHANGES -> {
+        List<ChangeWindow> windows =
+            QueryCodec.readWindows(input).stream()
+                .limit(ChangeWindow.MAX_COUNT)
+                .map(window -> restrictWindow(site, window))
+                .toList();
+        service.listSiteChanges(
+            context, windows, createResponder(onReply, QueryCodec::writeSiteChanges));
+      }
       case QueryCodec.RESOLVE_TOKEN ->
           service.resolveToken(context, createResponder(onReply, ByteWriter::writeVarint));
       default ->
@@ -138,6 +147,15 @@ public final class QueryServer {
 
   private static String readSession(ByteReader input, Caller caller) {
     return SessionKey.of(caller.principal(), input.readString()).getSession();
+  }
+
+  /** Returns {@code window}, or an empty one if {@code site} may not read its partition. */
+  private ChangeWindow restrictWindow(String site, ChangeWindow window) {
+    RecordKey key = window.key();
+    return !key.isInternal()
+            && CommittedReads.canRead(service.getCatalog(), site, key.getPartition())
+        ? window
+        : new ChangeWindow(key, window.beforeCsn(), window.beforeCsn());
   }
 
   private boolean checkReadRight(String site, String partition, Responder<?> responder) {

@@ -77,6 +77,10 @@ final class PayloadFuzzTest {
         context,
         new ScanRequest("global", "a", "ab", 5, ReadView.COMMITTED),
         new IgnoringResponder<>());
+    client.listSiteChanges(
+        context,
+        List.of(new ChangeWindow(RecordKey.of("global", "a"), 1, 9)),
+        new IgnoringResponder<>());
     client.getWrite(context, "scanner", 3, 10, new IgnoringResponder<>());
     client.getSession(context, "scanner", new IgnoringResponder<>());
     client.listVerdicts(context, "scanner", 3, 5, 10, new IgnoringResponder<>());

@@ -35,6 +35,7 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.ChangeWindow;
 import io.oxbow.service.DryRun;
 import io.oxbow.service.HistoryPage;
 import io.oxbow.service.HistoryRequest;
@@ -51,6 +52,7 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.SiteChange;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -326,6 +328,14 @@ public final class CommitNode implements NodeService {
       Function<HistoryPage, T> encoder,
       Responder<T> responder) {
     logReads.readHistory(context, request, encoder, responder);
+  }
+
+  @Override
+  public void listSiteChanges(
+      RequestContext context,
+      List<ChangeWindow> windows,
+      Responder<List<List<SiteChange>>> responder) {
+    logReads.listSiteChanges(context, windows, responder);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 /** Draws freight operations on so few records that most of them conflict with others. */
 final class ContendedWorkload {
   private static final int RESERVATION_COUNT = 12;
+  private static final String HANDOVER_SKU = "handover";
   private static final Instant FIRST_SLOT = Instant.parse("2027-03-01T22:00:00Z");
 
   private final RandomGenerator random;
@@ -77,7 +78,16 @@ final class ContendedWorkload {
     String pallet = random.nextInt(3) == 0 ? "p-" + partition : drawName("p", 4);
     String booking = drawName("b", 6);
     String holder = drawName("holder", 2);
-    return switch (random.nextInt(18)) {
+    return switch (random.nextInt(19)) {
+      case 18 ->
+          createSetAttributes(
+              partition,
+              List.of(
+                      "stock/" + sku,
+                      "reservation/" + reservation,
+                      "pallet/" + pallet,
+                      "booking/" + booking)
+                  .get(random.nextInt(4)));
       case 16, 17 -> drawSearchOperation(partition, holder, booking);
       case 0 -> create("receive_stock", partition, "sku", sku, "quantity", drawQuantity(12));
       case 1, 2 ->
@@ -159,6 +169,11 @@ final class ContendedWorkload {
     String transit = SimulatedCluster.SHARED_PARTITION;
     String pallet = "h-" + sitePartitions.get(random.nextInt(2));
     String destination = sitePartitions.get(random.nextInt(sitePartitions.size()));
+    if (random.nextInt(6) == 0) {
+      return random.nextBoolean()
+          ? createSetAttributes(partition, "pallet/" + pallet)
+          : create("reserve_oldest_pallet", partition, "sku", HANDOVER_SKU, "holder", "holder-0");
+    }
     Operation operation =
         switch (random.nextInt(8)) {
           case 0, 1, 2 ->
@@ -176,14 +191,22 @@ final class ContendedWorkload {
                   "receive_pallet",
                   partition,
                   "shipment_id",
-                  drawName(partition, 2),
+                  drawName(random.nextInt(4) == 0 ? destination : partition, 2),
                   "location",
                   "bay-0",
                   "transit_partition",
                   transit);
           default ->
               pallet.equals("h-" + partition) && random.nextBoolean()
-                  ? create("create_pallet", partition, "location", "bay-0")
+                  ? create(
+                      "create_pallet",
+                      partition,
+                      "location",
+                      "bay-0",
+                      "sku",
+                      HANDOVER_SKU,
+                      "received_at",
+                      FIRST_SLOT.plusSeconds(random.nextInt(2)).toString())
                   : create(
                       random.nextBoolean() ? "claim_pallet" : "release_pallet",
                       partition,
@@ -192,6 +215,24 @@ final class ContendedWorkload {
         };
     operation.arguments().put("pallet_id", pallet);
     return operation;
+  }
+
+  /** Returns a supervisor's redirection of a shipment of {@link #drawHandoverOperation}. */
+  Operation drawRedirection(List<String> sitePartitions) {
+    return create(
+        "redirect_shipment",
+        SimulatedCluster.SHARED_PARTITION,
+        "pallet_id",
+        "h-" + sitePartitions.get(random.nextInt(2)),
+        "shipment_id",
+        drawName(sitePartitions.get(random.nextInt(sitePartitions.size())), 2),
+        "to_partition",
+        sitePartitions.get(random.nextInt(sitePartitions.size())));
+  }
+
+  private Operation createSetAttributes(String partition, String key) {
+    return create(
+        "set_attributes", partition, "key", key, "attributes", Map.of("carrier", drawName("c", 9)));
   }
 
   /** Returns an operation that searches for what it grants, or one that changes what it finds. */

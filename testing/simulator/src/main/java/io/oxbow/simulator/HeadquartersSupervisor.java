@@ -63,7 +63,13 @@ final class HeadquartersSupervisor implements Participant {
       if (stopped) {
         return;
       }
-      for (Operation operation : workload.drawSupervisorOperations()) {
+      List<Operation> operations = new ArrayList<>(workload.drawSupervisorOperations());
+      if (run.getRandom().nextInt(3) == 0) {
+        operations.add(
+            workload.drawRedirection(
+                SimulatedCluster.SITES.stream().map(run.cluster()::getReplicaSet).toList()));
+      }
+      for (Operation operation : operations) {
         outbox.add(
             WriteRequest.createCall(
                 SESSION, ++lastSequence, operation.procedure(), operation.arguments()));

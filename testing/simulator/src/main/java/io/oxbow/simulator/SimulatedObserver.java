@@ -1,12 +1,15 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
+import io.oxbow.checker.history.Operation;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.service.CommittedReads;
+import io.oxbow.service.DryRun;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
@@ -14,6 +17,7 @@ import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
+import io.oxbow.service.Responders;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.site.node.SiteNode;
@@ -30,11 +34,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A client that reads from any node without a token. A scanner's token makes a lagging node wait,
  * so only this client sees the views that such a node passes through. It compares each tentative
- * read with the {@link ViewOracle}'s view at that moment.
+ * read and dry run with the {@link ViewOracle}'s view at that moment.
  */
 final class SimulatedObserver implements Participant {
   private static final int MEAN_PAUSE_MILLIS = 20;
   private static final int READS_PER_LATEST_READ = 10;
+  private static final int READS_PER_DRY_RUN = 6;
   private static final int DRAIN_MILLIS = 5000;
 
   /** A longer tail is checked less often, which bounds the oracle's work for each read. */
@@ -49,6 +54,7 @@ final class SimulatedObserver implements Participant {
   private final Recorder recorder;
   private final RandomGenerator random;
   private final ViewOracle oracle;
+  private final ContendedWorkload workload;
 
   /** For each prefix, a key that some view had. */
   private final Map<RecordKey, RecordKey> knownKeys = new HashMap<>();
@@ -71,6 +77,7 @@ final class SimulatedObserver implements Participant {
     this.recorder = run.recorder();
     this.random = run.getRandom();
     this.oracle = oracle;
+    workload = new ContendedWorkload(random, "dry-run");
     startRead();
   }
 
@@ -134,6 +141,10 @@ final class SimulatedObserver implements Participant {
     if (!status.ready() || random.nextLong(status.tentativeCount() + 1) > MEAN_CHECKED_WRITES) {
       return;
     }
+    if (random.nextInt(READS_PER_DRY_RUN) == 0) {
+      compareDryRun(node, service);
+      return;
+    }
     ScanRequest request =
         new ScanRequest(partition, run.drawElement(KEY_PREFIXES), null, 10_000, ReadView.TENTATIVE);
     Comparison<RecordPage> scan =
@@ -167,6 +178,51 @@ final class SimulatedObserver implements Participant {
     }
   }
 
+  /** The oracle checks the view after the dry run, so it also finds any effect that stayed. */
+  private void compareDryRun(String node, SiteNode service) {
+    String partition = SimulatedCluster.SHARED_PARTITION;
+    Operation operation = workload.drawSharedOperation(partition, partition);
+    WriteRequest request =
+        WriteRequest.createCall("dry-run", 1, operation.procedure(), operation.arguments());
+    Comparison<DryRun> comparison =
+        new Comparison<>(node, "oracle_dry_runs", SimulatedObserver::describeDryRun);
+    service.dryRunWrite(CONTEXT, request, comparison);
+    ViewInputs published = service.readPublishedView();
+    TentativeView expected = oracle.checkView(node, published);
+    if (expected == null) {
+      return;
+    }
+    DryRun.Inputs inputs =
+        new DryRun.Inputs(
+            run.cluster().getSimulation().getNode(node).getSite(),
+            service.getCatalog(),
+            published.state().getPosition().getCsn(),
+            key -> readRow(published, expected, key),
+            0);
+    DryRun.execute(inputs, CONTEXT.caller(), request, expected::predict)
+        .deliver(
+            Responders.create(
+                (result, _) -> comparison.setExpected(describeDryRun(result)),
+                comparison::setExpected),
+            SessionToken.EMPTY);
+  }
+
+  private static Object describeDryRun(DryRun result) {
+    return List.of(
+        result.outcome(),
+        result.detail() == null ? "" : Values.toJson(result.detail()),
+        result.csn(),
+        result.changes().stream()
+            .map(change -> new ComparableRecord(change.key(), change.value(), true))
+            .toList());
+  }
+
+  private static byte @Nullable [] readRow(
+      ViewInputs published, TentativeView overlay, RecordKey key) {
+    TentativeValue value = overlay.get(key);
+    return value == null ? published.base().read(key) : value.value();
+  }
+
   /** Returns the records and tentative deletions under {@code prefix}. */
   private static Map<RecordKey, ComparableRecord> listRecords(
       ViewInputs published, TentativeView overlay, RecordKey prefix) {
@@ -187,12 +243,7 @@ final class SimulatedObserver implements Participant {
     Map<RecordKey, ComparableRecord> records = new TreeMap<>();
     for (RecordResult row : rows) {
       RecordResult record =
-          CommittedReads.completeRecord(
-              key -> {
-                TentativeValue value = overlay.get(key);
-                return value == null ? published.base().read(key) : value.value();
-              },
-              row);
+          CommittedReads.completeRecord(key -> readRow(published, overlay, key), row);
       records.put(row.key(), new ComparableRecord(record));
     }
     return records;

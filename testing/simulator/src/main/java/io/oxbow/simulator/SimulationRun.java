@@ -160,7 +160,8 @@ public final class SimulationRun {
       administrator.addDepots();
     }
     SimulatedCluster.SITES.forEach(site -> administrator.putSite(site, false));
-    administrator.submitCall("register_index", FreightPack.getPalletIndexArgs(), _ -> {});
+    FreightPack.getIndexArgs()
+        .forEach(index -> administrator.submitCall("register_index", index, _ -> {}));
     simulation.getNodes().forEach(node -> cluster.startNode(node.getName()));
     if (!waitUntil(
         () ->
@@ -239,6 +240,7 @@ public final class SimulationRun {
               run, audit, "roamer-" + index, run.drawSite(), /* isRoaming= */ true));
     }
     participants.add(new HeadquartersSupervisor(run));
+    participants.addAll(ExceptionResolver.startResolvers(run));
     participants.add(new SimulatedObserver(run, oracle));
     participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 150));
     participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 4000));

@@ -42,8 +42,9 @@ final class ExpressionCompiler {
     return checkType(source, compileText(source, scope, Inputs.ALL), expected);
   }
 
-  Object compilePrecondition(ValueNode source, Scope scope) {
-    return checkType(source, compileText(source, scope, Inputs.ARGUMENTS), CelKind.BOOL);
+  /** Like {@link #compileTyped}, for text that depends only on the arguments and the caller. */
+  Object compileStateless(ValueNode source, Scope scope, CelKind expected) {
+    return checkType(source, compileText(source, scope, Inputs.ARGUMENTS), expected);
   }
 
   Object compileIndexField(ValueNode source, Scope scope) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles a definition, as docs/developers/procedures.md describes it, to a {@link Procedure}'s
@@ -68,7 +69,8 @@ public final class ProcedureCompiler {
         "observe",
         "check",
         "update",
-        "merge");
+        "merge",
+        "contested");
     Procedure.parseRole(definition);
     RuleScope.parse(definition);
     return new ProcedureCompiler(definition).compileProgram();
@@ -89,9 +91,7 @@ public final class ProcedureCompiler {
         fields.getElements().stream()
             .map(field -> compiler.expressions.compileIndexField(field, compiler.parameterScope))
             .toList();
-    Object result = ExpressionTranslator.createOperation("list", values);
-    return compiler.encodeProgram(
-        List.of(), List.of(List.of("set", compiler.outputSlot, result), List.of("applied")));
+    return compiler.compileListResult(values);
   }
 
   private byte[] compileProgram() {
@@ -132,6 +132,9 @@ public final class ProcedureCompiler {
     for (String name : List.of("role", "rule")) {
       fields.compute(name, (_, _) -> definition.getField(name).value());
     }
+    if (definition.hasField("contested")) {
+      fields.put("contested", Values.toJavaMap(compileContested()));
+    }
     try {
       byte[] program = Values.fromJava(fields);
       Procedure.link(program);
@@ -141,12 +144,44 @@ public final class ProcedureCompiler {
     }
   }
 
+  /**
+   * Compiles the program of {@link Procedure#linkContested}, which no execution of a write runs.
+   */
+  private byte[] compileContested() {
+    ValueNode contested = definition.getField("contested");
+    contested.checkFieldNames("partition", "keys");
+    Map<String, @Nullable Object> parameters = new TreeMap<>();
+    definition
+        .getField("parameters")
+        .getFields()
+        .forEach((name, type) -> parameters.put(name, type.value()));
+    if (parameters.put(Procedure.PREDICTED, Map.of("type", "any", "optional", true)) != null) {
+      throw contested.createError("cannot be used with a parameter named " + Procedure.PREDICTED);
+    }
+    ProcedureCompiler compiler =
+        new ProcedureCompiler(contested.withValue(Map.of("parameters", parameters)));
+    return compiler.compileListResult(
+        List.of(
+            compiler.expressions.compileStateless(
+                contested.getField("partition"), compiler.parameterScope, CelKind.STRING),
+            compiler.expressions.compileStateless(
+                contested.getField("keys"), compiler.parameterScope, CelKind.LIST)));
+  }
+
+  private byte[] compileListResult(List<Object> elements) {
+    Object result = ExpressionTranslator.createOperation("list", elements);
+    return encodeProgram(
+        List.of(), List.of(List.of("set", outputSlot, result), List.of("applied")));
+  }
+
   private Object compilePrecondition(ValueNode precondition) {
     precondition.checkFieldNames("field", "check", "message");
     return Map.of(
         "field", precondition.getField("field").getString(),
         "message", precondition.getField("message").getString(),
-        "check", expressions.compilePrecondition(precondition.getField("check"), parameterScope));
+        "check",
+            expressions.compileStateless(
+                precondition.getField("check"), parameterScope, CelKind.BOOL));
   }
 
   /** A stored observation is untrusted, so its variable has no static type. */

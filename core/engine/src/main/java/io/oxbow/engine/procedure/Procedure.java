@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A runnable procedure, linked from its <em>program</em>: the canonical map {@code {format,
- * parameters, variable_count, preconditions, body, role?, rule?}}. The parameters take the first
- * slots, and the result or reason takes the next one. Immutable and thread-safe.
+ * parameters, variable_count, preconditions, body, role?, rule?, contested?}}. The parameters take
+ * the first slots, and the result or reason takes the next one. Immutable and thread-safe.
  */
 public final class Procedure {
   /** Covers the operators, their semantics and their metering, all of which decide verdicts. */
@@ -26,6 +26,9 @@ public final class Procedure {
 
   public static final int MAX_PROGRAM_BYTES = 256 << 10;
   public static final int MAX_VARIABLES = 4096;
+
+  /** The parameter of {@link #linkContested} that holds the predicted result. */
+  public static final String PREDICTED = "predicted";
 
   /** Leaves room for the catalog record around the program. */
   private static final int MAX_PROGRAM_DEPTH = Values.MAX_DEPTH - 4;
@@ -44,6 +47,7 @@ public final class Procedure {
   private final ConstantPool constants;
   private final List<String> fieldNames;
   private final Footprint footprint;
+  private final byte @Nullable [] contestedProgram;
 
   private Procedure(ValueNode program) {
     program.getField("format").getLong(1, FORMAT_VERSION);
@@ -68,6 +72,8 @@ public final class Procedure {
     constants = linker.buildConstantPool();
     fieldNames = linker.getFieldNames();
     footprint = new Footprint(parameters, program.getField("body").value());
+    Object contested = program.getField("contested").value();
+    contestedProgram = contested == null ? null : Values.fromJava(contested);
   }
 
   /** Links an untrusted program, or throws {@link MalformedDataException}. */
@@ -123,6 +129,14 @@ public final class Procedure {
 
   public Footprint getFootprint() {
     return footprint;
+  }
+
+  /**
+   * Returns the definition's {@code contested} as a procedure, or null. It takes the same arguments
+   * and {@link #PREDICTED}, and its result is {@code [partition, keys]}.
+   */
+  public @Nullable Procedure linkContested() {
+    return contestedProgram == null ? null : link(contestedProgram);
   }
 
   /** Returns null unless this is a record rule, which no client can call. */

@@ -14,6 +14,7 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.service.ChangeWindow;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.HistoryPage;
 import io.oxbow.service.HistoryRequest;
@@ -24,6 +25,7 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.RoundRobinQueue;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.SiteChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -39,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 public final class LogReads {
   private static final long POLL_MILLIS = 20;
   private static final int THREAD_COUNT = 2;
+  private static final int MAX_WAITING_SEARCH_COUNT = 300;
+
+  /** All searches for site changes take turns as one principal, since sites only claim theirs. */
+  private static final String SEARCH_QUEUE = "";
 
   private final Clock clock;
   private final EventLoop loop;
@@ -47,6 +53,7 @@ public final class LogReads {
   private final CommitState state;
   private final RoundRobinQueue<Runnable> waitingScans = new RoundRobinQueue<>();
   private int runningScanCount;
+  private int waitingSearchCount;
 
   public LogReads(Environment environment, ViewReads reads, CommitState state) {
     this.clock = environment.getClock();
@@ -109,6 +116,43 @@ public final class LogReads {
           return refusal != null
               ? Answer.createRefusal(refusal)
               : _ -> scheduleScan(context.caller().principal(), token::csn, scan);
+        });
+  }
+
+  /** Implements {@link io.oxbow.service.NodeService#listSiteChanges}. */
+  public void listSiteChanges(
+      RequestContext context,
+      List<ChangeWindow> windows,
+      Responder<List<List<SiteChange>>> responder) {
+    if (waitingSearchCount >= MAX_WAITING_SEARCH_COUNT) {
+      responder.refuse(
+          new Refusal(
+              ErrorCode.OVERLOADED, waitingSearchCount + " searches of the write log are waiting"));
+      return;
+    }
+    long lastCsn = windows.stream().mapToLong(ChangeWindow::beforeCsn).max().orElse(0);
+    reads.read(
+        SessionToken.fromCsn(lastCsn),
+        false,
+        0,
+        responder,
+        (_, _, _) -> {
+          Supplier<Runnable> scan =
+              () -> {
+                List<List<SiteChange>> changes =
+                    state.useStore(
+                        _ ->
+                            new SiteChangeSearch(state.getWriteLog(), clock)
+                                .searchWindows(windows));
+                return () -> {
+                  waitingSearchCount--;
+                  responder.respond(changes, context.token());
+                };
+              };
+          return _ -> {
+            waitingSearchCount++;
+            scheduleScan(SEARCH_QUEUE, () -> lastCsn, scan);
+          };
         });
   }
 

@@ -3,6 +3,7 @@ package io.oxbow.server.exceptions;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.SiteChange;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,31 +17,68 @@ import org.jspecify.annotations.Nullable;
  *
  * @param told what the scanner was told
  * @param happened the verdict with its reason, and the causes
- * @param winningSite the other site that the reason names, or null
- * @param goods what the arguments name, such as {@code pallet P1}
+ * @param winningSite the other site that the reason names, else the only competing one, else null
+ * @param goods what the arguments and the results name, such as {@code pallet P1}
  */
 public record Explanation(
     String told, String happened, @Nullable String winningSite, List<String> goods) {
   private static final int MAX_GOODS_COUNT = 20;
+  private static final int MAX_COMPETITOR_COUNT = 3;
   private static final int MAX_VALUE_LENGTH = 200;
 
-  public static Explanation create(ExceptionEntry entry) {
+  public static Explanation create(ExceptionEntry entry, List<CompetingWrite> competitors) {
     String winningSite =
         entry.verdict().outcome() == Outcome.CONFLICT
                 && entry.getReasonDetails().get("site") instanceof String site
                 && !site.equals(entry.write().getSite())
             ? site
             : null;
+    if (competitors.size() == 1) {
+      winningSite = competitors.getFirst().change().site();
+    }
     List<String> sentences = new ArrayList<>(List.of(describeVerdict(entry)));
+    if (!competitors.isEmpty()) {
+      sentences.add(describeCompetitors(competitors));
+    }
     if (winningSite != null) {
-      sentences.add(
-          "The winner was "
-              + (winningSite.equals(Catalog.HEADQUARTERS) ? "headquarters" : winningSite)
-              + ".");
+      sentences.add("The winner was " + formatSite(winningSite) + ".");
     }
     entry.causes().forEach(cause -> sentences.add("Note: " + getMessage(cause) + "."));
+    Set<String> goods = new LinkedHashSet<>(listGoods(entry));
+    if (entry.verdict().outcome() != Outcome.CONFLICT) {
+      addGoods(ExceptionEntry.decodeFields(entry.verdict().detail()), goods);
+    }
+    if (entry.getPredictedOutcome() != Outcome.CONFLICT) {
+      addGoods(ExceptionEntry.decodeFields(entry.getPredictedDetail()), goods);
+    }
     return new Explanation(
-        describePrediction(entry), String.join(" ", sentences), winningSite, listGoods(entry));
+        describePrediction(entry), String.join(" ", sentences), winningSite, List.copyOf(goods));
+  }
+
+  private static String describeCompetitors(List<CompetingWrite> competitors) {
+    int omittedCount = competitors.size() - MAX_COMPETITOR_COUNT;
+    return competitors.stream()
+        .limit(MAX_COMPETITOR_COUNT)
+        .map(Explanation::describeCompetitor)
+        .collect(
+            Collectors.joining(
+                "; ",
+                "Before that, ",
+                omittedCount > 0 ? "; and so did " + omittedCount + " more." : "."));
+  }
+
+  private static String describeCompetitor(CompetingWrite competitor) {
+    SiteChange change = competitor.change();
+    return "%s changed %s (%s, CSN %s)"
+        .formatted(
+            formatSite(change.site()),
+            truncateText(competitor.key().getKey()),
+            change.procedure().isEmpty() ? "an inline write" : change.procedure(),
+            change.csn());
+  }
+
+  private static String formatSite(String site) {
+    return site.equals(Catalog.HEADQUARTERS) ? "headquarters" : site;
   }
 
   /** Lists the arguments, at any depth, named {@code sku}, {@code dock} or {@code *_id}. */
@@ -90,7 +128,13 @@ public record Explanation(
               ? "Not done, because it depends on an earlier write that was rejected."
               : "Rejected, and nothing was changed: " + getMessage(detail) + ".";
       case MERGED -> describeAlternative(entry);
-      case APPLIED, DEFERRED -> "Done as requested" + formatResult(detail) + ".";
+      case APPLIED, DEFERRED ->
+          (entry.getPredictedOutcome() == Outcome.APPLIED
+                      && entry.write().differsFromPrediction(Outcome.APPLIED, detail)
+                  ? "Done, but with another result"
+                  : "Done as requested")
+              + formatResult(detail)
+              + ".";
     };
   }
 

@@ -9,6 +9,7 @@ import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionScan;
+import io.oxbow.server.exceptions.CompetitorFinder;
 import io.oxbow.server.exceptions.CsnPage;
 import io.oxbow.server.exceptions.ExceptionCriteria;
 import io.oxbow.server.exceptions.ExceptionEntry;
@@ -19,6 +20,7 @@ import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,13 +31,19 @@ import java.util.function.Consumer;
 
 /** Lists exceptions, and resolves, reopens and retries them by ordinary writes. */
 final class ExceptionEndpoints {
+  private interface ResponseBody {
+    void writeTo(ExceptionJson json) throws IOException;
+  }
+
   private final ApiContext api;
   private final ExceptionRequests requests;
+  private final CompetitorFinder competitorFinder;
 
   ExceptionEndpoints(ApiContext api) {
     this.api = api;
     requests = new ExceptionRequests(api);
-    OpenExceptionGauge.register(api, requests);
+    competitorFinder = new CompetitorFinder(api.service(), api.threads().getMainLoop());
+    OpenExceptionGauge.start(api, requests);
   }
 
   void listExceptions(Exchange exchange) {
@@ -44,10 +52,7 @@ final class ExceptionEndpoints {
     runScan(
         exchange,
         parseListQuery(exchange).createScan(after, entry -> page.addItem(entry.listed(), entry)),
-        () ->
-            exchange.sendJson(
-                HttpResponseStatus.OK,
-                json -> new ExceptionJson(json, api.self().site()).writePage(page, after)));
+        () -> sendEntries(exchange, page.getItems(), json -> json.writePage(page, after)));
   }
 
   void listGroups(Exchange exchange) {
@@ -58,9 +63,27 @@ final class ExceptionEndpoints {
         exchange,
         summary.createScan(),
         () ->
-            exchange.sendJson(
-                HttpResponseStatus.OK,
-                json -> new ExceptionJson(json, api.self().site()).writeSummary(summary, after)));
+            sendEntries(
+                exchange,
+                summary.getPage().getItems().stream()
+                    .map(ExceptionSummary.Group::getFirst)
+                    .toList(),
+                json -> json.writeSummary(summary, after)));
+  }
+
+  /** Sends {@code body}, which shows {@code entries}, once their competitors are known. */
+  private void sendEntries(Exchange exchange, List<ExceptionEntry> entries, ResponseBody body) {
+    competitorFinder.findCompetitors(
+        exchange.getCaller(),
+        entries,
+        competitors ->
+            exchange.runStep(
+                () ->
+                    exchange.sendJson(
+                        HttpResponseStatus.OK,
+                        json ->
+                            body.writeTo(
+                                new ExceptionJson(json, api.self().site(), competitors)))));
   }
 
   void resolveExceptions(Exchange exchange) {
@@ -207,7 +230,9 @@ final class ExceptionEndpoints {
     boolean isTentative = statuses.stream().anyMatch(WriteStatus::isTentative);
     exchange.sendJson(
         HttpResponseStatus.OK,
-        json -> new ExceptionJson(json, api.self().site()).writeChange(selection, isTentative));
+        json ->
+            new ExceptionJson(json, api.self().site(), Map.of())
+                .writeChange(selection, isTentative));
   }
 
   private static void sendStatus(Exchange exchange, WriteStatus status) {

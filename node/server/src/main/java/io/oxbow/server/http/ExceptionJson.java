@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ListedException;
+import io.oxbow.server.exceptions.CompetingWrite;
 import io.oxbow.server.exceptions.CsnPage;
 import io.oxbow.server.exceptions.ExceptionEntry;
 import io.oxbow.server.exceptions.ExceptionSelection;
@@ -12,10 +13,12 @@ import io.oxbow.server.exceptions.Explanation;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 
 /** Writes the responses of {@link ExceptionEndpoints} at a node of {@code nodeSite}. */
-record ExceptionJson(JsonGenerator json, String nodeSite) {
+record ExceptionJson(
+    JsonGenerator json, String nodeSite, Map<Long, List<CompetingWrite>> competitorsByCsn) {
   void writePage(CsnPage<ExceptionEntry> page, long afterCsn) throws IOException {
     json.writeStartObject();
     json.writeArrayFieldStart("exceptions");
@@ -101,7 +104,8 @@ record ExceptionJson(JsonGenerator json, String nodeSite) {
     json.writeStringField("code", entry.getCode());
     json.writeBooleanField("retryable", entry.findRetryObstacle(nodeSite) == null);
     json.writeBooleanField("tentative", listed.isTentative());
-    writeExplanation(Explanation.create(entry));
+    writeExplanation(
+        Explanation.create(entry, competitorsByCsn.getOrDefault(listed.getCsn(), List.of())));
     if (listed.resolution() != null) {
       writeResolution(listed.resolution());
     }

@@ -1,44 +1,31 @@
 package io.oxbow.server.http;
 
 import io.oxbow.replication.ExceptionScan;
-import io.oxbow.service.Refusal;
-import io.oxbow.service.Responder;
+import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * The count of open exceptions: a site's own, or the fleet's at a commit node. A scrape reports the
- * last count and starts the next, so a node that nobody monitors scans nothing. Main loop only.
+ * The count of open exceptions: a site's own, or the fleet's at a commit node. The series appears
+ * with the first count, and keeps its value while the node cannot count. Main loop only.
  */
 final class OpenExceptionGauge {
   /** The pause after a scan, as a multiple of its duration. */
   private static final int PAUSE_FACTOR = 50;
 
+  private static final long MIN_PAUSE_MILLIS = 5_000;
+  private static final long RETRY_DELAY_MILLIS = 1_000;
+
   private final ApiContext api;
   private final ExceptionRequests requests;
-  private double openCount = Double.NaN;
-  private boolean isScanning;
-  private long nextScanNanos = System.nanoTime();
 
   private OpenExceptionGauge(ApiContext api, ExceptionRequests requests) {
     this.api = api;
     this.requests = requests;
   }
 
-  static void register(ApiContext api, ExceptionRequests requests) {
-    api.metrics()
-        .registerGauge(
-            "open_exceptions",
-            "Unresolved exceptions of the replica set, or of the fleet at a commit node",
-            new OpenExceptionGauge(api, requests)::readCount);
-  }
-
-  private double readCount() {
-    if (!isScanning && System.nanoTime() - nextScanNanos >= 0) {
-      isScanning = true;
-      api.threads().getMainLoop().execute(this::startScan);
-    }
-    return openCount;
+  static void start(ApiContext api, ExceptionRequests requests) {
+    api.threads().getMainLoop().execute(new OpenExceptionGauge(api, requests)::startScan);
   }
 
   private void startScan() {
@@ -56,23 +43,21 @@ final class OpenExceptionGauge {
         .scanExceptions(
             SessionToken.EMPTY,
             scan,
-            new Responder<>() {
-              @Override
-              public void respond(ExceptionScan value, SessionToken token) {
-                finishScan(count.doubleValue(), startNanos);
-              }
-
-              @Override
-              public void refuse(Refusal refusal) {
-                finishScan(Double.NaN, startNanos);
-              }
-            });
+            Responders.create(
+                (_, _) -> publishCount(count.sum(), (System.nanoTime() - startNanos) / 1_000_000),
+                _ -> scheduleScan(RETRY_DELAY_MILLIS)));
   }
 
-  private void finishScan(double count, long startNanos) {
-    long nowNanos = System.nanoTime();
-    openCount = count;
-    isScanning = false;
-    nextScanNanos = nowNanos + PAUSE_FACTOR * (nowNanos - startNanos);
+  private void publishCount(long count, long scanMillis) {
+    api.metrics()
+        .registerGauge(
+            "open_exceptions",
+            "Unresolved exceptions of the replica set, or of the fleet at a commit node",
+            () -> count);
+    scheduleScan(Math.max(MIN_PAUSE_MILLIS, PAUSE_FACTOR * scanMillis));
+  }
+
+  private void scheduleScan(long delayMillis) {
+    api.threads().getMainLoop().schedule(delayMillis, this::startScan);
   }
 }

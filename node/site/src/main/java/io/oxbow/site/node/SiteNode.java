@@ -1,9 +1,11 @@
 package io.oxbow.site.node;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Role;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
@@ -11,6 +13,7 @@ import io.oxbow.replication.ExceptionScan;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.ChangeWindow;
 import io.oxbow.service.DryRun;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
@@ -21,9 +24,11 @@ import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
+import io.oxbow.service.Responders;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.SiteChange;
 import io.oxbow.service.WatchPage;
 import io.oxbow.service.WatchRequest;
 import io.oxbow.service.WriteResult;
@@ -225,8 +230,28 @@ public final class SiteNode implements NodeService {
   @Override
   public void scanExceptions(
       SessionToken token, ExceptionScan scan, Responder<ExceptionScan> responder) {
+    if (token.equals(SessionToken.EMPTY)) {
+      // The periodic scan of a metric must not make the node pace itself as if it had clients.
+      if (checkAdmission(responder)) {
+        exceptionReads.scanExceptions(token, scan, responder);
+      }
+    } else if (admitRequest(responder)) {
+      Caller caller = new Caller("exceptions", "", Role.READER, support.identity().siteName());
+      recordReads.awaitTentativeView(
+          new RequestContext(caller, token),
+          Responders.create(
+              (_, covered) -> exceptionReads.scanExceptions(covered, scan, responder),
+              responder::refuse));
+    }
+  }
+
+  @Override
+  public void listSiteChanges(
+      RequestContext context,
+      List<ChangeWindow> windows,
+      Responder<List<List<SiteChange>>> responder) {
     if (admitRequest(responder)) {
-      exceptionReads.scanExceptions(token, scan, responder);
+      new QueryClient(parts.queries).listSiteChanges(context, windows, responder);
     }
   }
 
@@ -290,6 +315,10 @@ public final class SiteNode implements NodeService {
 
   private boolean admitRequest(Responder<?> responder) {
     reconciler.markRequest();
+    return checkAdmission(responder);
+  }
+
+  private boolean checkAdmission(Responder<?> responder) {
     String notReadyReason = parts.readiness.findNotReadyReason();
     if (notReadyReason != null) {
       responder.refuse(new Refusal(ErrorCode.NOT_READY, notReadyReason));

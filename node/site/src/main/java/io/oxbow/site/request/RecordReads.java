@@ -99,6 +99,12 @@ public final class RecordReads {
         .start(() -> true, () -> null, () -> {});
   }
 
+  /** Responds once the tentative view covers the token. */
+  public void awaitTentativeView(RequestContext context, Responder<Long> responder) {
+    new GuardedRead<>(context, /* key= */ null, /* tentative= */ true, responder, published::getCsn)
+        .start(() -> true, () -> null, () -> {});
+  }
+
   /** Runs {@code read} under the session guarantees, or refuses if the partition is not held. */
   <T> void readHeldPartition(
       RequestContext context,

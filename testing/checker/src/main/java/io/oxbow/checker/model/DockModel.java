@@ -1,6 +1,5 @@
 package io.oxbow.checker.model;
 
-import java.util.Objects;
 import static io.oxbow.checker.model.Fields.createRejection;
 
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -254,7 +254,9 @@ final class HandoverModel {
           return;
         }
       }
-      newTitles.put(getTitleKey(destination, PALLET_PREFIX + palletId), Map.of("partition", destination, "pallet_id", palletId, "pallet", pallet));
+      newTitles.put(
+          getTitleKey(destination, PALLET_PREFIX + palletId),
+          Map.of("partition", destination, "pallet_id", palletId, "pallet", pallet));
     }
 
     private String getKey() {

@@ -112,7 +112,9 @@ final class StockModel {
       }
     }
     return ModelResult.createApplied(
-        isOrder ? Map.of("lines", reservation.getList("lines")) : Map.of("quantity", reservation.getInteger("quantity")));
+        isOrder
+            ? Map.of("lines", reservation.getList("lines"))
+            : Map.of("quantity", reservation.getInteger("quantity")));
   }
 
   ModelResult countStock(Fields arguments) {

@@ -1,0 +1,117 @@
+package io.oxbow.commit.requests;
+
+import io.oxbow.commit.log.HistoryIndex;
+import io.oxbow.commit.log.LoggedSection;
+import io.oxbow.commit.log.WriteLog;
+import io.oxbow.commit.log.WriteLogReader;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Write;
+import io.oxbow.replication.LoggedWrite;
+import io.oxbow.runtime.Clock;
+import io.oxbow.service.ChangeWindow;
+import io.oxbow.service.SiteChange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the sites that changed records, for one request of {@link
+ * io.oxbow.service.NodeService#listSiteChanges}. It reads each record's history once, and one write
+ * of each logged section, since a section comes from one replica set. It blocks on the disk.
+ */
+final class SiteChangeSearch {
+  private static final long TIMEOUT_MILLIS = 1_000;
+
+  /** A record with more changes in the request's windows counts as not covered by the log. */
+  private static final int MAX_CHANGE_COUNT = 500_000;
+
+  private static final int MAX_SECTION_COUNT = 2_000;
+
+  private final WriteLog log;
+  private final WriteLogReader reader;
+  private final Clock clock;
+
+  SiteChangeSearch(WriteLog log, Clock clock) {
+    this.log = log;
+    this.reader = new WriteLogReader(log);
+    this.clock = clock;
+  }
+
+  List<List<SiteChange>> searchWindows(List<ChangeWindow> windows) {
+    long deadlineMillis = clock.getMonotonicMillis() + TIMEOUT_MILLIS;
+    Map<RecordKey, ChangeWindow> unions = new HashMap<>();
+    for (ChangeWindow window : windows) {
+      if (isCovered(window)) {
+        unions.merge(window.key(), window, SiteChangeSearch::createUnion);
+      }
+    }
+    Map<RecordKey, List<SiteChange>> histories = new HashMap<>();
+    List<List<SiteChange>> results = new ArrayList<>();
+    for (ChangeWindow window : windows) {
+      if (clock.getMonotonicMillis() >= deadlineMillis) {
+        break;
+      }
+      ChangeWindow union = unions.get(window.key());
+      List<SiteChange> history =
+          union == null
+              ? List.of()
+              : histories.computeIfAbsent(window.key(), _ -> readHistory(union));
+      // The log may have been truncated meanwhile.
+      results.add(isCovered(window) ? selectLastChanges(history, window) : List.of());
+    }
+    return results;
+  }
+
+  private boolean isCovered(ChangeWindow window) {
+    return log.getRange().startCsn() <= window.afterCsn() && window.afterCsn() < window.beforeCsn();
+  }
+
+  private List<SiteChange> readHistory(ChangeWindow window) {
+    List<Long> csns =
+        HistoryIndex.findCsns(
+            log, window.key(), window.afterCsn(), window.beforeCsn(), MAX_CHANGE_COUNT);
+    if (csns.size() == MAX_CHANGE_COUNT) {
+      return List.of();
+    }
+    List<SiteChange> history = new ArrayList<>();
+    long sectionFromCsn = Long.MAX_VALUE;
+    for (long csn : csns) {
+      if (csn > sectionFromCsn) {
+        continue;
+      }
+      LoggedSection section = reader.findSectionAfter(csn - 1);
+      LoggedWrite logged = reader.findWrite(csn);
+      if (section == null || logged == null || history.size() == MAX_SECTION_COUNT) {
+        return List.of();
+      }
+      sectionFromCsn = section.getFromCsn();
+      Write write = logged.write();
+      history.add(
+          new SiteChange(write.getSite(), write.isInline() ? "" : write.getProcedure(), csn));
+    }
+    return history;
+  }
+
+  private static List<SiteChange> selectLastChanges(List<SiteChange> history, ChangeWindow window) {
+    Set<String> sites = new HashSet<>();
+    List<SiteChange> selected = new ArrayList<>();
+    for (SiteChange change : history) {
+      if (window.afterCsn() < change.csn()
+          && change.csn() < window.beforeCsn()
+          && sites.add(change.site())) {
+        selected.add(change);
+      }
+    }
+    return selected;
+  }
+
+  private static ChangeWindow createUnion(ChangeWindow left, ChangeWindow right) {
+    return new ChangeWindow(
+        left.key(),
+        Math.min(left.afterCsn(), right.afterCsn()),
+        Math.max(left.beforeCsn(), right.beforeCsn()));
+  }
+}

@@ -152,10 +152,9 @@ final class CommandLogger {
   }
 
   private static boolean isPredictedSuccess(CommandWrite write, Verdict verdict) {
-    return switch (write) {
-      case HintedWrite hinted -> hinted.shape.hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS);
-      case PendingWrite pending -> pending.isPredictedSuccess(verdict.outcome(), verdict.detail());
-    };
+    return write instanceof HintedWrite hinted
+        ? hinted.shape.hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS)
+        : write.toPending().isPredictedSuccess(verdict.outcome(), verdict.detail());
   }
 
   /** A write that a dependency rejected may still hold the execution of a speculative pass. */

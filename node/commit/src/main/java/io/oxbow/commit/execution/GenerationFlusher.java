@@ -345,6 +345,11 @@ final class GenerationFlusher {
             store,
             nowMillis,
             range -> StoreMetadata.decode(store.getMetadata()).withWriteLogRange(range).encode());
+    hasMore |=
+        state
+            .getWriteLog()
+            .getHistorySummaries()
+            .buildSummaries(clock.getMonotonicMillis() < compactionDeferredUntilMillis);
     KeyFilter keyFilter = state.getKeyFilter();
     if (keyFilter.isLoading()) {
       try (StateView stored = store.openView()) {

@@ -7,8 +7,8 @@ import java.util.stream.LongStream;
 
 /**
  * The last record of a batch of the write log. It has the position of the list of referenced runs,
- * the {@link HistoryRun}, and then the last CSN and the position of each record of sections, as
- * distances from the previous ones.
+ * that of the {@link HistorySummaries.Roots}, the {@link HashPages} of its postings, and then the
+ * last CSN and the position of each record of sections, as distances from the previous ones.
  */
 final class BatchDirectory {
   private static final int FORMAT_VERSION = 1;
@@ -27,7 +27,8 @@ final class BatchDirectory {
 
   /** Returns the first record that ends after {@code afterCsn}, as {@code batch} does. */
   static WriteLog.EncodedRecord readRecordAfter(IndexedLog log, Batch batch, long afterCsn) {
-    ByteReader input = openDirectory(log, batch);
+    ByteReader input = openDirectory(log, batch.directoryPosition());
+    var _ = input.readVarint();
     var _ = input.readVarint();
     var _ = input.skip(input.readLength());
     long csn = batch.fromCsn();
@@ -39,17 +40,26 @@ final class BatchDirectory {
     return new WriteLog.EncodedRecord(csn, log.readRecord(position));
   }
 
-  static HistoryRun readHistoryRun(IndexedLog log, Batch batch) {
-    ByteReader input = openDirectory(log, batch);
+  static long readRootsPosition(IndexedLog log, Batch batch) {
+    ByteReader input = openDirectory(log, batch.directoryPosition());
     var _ = input.readVarint();
-    return HistoryRun.decode(input.readBytes());
+    return input.readVarint();
+  }
+
+  static HashPages readHistoryPages(IndexedLog log, long directoryPosition) {
+    ByteReader input = openDirectory(log, directoryPosition);
+    var _ = input.readVarint();
+    var _ = input.readVarint();
+    var _ = input.readLength();
+    return HashPages.readFrom(input);
   }
 
   /**
    * Returns the last CSN of each run that was stored as a reference to {@code batch}, ascending.
    */
   static long[] readRunCsns(IndexedLog log, Batch batch) {
-    ByteReader input = new ByteReader(log.readRecord(openDirectory(log, batch).readVarint()));
+    ByteReader input =
+        new ByteReader(log.readRecord(openDirectory(log, batch.directoryPosition()).readVarint()));
     LongStream.Builder csns = LongStream.builder();
     for (long csn = batch.fromCsn(); input.hasRemaining(); ) {
       csn += input.readVarint();
@@ -71,17 +81,18 @@ final class BatchDirectory {
   }
 
   /** Appends the list of runs and then the directory, and returns the position of the latter. */
-  long appendTo(IndexedLog log, HistoryRun historyRun) {
+  long appendTo(IndexedLog log, long rootsPosition, HashPages historyPages) {
     ByteWriter output = new ByteWriter(entries.getLength() + 16);
     output.writeByte(FORMAT_VERSION);
     output.writeVarint(log.appendRecord(runCsns.toByteArray()));
-    output.writeBytes(historyRun.encode());
+    output.writeVarint(rootsPosition);
+    output.writeBytes(historyPages.encode());
     output.writeRaw(entries.getBuffer(), 0, entries.getLength());
     return log.appendRecord(output.toByteArray());
   }
 
-  private static ByteReader openDirectory(IndexedLog log, Batch batch) {
-    ByteReader input = new ByteReader(log.readRecord(batch.directoryPosition()));
+  private static ByteReader openDirectory(IndexedLog log, long position) {
+    ByteReader input = new ByteReader(log.readRecord(position));
     input.expectVersion(FORMAT_VERSION, "write log directory");
     return input;
   }

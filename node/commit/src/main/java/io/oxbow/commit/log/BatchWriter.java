@@ -2,7 +2,9 @@ package io.oxbow.commit.log;
 
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Invariants;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,8 @@ public final class BatchWriter {
   private final BatchDirectory directory;
   private final Map<Long, Effect> referencesByVersion = new HashMap<>();
   private @Nullable SectionRecords openRecord;
-  private final Postings postings = new Postings();
-  private int publishedPostingCount;
+  private final Postings.Builder openPostings;
+  private final List<Postings> publishedPostings = new ArrayList<>();
   private long toCsn;
 
   public BatchWriter(WriteLog log, long fromCsn) {
@@ -39,6 +41,7 @@ public final class BatchWriter {
     this.toCsn = fromCsn;
     this.startPosition = log.getBatches().getEndPosition();
     this.directory = new BatchDirectory(fromCsn, startPosition);
+    this.openPostings = new Postings.Builder(fromCsn, 1 << 10);
   }
 
   public void addSection(LoggedSection section) {
@@ -59,12 +62,12 @@ public final class BatchWriter {
    * this {@code RecordKey.computeStableHash}.
    */
   public void addChange(long stableKeyHash, long csn) {
-    postings.add(Postings.shortenHash(stableKeyHash), csn);
+    openPostings.addPosting(Postings.shortenHash(stableKeyHash), csn);
   }
 
   /** Adds the changes that {@link HistoryIndex#exportPostings} returned for the next CSNs. */
   public void addPostings(byte[] exported) {
-    postings.addAll(Postings.decode(exported, 0));
+    new Postings(0, exported).forEach(openPostings::addPosting);
   }
 
   /** Ends a command. A record holds whole commands, because an archive replays them as units. */
@@ -107,8 +110,8 @@ public final class BatchWriter {
   private void appendRecord(byte[] record) {
     long position = log.getBatches().appendRecord(record);
     directory.addRecord(toCsn, position);
-    log.publishRecord(toCsn, position, postings.slice(publishedPostingCount));
-    publishedPostingCount = postings.size();
+    publishedPostings.add(openPostings.takePostings());
+    log.publishRecord(toCsn, position, publishedPostings.getLast());
   }
 
   public Result finishBatch() {
@@ -117,12 +120,13 @@ public final class BatchWriter {
         .mapToLong(Long::longValue)
         .sorted()
         .forEach(directory::addRun);
-    HistoryRun historyRun = log.getHistoryIndex().appendRun(log.getBatches(), fromCsn, postings);
+    HashPages historyPages = HistoryIndex.appendLeaf(log.getBatches(), fromCsn, publishedPostings);
+    long rootsPosition = log.getHistorySummaries().getRoots().position();
     return new Result(
         fromCsn,
         toCsn,
         startPosition,
-        directory.appendTo(log.getBatches(), historyRun),
+        directory.appendTo(log.getBatches(), rootsPosition, historyPages),
         referencesByVersion);
   }
 }

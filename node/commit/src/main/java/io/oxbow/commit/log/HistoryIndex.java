@@ -3,33 +3,24 @@ package io.oxbow.commit.log;
 import io.oxbow.commit.log.IndexedLog.Batch;
 import io.oxbow.engine.RecordKey;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the writes that changed a record. Each batch of the write log ends with a {@link
- * HistoryRun}, so the index is checkpointed and truncated with the log. A look-up reads one page of
- * the newest run, and continues with the batch at which that run starts. To keep that chain short
- * at low rates, a batch's run also includes the small runs before it, as the digits of a counter
- * carry.
+ * Finds the writes that changed a record. The index is a forest of {@link IndexNode}s inside the
+ * write log, so it is checkpointed and truncated with it. Each batch ends with its leaf, and {@link
+ * HistorySummaries} adds the upper levels later. A look-up reads one page of each root, at most 15
+ * of each level once the summaries have caught up, and descends only where the key has changed.
  *
- * <p>The thread of the {@link BatchWriter} owns an instance. Any thread may call the static
- * methods, which block on the disk.
+ * <p>Any thread may call the public methods, which block on the disk.
  */
 public final class HistoryIndex {
-  private static final int MERGED_RUN_COUNT = 16;
+  /** A posting's word, and a distance of up to 16,383 CSNs. */
+  private static final int LEAF_POSTING_BYTES = 9;
 
-  /** A run of this many postings is never merged, so a busy log stores each posting once. */
-  private static final int FINAL_RUN_POSTINGS = 128 << 10;
-
-  private record SmallRun(long fromCsn, int level, Postings postings) {}
-
-  /** The latest runs, by descending level. A restart leaves them unmerged. */
-  private final List<SmallRun> smallRuns = new ArrayList<>();
-
-  HistoryIndex() {}
+  private HistoryIndex() {}
 
   /**
    * Returns up to {@code limit} CSNs below {@code beforeCsn} at which {@code key} changed,
@@ -42,53 +33,37 @@ public final class HistoryIndex {
   /** The same for the CSNs above {@code afterCsn}. */
   public static List<Long> findCsns(
       WriteLog log, RecordKey key, long afterCsn, long beforeCsn, int limit) {
-    Search search = new Search(Postings.hashKey(key), afterCsn, beforeCsn, limit);
+    IndexedLog batches = log.getBatches();
+    Search search = new Search(batches, Postings.hashKey(key), afterCsn, beforeCsn, limit);
     // A record enters its batch before it leaves the recent ones, so this order misses none.
     log.listRecentPostings().forEach(search::addMatches);
-    IndexedLog batches = log.getBatches();
-    Batch newest = batches.findBatchAfter(beforeCsn - 1);
-    for (long csn = newest == null ? Long.MAX_VALUE : newest.toCsn();
-        csn > afterCsn && !search.isFull(); ) {
-      long throughCsn = csn;
-      // The lock is taken for each run, so that truncation never waits for a whole look-up.
-      csn =
-          batches.readBatches(
-              0,
-              _ -> {
-                Batch batch = batches.findLastBatchThrough(throughCsn);
-                if (batch == null) {
-                  return 0L;
-                }
-                HistoryRun run = BatchDirectory.readHistoryRun(batches, batch);
-                if (run.getFromCsn() + 1 < search.beforeCsn) {
-                  search.addMatches(run.readPage(batches, search.hash));
-                }
-                return run.getFromCsn();
-              });
+    HistorySummaries.Roots roots = log.getHistorySummaries().getRoots();
+    for (Batch batch = batches.findLastBatch();
+        batch != null && batch.toCsn() > Math.max(afterCsn, roots.getEndCsn()) && !search.isFull();
+        batch = batches.findLastBatchThrough(batch.fromCsn())) {
+      search.visitNode(IndexNode.createLeaf(batch));
     }
+    roots.nodes().reversed().forEach(search::visitNode);
     return search.csns;
   }
 
-  /** Adds the run of a batch that starts after {@code fromCsn}, and appends it to {@code log}. */
-  HistoryRun appendRun(IndexedLog log, long fromCsn, Postings postings) {
-    smallRuns.add(new SmallRun(fromCsn, 0, postings));
-    while (smallRuns.getLast().postings().size() < FINAL_RUN_POSTINGS
-        && smallRuns.size() >= MERGED_RUN_COUNT
-        && smallRuns.get(smallRuns.size() - MERGED_RUN_COUNT).level()
-            == smallRuns.getLast().level()) {
-      List<SmallRun> inputs =
-          smallRuns.subList(smallRuns.size() - MERGED_RUN_COUNT, smallRuns.size());
-      SmallRun merged =
-          new SmallRun(inputs.getFirst().fromCsn(), inputs.getFirst().level() + 1, new Postings());
-      inputs.forEach(input -> merged.postings().addAll(input.postings()));
-      inputs.clear();
-      smallRuns.add(merged);
+  /** Appends the leaf of the batch that starts after {@code fromCsn} and has {@code postings}. */
+  static HashPages appendLeaf(IndexedLog log, long fromCsn, List<Postings> postings) {
+    long count = postings.stream().mapToLong(Postings::getMaxCount).sum();
+    Postings.Builder[] pages = new Postings.Builder[HashPages.computePageCount(count)];
+    // A quarter more than the mean, so that few pages grow.
+    int pageBytes = Math.toIntExact(count * LEAF_POSTING_BYTES * 5 / 4 / pages.length);
+    Arrays.setAll(pages, _ -> new Postings.Builder(fromCsn, pageBytes));
+    for (Postings part : postings) {
+      part.forEach(
+          (hash, csn) ->
+              pages[HashPages.computePageIndex(hash, pages.length)].addPosting(hash, csn));
     }
-    SmallRun last = smallRuns.getLast();
-    if (last.postings().size() >= FINAL_RUN_POSTINGS) {
-      smallRuns.clear();
-    }
-    return HistoryRun.append(log, last.fromCsn(), last.postings());
+    return new HashPages(
+        count,
+        Arrays.stream(pages)
+            .mapToLong(page -> log.appendRecord(page.takePostings().encoded()))
+            .toArray());
   }
 
   /**
@@ -97,37 +72,55 @@ public final class HistoryIndex {
    */
   public static byte[] exportPostings(WriteLog log, long fromCsn, long toCsn) {
     IndexedLog batches = log.getBatches();
-    Postings found = new Postings();
+    List<Postings> pages = new ArrayList<>();
     var _ =
         batches.<@Nullable Void>readBatches(
             fromCsn,
-            _ -> {
-              for (Batch batch = batches.findBatchAfter(toCsn - 1);
-                  batch != null && batch.toCsn() > fromCsn; ) {
-                HistoryRun run = BatchDirectory.readHistoryRun(batches, batch);
-                found.addAll(run.readAllPages(batches));
-                batch = batches.findLastBatchThrough(run.getFromCsn());
-              }
+            following -> {
+              following.stream()
+                  .takeWhile(batch -> batch.fromCsn() < toCsn)
+                  .forEach(batch -> readLeaf(batches, batch, pages));
               return null;
             });
-    Postings sorted = new Postings();
-    IntStream.range(0, found.size())
-        .filter(index -> fromCsn < found.getCsn(index) && found.getCsn(index) <= toCsn)
-        .boxed()
-        .sorted(Comparator.comparingLong(found::getCsn))
-        .forEach(index -> sorted.add(found.getHash(index), found.getCsn(index)));
-    return sorted.encode(0);
+    long[] hashes = new long[pages.stream().mapToInt(Postings::getMaxCount).sum()];
+    // Each is a CSN's distance from fromCsn, followed by an index of hashes.
+    long[] sortKeys = new long[hashes.length];
+    int[] count = {0};
+    for (Postings page : pages) {
+      page.forEach(
+          (hash, csn) -> {
+            if (fromCsn < csn && csn <= toCsn) {
+              hashes[count[0]] = hash;
+              sortKeys[count[0]] = ((long) Math.toIntExact(csn - fromCsn) << 32) | count[0];
+              count[0]++;
+            }
+          });
+    }
+    Arrays.sort(sortKeys, 0, count[0]);
+    Postings.Builder sorted = new Postings.Builder(0, LEAF_POSTING_BYTES * count[0]);
+    for (int index = 0; index < count[0]; index++) {
+      sorted.addPosting(hashes[(int) sortKeys[index]], fromCsn + (sortKeys[index] >>> 32));
+    }
+    return sorted.takePostings().encoded();
+  }
+
+  private static void readLeaf(IndexedLog log, Batch batch, List<Postings> pages) {
+    for (long position : IndexNode.createLeaf(batch).readPages(log).positions()) {
+      pages.add(new Postings(batch.fromCsn(), log.readRecord(position)));
+    }
   }
 
   /** Collects one hash's CSNs from lists of postings, newest list first. The lists may overlap. */
   private static final class Search {
     final List<Long> csns = new ArrayList<>();
-    final long hash;
-    final long afterCsn;
-    final int limit;
-    long beforeCsn;
+    private final IndexedLog log;
+    private final long hash;
+    private final long afterCsn;
+    private final int limit;
+    private long beforeCsn;
 
-    Search(long hash, long afterCsn, long beforeCsn, int limit) {
+    Search(IndexedLog log, long hash, long afterCsn, long beforeCsn, int limit) {
+      this.log = log;
       this.hash = hash;
       this.afterCsn = afterCsn;
       this.beforeCsn = beforeCsn;
@@ -138,12 +131,40 @@ public final class HistoryIndex {
       return csns.size() == limit;
     }
 
+    void visitNode(IndexNode node) {
+      if (!isFull() && node.toCsn() > afterCsn && node.fromCsn() + 1 < beforeCsn) {
+        // The lock is taken for each node, so that truncation never waits for a whole look-up.
+        log.readBatches(0, _ -> searchNode(node)).reversed().forEach(this::visitNode);
+      }
+    }
+
+    /** Adds a leaf's matches, or returns the children of a summary that may have some. */
+    private List<IndexNode> searchNode(IndexNode node) {
+      if (!node.isRetained(log)) {
+        return List.of();
+      }
+      if (node.level() > 0) {
+        return node.findChildren(log, hash);
+      }
+      addMatches(new Postings(node.fromCsn(), node.readPages(log).readPage(log, hash)));
+      return List.of();
+    }
+
     void addMatches(Postings postings) {
-      for (int index = postings.size() - 1; index >= 0 && !isFull(); index--) {
-        if (postings.getHash(index) == hash
-            && postings.getCsn(index) > afterCsn
-            && postings.getCsn(index) < beforeCsn) {
-          beforeCsn = postings.getCsn(index);
+      if (isFull()) {
+        return;
+      }
+      LongStream.Builder ascending = LongStream.builder();
+      postings.forEach(
+          (postingHash, csn) -> {
+            if (postingHash == hash && csn > afterCsn) {
+              ascending.add(csn);
+            }
+          });
+      long[] matches = ascending.build().toArray();
+      for (int index = matches.length - 1; index >= 0 && !isFull(); index--) {
+        if (matches[index] < beforeCsn) {
+          beforeCsn = matches[index];
           csns.add(beforeCsn);
         }
       }

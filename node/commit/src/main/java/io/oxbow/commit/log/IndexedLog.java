@@ -136,6 +136,13 @@ public final class IndexedLog implements AutoCloseable {
     return recordLog.append(record);
   }
 
+  /** Writes the queued records, and frees their memory, if they exceed {@code maxBytes}. */
+  void syncRecordsAbove(long maxBytes) {
+    if (recordLog.getUnsyncedBytes() > maxBytes) {
+      recordLog.sync();
+    }
+  }
+
   /** Durably adds a batch of records that have been appended. */
   public void commitBatch(
       long fromCsn, long toCsn, long timeMillis, long startPosition, long directoryPosition) {

@@ -2,8 +2,6 @@ package io.oxbow.commit.log;
 
 import io.oxbow.replication.LoggedWrite;
 import io.oxbow.replication.VerdictDeltas;
-import io.oxbow.runtime.ByteReader;
-import io.oxbow.runtime.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,21 +33,8 @@ public final class LoggedSection {
     this.verdictDeltas = verdictDeltas;
   }
 
-  static LoggedSection readFrom(ByteReader input, long fromCsn) {
-    return new LoggedSection(
-        fromCsn,
-        fromCsn + input.readVarint(),
-        Math.toIntExact(input.readVarint()),
-        Command.decode(input.readBytes()),
-        input.readBytes());
-  }
-
-  /** Writes everything but {@code fromCsn}. */
-  void writeTo(ByteWriter output) {
-    output.writeVarint(toCsn - fromCsn);
-    output.writeVarint(sectionIndex);
-    output.writeBytes(command.encode());
-    output.writeBytes(verdictDeltas);
+  byte[] getVerdictDeltas() {
+    return verdictDeltas;
   }
 
   public long getFromCsn() {

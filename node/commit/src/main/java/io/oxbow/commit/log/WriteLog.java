@@ -46,7 +46,7 @@ public final class WriteLog implements AutoCloseable {
   private record RecentRecord(long position, Postings postings) {}
 
   private final IndexedLog log;
-  private final HistoryIndex historyIndex = new HistoryIndex();
+  private final HistorySummaries historySummaries;
 
   /** The records that are in no committed batch yet. */
   private final NavigableMap<Long, RecentRecord> recentRecordsByToCsn =
@@ -76,12 +76,17 @@ public final class WriteLog implements AutoCloseable {
     Batch last = log.findLastBatch();
     Range recovered =
         first == null || last == null ? Range.EMPTY : new Range(first.fromCsn(), last.toCsn());
-    if (!recovered.equals(range)) {
+    try {
+      if (!recovered.equals(range)) {
+        throw new DamagedDataException(
+            "the write log holds %s, expected %s".formatted(recovered, range));
+      }
+      truncatePrefix();
+      historySummaries = new HistorySummaries(log);
+    } catch (DamagedDataException e) {
       log.close();
-      throw new DamagedDataException(
-          "the write log holds %s, expected %s".formatted(recovered, range));
+      throw e;
     }
-    truncatePrefix();
   }
 
   public long getSizeBytes() {
@@ -145,8 +150,8 @@ public final class WriteLog implements AutoCloseable {
     range = storedRange;
   }
 
-  HistoryIndex getHistoryIndex() {
-    return historyIndex;
+  public HistorySummaries getHistorySummaries() {
+    return historySummaries;
   }
 
   /** Returns the postings of the records that are in no committed batch, newest first. */

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ final class WriteParser {
   }
 
   private final JsonParser parser;
+  private final UnaryOperator<String> interner;
   private final Set<Field> seenFields = EnumSet.noneOf(Field.class);
   private @Nullable Refusal refusal;
   private @Nullable String session;
@@ -98,8 +100,9 @@ final class WriteParser {
     }
   }
 
-  private WriteParser(JsonParser parser) {
+  private WriteParser(JsonParser parser, UnaryOperator<String> interner) {
     this.parser = parser;
+    this.interner = interner;
   }
 
   static String createOneWriteSession() {
@@ -108,12 +111,17 @@ final class WriteParser {
 
   /** Reads the value at the parser's current token as a write. */
   static ParsedWrite readWrite(JsonParser parser) throws IOException {
+    return readWrite(parser, UnaryOperator.identity());
+  }
+
+  private static ParsedWrite readWrite(JsonParser parser, UnaryOperator<String> interner)
+      throws IOException {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       parser.skipChildren();
       return new ParsedWrite(
           null, 0, null, new Refusal(ErrorCode.INVALID, "a write must be a JSON object"));
     }
-    return new WriteParser(parser).readFields();
+    return new WriteParser(parser, interner).readFields();
   }
 
   /** Reads {@code {"writes": [...]}}. */
@@ -123,12 +131,15 @@ final class WriteParser {
       throw createInvalid("writes", errorMessage);
     }
     List<ParsedWrite> writes = new ArrayList<>();
+    // A batch outlives a young collection or two, each of which copies all its objects.
+    Map<String, String> names = new HashMap<>();
+    UnaryOperator<String> interner = name -> names.computeIfAbsent(name, UnaryOperator.identity());
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       if (writes.size() == Protocol.MAX_BATCH_WRITES) {
         throw new ProblemException(
             ErrorCode.TOO_LARGE, "writes", "a batch holds at most " + writes.size() + " writes");
       }
-      writes.add(readWrite(parser));
+      writes.add(readWrite(parser, interner));
     }
     if (parser.nextToken() != JsonToken.END_OBJECT) {
       throw createInvalid(parser.currentName(), errorMessage);
@@ -196,9 +207,9 @@ final class WriteParser {
       return;
     }
     switch (field) {
-      case SESSION -> session = SessionEndpoints.checkSessionName(readString(name));
+      case SESSION -> session = interner.apply(SessionEndpoints.checkSessionName(readString(name)));
       case SEQUENCE -> sequence = readInteger(name, 1, SessionEndpoints.MAX_SEQUENCE);
-      case PROCEDURE -> procedure = readProcedureName(name);
+      case PROCEDURE -> procedure = interner.apply(readProcedureName(name));
       case VERSION -> version = (int) readInteger(name, 1, Integer.MAX_VALUE);
       case ARGS -> {
         expectToken(JsonToken.START_OBJECT, name, "an object");
@@ -256,8 +267,8 @@ final class WriteParser {
             procedure,
             version,
             body == null ? NO_ARGS : body,
-            requiredSequences,
-            requiredIds,
+            List.copyOf(requiredSequences),
+            List.copyOf(requiredIds),
             rejectOnPredictedConflict,
             acknowledgedSequence,
             createLink(),

@@ -40,18 +40,14 @@ public final class WriteReplyCollector {
     }
   }
 
-  private record Slot(SessionKey session, WriteSubmission submission) {
-    long getSequence() {
-      return submission.request().sequence();
-    }
-  }
-
   private final RequestSupport support;
   private final Counters counters;
   private final long startNanos;
   private final long deadlineMillis;
   private final Responder<List<WriteResult>> responder;
-  private final List<Slot> slots = new ArrayList<>();
+  // One element of each for a write. An object for each would lengthen young collections.
+  private final List<SessionKey> sessions = new ArrayList<>();
+  private final List<WriteSubmission> submissions = new ArrayList<>();
   private final List<WriteResult> results = new ArrayList<>();
   private final Set<SessionKey> refusedSessions = new HashSet<>();
 
@@ -95,7 +91,8 @@ public final class WriteReplyCollector {
   }
 
   void addResult(SessionKey session, WriteSubmission submission, WriteResult result) {
-    slots.add(new Slot(session, submission));
+    sessions.add(session);
+    submissions.add(submission);
     results.add(result);
     if (result instanceof WriteStatus status) {
       writtenSequences.merge(session, status.sequence(), Math::max);
@@ -144,7 +141,7 @@ public final class WriteReplyCollector {
       }
       boolean singleDisk = level != Durability.Level.REPLICATED;
       if (level == Durability.Level.PENDING
-          || (singleDisk && slots.get(index).submission().minCopies() > 1)) {
+          || (singleDisk && submissions.get(index).minCopies() > 1)) {
         results.set(
             index,
             new Refusal(
@@ -167,7 +164,7 @@ public final class WriteReplyCollector {
     Map<SessionKey, Long> sequences = new LinkedHashMap<>();
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index) instanceof WriteStatus status && status.isTentative()) {
-        sequences.merge(slots.get(index).session(), status.sequence(), Math::max);
+        sequences.merge(sessions.get(index), status.sequence(), Math::max);
       }
     }
     return new ArrayList<>(sequences.entrySet());
@@ -203,13 +200,14 @@ public final class WriteReplyCollector {
 
   private void respondWithVerdicts() {
     for (int index = 0; index < results.size(); index++) {
-      Slot slot = slots.get(index);
-      SessionState session = support.published().getSession(slot.session());
+      WriteSubmission submission = submissions.get(index);
+      long sequence = submission.request().sequence();
+      SessionState session = support.published().getSession(sessions.get(index));
       if (results.get(index) instanceof WriteStatus status
           && status.isTentative()
-          && slot.getSequence() <= session.getVerdictSequence()) {
-        WriteResult verdict = support.lookup().findWrite(session, slot.getSequence());
-        results.set(index, verdict == null ? status : checkContent(slot.submission(), verdict));
+          && sequence <= session.getVerdictSequence()) {
+        WriteResult verdict = support.lookup().findWrite(session, sequence);
+        results.set(index, verdict == null ? status : checkContent(submission, verdict));
       }
     }
     responder.respond(results, support.guarantees().issueReadToken(token, /* tentative= */ false));

@@ -33,6 +33,7 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
   private final Catalog catalog;
   private final CommittedOrigins origins;
   private final RejectionIndex rejections;
+  private final RecentValues recentValues;
   private final Map<SessionKey, Long> verdictSequences = new HashMap<>();
 
   /** Some of the runs that the last frames brought. */
@@ -45,6 +46,7 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
       Catalog catalog,
       CommittedOrigins origins,
       RejectionIndex rejections,
+      RecentValues recentValues,
       Map<SessionKey, VerdictRun> recentRuns) {
     this.state = state;
     this.partitions = partitions;
@@ -52,6 +54,7 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
     this.catalog = catalog;
     this.origins = origins;
     this.rejections = rejections;
+    this.recentValues = recentValues;
     this.recentRuns = recentRuns;
   }
 
@@ -73,12 +76,14 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
         CommittedReads.loadCatalog(state),
         new SetReader(state, setRecords).readRecentOrigins(),
         new RejectionIndex(),
+        new RecentValues(),
         Map.of());
   }
 
   /** Returns the prefix of {@code nextState}, which is this one's state after {@code effects}. */
   CommittedPrefix advance(
       StateView nextState, List<Effect> effects, Map<SessionKey, VerdictRun> newRuns) {
+    recentValues.addEffects(effects, nextState.getPosition().getCsn());
     CommittedOrigins nextOrigins = origins;
     Catalog.Builder catalogBuilder = null;
     for (Effect effect : effects) {
@@ -98,6 +103,7 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
         catalogBuilder == null ? catalog : catalogBuilder.build(),
         nextOrigins,
         rejections,
+        recentValues,
         newRuns);
   }
 
@@ -211,7 +217,8 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
     if (VirtualRecords.isVirtualKey(key)) {
       return VirtualRecords.readCommittedValue(key, this);
     }
-    Effect record = state.get(key);
+    Effect cached = recentValues.findEffect(key, getCsn());
+    Effect record = cached != null ? cached : state.get(key);
     return record == null ? null : record.value();
   }
 

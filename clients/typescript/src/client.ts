@@ -105,6 +105,9 @@ export class OxbowClient {
 
   /** Opens the outbox `name`, and resumes the writes left in it. It needs no node. */
   async openSession(name: string, store: OutboxStore, listener: SessionListener): Promise<Session> {
+    if (typeof listener?.onVerdict !== "function") {
+      throw new TypeError("listener.onVerdict must be a function");
+    }
     const outbox = await Outbox.open(name, store, this.#pool);
     this.#outboxes.set(name, outbox);
     return new Session(outbox, this.#pool, listener);

@@ -9,11 +9,11 @@ export interface OrderLine {
 }
 
 /** A half-open interval at a dock. A string is an RFC 3339 time. */
-export interface DockSlot<Time = Date | string> {
+export type DockSlot<Time = Date | string> = {
   dock: string;
   start: Time;
   end: Time;
-}
+};
 
 export interface BookingRequest extends DockSlot {
   booking_id: string;
@@ -190,7 +190,7 @@ export class Freight {
 
   /** Replaces the application's own attributes of the record with `key`. */
   setAttributes(args: { key: string } & Required<Attributed>) {
-    return this.#createCall<undefined>("set_attributes", args);
+    return this.#createCall<never>("set_attributes", args);
   }
 
   rescheduleBooking(args: BookingRequest) {

@@ -20,6 +20,7 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.ClusterNode;
 import io.oxbow.fleet.Polling;
+import io.oxbow.systemtests.Commands;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -283,6 +284,12 @@ class ClientConformanceTest extends ClientScenarios {
   @Test
   void browserSessionsShareConnectionsAndReopenTheirDatabase() throws Exception {
     runBrowserCheck("check-browser.js");
+  }
+
+  @Test
+  void typeScriptCallsWorkThroughAnOutageWithConflicts() throws Exception {
+    Commands.runForJson("index register --freight --dir %s", cluster.getDirectory());
+    DashboardChecks.runScript("check-warehouse.js", cluster);
   }
 
   @Test

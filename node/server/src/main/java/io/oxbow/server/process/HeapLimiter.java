@@ -6,13 +6,14 @@ package io.oxbow.server.process;
  * for a day's tail. Runs on its own thread.
  */
 public final class HeapLimiter {
-  private static final long CHECK_INTERVAL_MILLIS = 500;
+  /** A bulk load promotes up to 20 MB in this time. */
+  private static final long CHECK_INTERVAL_MILLIS = 100;
 
-  /** The garbage that is always tolerated, which includes the young generation. */
-  private static final long SLACK_BYTES = 64 << 20;
+  /** The garbage that is tolerated, which includes the young generation. */
+  private static final long SLACK_BYTES = 72 << 20;
 
-  /** Garbage that accumulates slowly is collected sooner, since those pauses are rare. */
-  private static final long SLOW_SLACK_BYTES = 16 << 20;
+  /** The same for garbage that accumulates slowly, whose pauses are rare, or after a burst. */
+  private static final long MIN_SLACK_BYTES = 28 << 20;
 
   private static final long SLOW_INTERVAL_MILLIS = 300_000;
 
@@ -25,18 +26,30 @@ public final class HeapLimiter {
     Thread.ofPlatform().name("heap-limiter").daemon().start(HeapLimiter::limitHeap);
   }
 
-  /** Collects when the heap has doubled, so that the pauses cost a constant share of allocation. */
+  /**
+   * Returns the heap use at which to collect, from the live data after the last two collections.
+   * The limit doubles with lasting data, so that the pauses cost a constant share of allocation. It
+   * does not double with a queue that one collection happened to find full.
+   */
+  static long computeLimitBytes(
+      long previousLiveBytes, long liveBytes, long millisSinceCollection) {
+    long lastingBytes = Math.min(previousLiveBytes, liveBytes);
+    long slackBytes = millisSinceCollection < SLOW_INTERVAL_MILLIS ? SLACK_BYTES : MIN_SLACK_BYTES;
+    return Math.max(lastingBytes + Math.max(lastingBytes, slackBytes), liveBytes + MIN_SLACK_BYTES);
+  }
+
   private static void limitHeap() {
+    long previousLiveBytes = INITIAL_LIVE_BYTES;
     long liveBytes = INITIAL_LIVE_BYTES;
     long millisSinceCollection = 0;
     try {
       while (true) {
         Thread.sleep(CHECK_INTERVAL_MILLIS);
         millisSinceCollection += CHECK_INTERVAL_MILLIS;
-        long slackBytes =
-            millisSinceCollection < SLOW_INTERVAL_MILLIS ? SLACK_BYTES : SLOW_SLACK_BYTES;
-        if (getUsedBytes() > 2 * liveBytes + slackBytes) {
+        if (getUsedBytes()
+            > computeLimitBytes(previousLiveBytes, liveBytes, millisSinceCollection)) {
           System.gc();
+          previousLiveBytes = liveBytes;
           liveBytes = getUsedBytes();
           millisSinceCollection = 0;
         }

@@ -1,0 +1,23 @@
+package io.oxbow.server.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class HeapLimiterTest {
+  @ParameterizedTest
+  @CsvSource({
+    "20, 20, 0, 92",
+    "20, 57, 0, 92",
+    "20, 200, 0, 228",
+    "200, 210, 0, 400",
+    "200, 20, 0, 92",
+    "12, 12, 300000, 40"
+  })
+  void onlyLastingDataDoublesTheLimit(
+      long previousMegabytes, long liveMegabytes, long millis, long expectedMegabytes) {
+    assertThat(HeapLimiter.computeLimitBytes(previousMegabytes << 20, liveMegabytes << 20, millis))
+        .isEqualTo(expectedMegabytes << 20);
+  }
+}

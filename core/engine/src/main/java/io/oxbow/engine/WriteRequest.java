@@ -39,20 +39,7 @@ public record WriteRequest(
 
   public static WriteRequest createCall(
       String session, long sequence, String procedure, byte[] args) {
-    return new WriteRequest(
-        session,
-        sequence,
-        procedure,
-        LATEST_VERSION,
-        args,
-        List.of(),
-        List.of(),
-        false,
-        0,
-        null,
-        0,
-        0,
-        null);
+    return createWithDefaults(session, sequence, procedure, args);
   }
 
   public static WriteRequest createCall(
@@ -61,20 +48,7 @@ public record WriteRequest(
   }
 
   public static WriteRequest createInline(String session, long sequence, byte[] body) {
-    return new WriteRequest(
-        session,
-        sequence,
-        null,
-        LATEST_VERSION,
-        body,
-        List.of(),
-        List.of(),
-        false,
-        0,
-        null,
-        0,
-        0,
-        null);
+    return createWithDefaults(session, sequence, null, body);
   }
 
   public WriteId getId() {
@@ -90,138 +64,113 @@ public record WriteRequest(
   }
 
   public WriteRequest withVersion(int newVersion) {
-    return new WriteRequest(
-        session,
-        sequence,
-        procedure,
-        newVersion,
-        args,
-        requires,
-        requiredIds,
-        rejectOnPredictedConflict,
-        acknowledgedSequence,
-        link,
-        acceptedCsn,
-        awaitedCsn,
-        program);
+    Copy copy = new Copy(this);
+    copy.version = newVersion;
+    return copy.createRequest();
   }
 
   public WriteRequest withRequires(List<Long> newRequires) {
-    return new WriteRequest(
-        session,
-        sequence,
-        procedure,
-        version,
-        args,
-        newRequires,
-        requiredIds,
-        rejectOnPredictedConflict,
-        acknowledgedSequence,
-        link,
-        acceptedCsn,
-        awaitedCsn,
-        program);
+    Copy copy = new Copy(this);
+    copy.requires = newRequires;
+    return copy.createRequest();
   }
 
   public WriteRequest withRequiredIds(List<WriteId> newIds) {
-    return new WriteRequest(
-        session,
-        sequence,
-        procedure,
-        version,
-        args,
-        requires,
-        newIds,
-        rejectOnPredictedConflict,
-        acknowledgedSequence,
-        link,
-        acceptedCsn,
-        awaitedCsn,
-        program);
+    Copy copy = new Copy(this);
+    copy.requiredIds = newIds;
+    return copy.createRequest();
   }
 
   public WriteRequest withRejectOnPredictedConflict(boolean isBinding) {
-    return new WriteRequest(
-        session,
-        sequence,
-        procedure,
-        version,
-        args,
-        requires,
-        requiredIds,
-        isBinding,
-        acknowledgedSequence,
-        link,
-        acceptedCsn,
-        awaitedCsn,
-        program);
+    Copy copy = new Copy(this);
+    copy.rejectOnPredictedConflict = isBinding;
+    return copy.createRequest();
   }
 
   public WriteRequest withAcknowledgedSequence(long newSequence) {
-    return new WriteRequest(
-        session,
-        sequence,
-        procedure,
-        version,
-        args,
-        requires,
-        requiredIds,
-        rejectOnPredictedConflict,
-        newSequence,
-        link,
-        acceptedCsn,
-        awaitedCsn,
-        program);
+    Copy copy = new Copy(this);
+    copy.acknowledgedSequence = newSequence;
+    return copy.createRequest();
   }
 
   public WriteRequest withLink(@Nullable WriteLink newLink) {
-    return new WriteRequest(
-        session,
-        sequence,
-        procedure,
-        version,
-        args,
-        requires,
-        requiredIds,
-        rejectOnPredictedConflict,
-        acknowledgedSequence,
-        newLink,
-        acceptedCsn,
-        awaitedCsn,
-        program);
+    Copy copy = new Copy(this);
+    copy.link = newLink;
+    return copy.createRequest();
   }
 
   public WriteRequest withCsns(long newAcceptedCsn, long newAwaitedCsn) {
-    return new WriteRequest(
-        session,
-        sequence,
-        procedure,
-        version,
-        args,
-        requires,
-        requiredIds,
-        rejectOnPredictedConflict,
-        acknowledgedSequence,
-        link,
-        newAcceptedCsn,
-        newAwaitedCsn,
-        program);
+    Copy copy = new Copy(this);
+    copy.acceptedCsn = newAcceptedCsn;
+    copy.awaitedCsn = newAwaitedCsn;
+    return copy.createRequest();
   }
 
   WriteRequest withProgram(byte[] newProgram) {
+    Copy copy = new Copy(this);
+    copy.program = newProgram;
+    return copy.createRequest();
+  }
+
+  private static WriteRequest createWithDefaults(
+      String session, long sequence, @Nullable String procedure, byte[] args) {
     return new WriteRequest(
         session,
         sequence,
         procedure,
-        version,
+        LATEST_VERSION,
         args,
-        requires,
-        requiredIds,
-        rejectOnPredictedConflict,
-        acknowledgedSequence,
-        link,
-        acceptedCsn,
-        awaitedCsn,
-        newProgram);
+        List.of(),
+        List.of(),
+        false,
+        0,
+        null,
+        0,
+        0,
+        null);
+  }
+
+  /** The optional components of a request, for changing some of them. */
+  private static final class Copy {
+    private final WriteRequest original;
+    private int version;
+    private List<Long> requires;
+    private List<WriteId> requiredIds;
+    private boolean rejectOnPredictedConflict;
+    private long acknowledgedSequence;
+    private @Nullable WriteLink link;
+    private long acceptedCsn;
+    private long awaitedCsn;
+    private byte @Nullable [] program;
+
+    Copy(WriteRequest original) {
+      this.original = original;
+      version = original.version;
+      requires = original.requires;
+      requiredIds = original.requiredIds;
+      rejectOnPredictedConflict = original.rejectOnPredictedConflict;
+      acknowledgedSequence = original.acknowledgedSequence;
+      link = original.link;
+      acceptedCsn = original.acceptedCsn;
+      awaitedCsn = original.awaitedCsn;
+      program = original.program;
+    }
+
+    WriteRequest createRequest() {
+      return new WriteRequest(
+          original.session,
+          original.sequence,
+          original.procedure,
+          version,
+          original.args,
+          requires,
+          requiredIds,
+          rejectOnPredictedConflict,
+          acknowledgedSequence,
+          link,
+          acceptedCsn,
+          awaitedCsn,
+          program);
+    }
   }
 }

@@ -1,14 +1,12 @@
 package io.oxbow.cli.data;
 
 import io.oxbow.api.HistoryReply;
-import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
 import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code oxbow history}. */
@@ -24,24 +22,17 @@ public final class HistoryCommand implements Runnable {
   @Parameters(index = "1", paramLabel = "KEY", description = "The record's key.")
   private String key;
 
-  @Option(
-      names = "--limit",
-      paramLabel = "COUNT",
-      description = "The most writes to print. Default: all.")
-  private long limit = Long.MAX_VALUE;
+  @Mixin private WriteLimit limit;
 
   @Mixin private Connection connection;
   @Mixin private Output output;
 
   @Override
   public void run() {
-    if (limit < 1) {
-      throw new CommandException("--limit must be at least 1, but is " + limit);
-    }
+    long remaining = limit.getCount();
     OxbowClient client = connection.createClient();
     PrintWriter writer = output.getWriter();
     Long beforeCsn = null;
-    long remaining = limit;
     do {
       HistoryReply page =
           client.getHistory(partition, key, beforeCsn, (int) Math.min(remaining, PAGE_SIZE));

@@ -4,7 +4,6 @@ import io.oxbow.api.ApiJson;
 import io.oxbow.api.LogFilter;
 import io.oxbow.api.LogReply;
 import io.oxbow.api.Protocol;
-import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
@@ -45,11 +44,7 @@ public final class LogCommand implements Runnable {
   @Option(names = "--by", paramLabel = "PRINCIPAL", description = "Only writes of this principal.")
   private @Nullable String principal;
 
-  @Option(
-      names = "--limit",
-      paramLabel = "COUNT",
-      description = "The most writes to print. Default: all.")
-  private long limit = Long.MAX_VALUE;
+  @Mixin private WriteLimit limit;
 
   @Option(names = "--follow", description = "Waits for new writes at the end of the log.")
   private boolean follow;
@@ -59,16 +54,14 @@ public final class LogCommand implements Runnable {
 
   @Override
   public void run() {
-    if (limit < 1) {
-      throw new CommandException("--limit must be at least 1, but is " + limit);
-    }
+    long remaining = limit.getCount();
     OxbowClient client = connection.createClient();
     LogFilter filter = new LogFilter(partition, site, principal);
     PrintWriter writer = output.getWriter();
     long csn = afterCsn;
     long endCsn = Long.MAX_VALUE;
     // checkError flushes, and is true once the reader of a pipe has ended.
-    for (long remaining = limit; !writer.checkError() && remaining > 0 && csn < endCsn; ) {
+    while (!writer.checkError() && remaining > 0 && csn < endCsn) {
       int pageSize = (int) Math.min(remaining, Protocol.MAX_PAGE_SIZE);
       LogReply page = client.getLog(csn, filter, pageSize, follow ? FOLLOW_WAIT : Duration.ZERO);
       for (LogReply.Entry entry : page.writes()) {

@@ -6,7 +6,6 @@ import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.JsonInput;
 import io.oxbow.cli.Output;
-import io.oxbow.client.View;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -33,12 +32,7 @@ public final class LookupCommand implements Runnable {
   @Option(names = "--after", paramLabel = "NEXT", description = "Continues after an earlier page.")
   private @Nullable String after;
 
-  @Option(names = "--limit", paramLabel = "N", description = "Default 1000, at most 10000.")
-  private int limit = 1000;
-
-  @Option(names = "--view", paramLabel = "V", description = "tentative, committed or latest.")
-  private View view = View.TENTATIVE;
-
+  @Mixin private PageOptions pageOptions;
   @Mixin private Connection connection;
   @Mixin private Output output;
 
@@ -46,7 +40,10 @@ public final class LookupCommand implements Runnable {
   public void run() {
     List<JsonNode> values = parseValues();
     ScanCommand.printPage(
-        output, connection.createClient().lookUpPage(partition, index, values, after, limit, view));
+        output,
+        connection
+            .createClient()
+            .lookUpPage(partition, index, values, after, pageOptions.limit, pageOptions.view));
   }
 
   private List<JsonNode> parseValues() {

@@ -3,7 +3,6 @@ package io.oxbow.cli.data;
 import io.oxbow.api.ScanReply;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
-import io.oxbow.client.View;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,18 +21,17 @@ public final class ScanCommand implements Runnable {
   @Option(names = "--after", paramLabel = "KEY", description = "Only keys after KEY.")
   private @Nullable String afterKey;
 
-  @Option(names = "--limit", paramLabel = "N", description = "Default 1000, at most 10000.")
-  private int limit = 1000;
-
-  @Option(names = "--view", paramLabel = "V", description = "tentative, committed or latest.")
-  private View view = View.TENTATIVE;
-
+  @Mixin private PageOptions pageOptions;
   @Mixin private Connection connection;
   @Mixin private Output output;
 
   @Override
   public void run() {
-    printPage(output, connection.createClient().scanPage(partition, prefix, afterKey, limit, view));
+    printPage(
+        output,
+        connection
+            .createClient()
+            .scanPage(partition, prefix, afterKey, pageOptions.limit, pageOptions.view));
   }
 
   static void printPage(Output output, ScanReply page) {

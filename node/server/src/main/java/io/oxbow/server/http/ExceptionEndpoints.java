@@ -113,7 +113,10 @@ final class ExceptionEndpoints {
             1,
             ExceptionProcedures.RESOLVE,
             Map.of("csns", List.of(ExceptionRequests.parseCsn(exchange))));
-    submitWrites(exchange, List.of(request), statuses -> sendStatus(exchange, statuses.getFirst()));
+    submitWrites(
+        exchange,
+        List.of(request),
+        statuses -> WriteEndpoints.sendStatus(exchange, statuses.getFirst()));
   }
 
   void retryException(Exchange exchange) {
@@ -141,7 +144,7 @@ final class ExceptionEndpoints {
           submitWrites(
               exchange,
               createRetryWrites(found.getFirst(), note),
-              statuses -> sendStatus(exchange, statuses.get(1)));
+              statuses -> WriteEndpoints.sendStatus(exchange, statuses.get(1)));
         });
   }
 
@@ -233,14 +236,6 @@ final class ExceptionEndpoints {
         json ->
             new ExceptionJson(json, api.self().site(), Map.of())
                 .writeChange(selection, isTentative));
-  }
-
-  private static void sendStatus(Exchange exchange, WriteStatus status) {
-    exchange.sendJson(
-        ResponseJson.isSingleDisk(status)
-            ? HttpResponseStatus.ACCEPTED
-            : HttpResponseStatus.CREATED,
-        json -> ResponseJson.writeWriteStatus(json, status, true));
   }
 
   /** Answers with the first refusal, if there is one. */

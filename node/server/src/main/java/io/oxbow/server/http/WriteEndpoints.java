@@ -120,14 +120,17 @@ final class WriteEndpoints {
             case Refusal refusal when refusal.code() == ErrorCode.OUTCOME_UNKNOWN ->
                 exchange.sendProblem(refusal, json -> writeId(json, write));
             case Refusal refusal -> exchange.sendProblem(refusal);
-            case WriteStatus status ->
-                exchange.sendJson(
-                    ResponseJson.isSingleDisk(status)
-                        ? HttpResponseStatus.ACCEPTED
-                        : HttpResponseStatus.CREATED,
-                    json -> ResponseJson.writeWriteStatus(json, status, true));
+            case WriteStatus status -> sendStatus(exchange, status);
           }
         });
+  }
+
+  static void sendStatus(Exchange exchange, WriteStatus status) {
+    exchange.sendJson(
+        ResponseJson.isSingleDisk(status)
+            ? HttpResponseStatus.ACCEPTED
+            : HttpResponseStatus.CREATED,
+        json -> ResponseJson.writeWriteStatus(json, status, true));
   }
 
   private void submitWrites(

@@ -267,15 +267,7 @@ class RebuildTest {
     for (boolean crashed = true; crashed; ) {
       group.discardState(name);
       group.startMember(name);
-      group.getNode(name).getDisk().crashAfterOperations(++operationCount);
-      group.simulation.runUntil(
-          () -> !group.getNode(name).isRunning() || group.getMember(name).isCaughtUp(),
-          TIMEOUT_MILLIS);
-      crashed = !group.getNode(name).isRunning();
-      if (crashed) {
-        group.startMember(name);
-        group.simulation.runUntil(() -> group.getMember(name).isCaughtUp(), TIMEOUT_MILLIS);
-      }
+      crashed = group.catchUpWithPowerLoss(name, ++operationCount);
     }
     assertThat(operationCount).isGreaterThan(20);
   }

@@ -172,15 +172,7 @@ class ReplicatedLogTest {
     boolean crashed = true;
     for (int operationCount = 1; crashed; operationCount++) {
       group.restartWithEmptyDisk(name);
-      group.getNode(name).getDisk().crashAfterOperations(operationCount);
-      group.simulation.runUntil(
-          () -> !group.getNode(name).isRunning() || group.getMember(name).isCaughtUp(),
-          TIMEOUT_MILLIS);
-      crashed = !group.getNode(name).isRunning();
-      if (crashed) {
-        group.startMember(name);
-        group.simulation.runUntil(() -> group.getMember(name).isCaughtUp(), TIMEOUT_MILLIS);
-      }
+      crashed = group.catchUpWithPowerLoss(name, operationCount);
     }
     assertThat(group.simulation.getCounterTotal("consensus_checkpoints_fetched")).isGreaterThan(30);
   }

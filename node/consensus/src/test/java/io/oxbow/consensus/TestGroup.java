@@ -136,6 +136,22 @@ final class TestGroup {
     }
   }
 
+  /**
+   * Lets a member catch up, with a power loss after {@code operationCount} disk operations. Returns
+   * false if it needed fewer.
+   */
+  boolean catchUpWithPowerLoss(String name, int operationCount) {
+    getNode(name).getDisk().crashAfterOperations(operationCount);
+    simulation.runUntil(
+        () -> !getNode(name).isRunning() || getMember(name).isCaughtUp(), TIMEOUT_MILLIS);
+    boolean hasCrashed = !getNode(name).isRunning();
+    if (hasCrashed) {
+      startMember(name);
+      simulation.runUntil(() -> getMember(name).isCaughtUp(), TIMEOUT_MILLIS);
+    }
+    return hasCrashed;
+  }
+
   private String describeMembers() {
     StringBuilder text = new StringBuilder("seed " + simulation.getSeed());
     for (TestMember member : getRunningMembers()) {

@@ -4,15 +4,12 @@ import io.oxbow.checker.Check;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SplitRecords;
-import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.WriteResult;
-import io.oxbow.service.WriteSubmission;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,12 +59,12 @@ final class LargeRecordEditor implements Participant {
 
   private final RunContext run;
   private final List<ChangeFeedConsumer> consumers;
-  private int sentCount;
-  private int unansweredCount;
+  private final UnrecordedWrites writes;
   private boolean isStopped;
 
   LargeRecordEditor(RunContext run, Administrator administrator) {
     this.run = run;
+    writes = new UnrecordedWrites(run.cluster(), CONTEXT, "edit-");
     consumers =
         List.of(
             new ChangeFeedConsumer(run, PARTITION, /* meanPauseMillis= */ 100, this::checkCopy),
@@ -86,7 +83,7 @@ final class LargeRecordEditor implements Participant {
 
   @Override
   public boolean isFinished() {
-    return unansweredCount == 0;
+    return writes.isIdle();
   }
 
   private void runStep() {
@@ -113,16 +110,7 @@ final class LargeRecordEditor implements Participant {
             "text", drawText(),
             "replacement", drawRecord(),
             "target", drawKey());
-    WriteRequest request =
-        WriteRequest.createCall("edit-" + sentCount++, 1, "edit_record", arguments);
-    unansweredCount++;
-    run.cluster()
-        .<List<WriteResult>>sendRequest(
-            node,
-            WriteApi.TIMEOUT_MILLIS,
-            (service, responder) ->
-                service.submitWrites(CONTEXT, List.of(new WriteSubmission(request)), 0, responder),
-            _ -> unansweredCount--);
+    writes.submitCall(node, "edit_record", arguments);
   }
 
   private void scanRecords(String node) {
@@ -141,9 +129,7 @@ final class LargeRecordEditor implements Participant {
             answer -> {
               RecordPage page = answer.value();
               if (page != null) {
-                Map<String, Map<String, Object>> records = new HashMap<>();
-                Recorder.toReadRecords(page.records())
-                    .forEach(record -> records.put(record.key(), record.value()));
+                Map<String, Map<String, Object>> records = Recorder.getValuesByKey(page);
                 run.recorder().incrementCount("split_record_scans");
                 checkLengths(node + "'s " + view + " scan", page.csn(), records);
               }

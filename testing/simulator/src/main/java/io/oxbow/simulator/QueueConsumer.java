@@ -2,15 +2,12 @@ package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.WriteResult;
-import io.oxbow.service.WriteSubmission;
 import java.util.List;
 import java.util.Map;
 
@@ -53,12 +50,12 @@ final class QueueConsumer implements Participant {
       """;
 
   private final RunContext run;
-  private int sentCount;
-  private int unansweredCount;
+  private final UnrecordedWrites writes;
   private boolean isStopped;
 
   QueueConsumer(RunContext run, Administrator administrator) {
     this.run = run;
+    writes = new UnrecordedWrites(run.cluster(), CONTEXT, "queue-");
     administrator.submitCall(
         "register_procedure",
         Map.of("definition", Values.toJavaMap(Values.fromJson(DEFINITION))),
@@ -76,7 +73,7 @@ final class QueueConsumer implements Participant {
 
   @Override
   public boolean isFinished() {
-    return unansweredCount == 0;
+    return writes.isIdle();
   }
 
   private void runStep() {
@@ -109,16 +106,7 @@ final class QueueConsumer implements Participant {
             1 + run.getRandom().nextInt(3),
             "checked_ids",
             isChecked ? orderedIds : List.of());
-    WriteRequest request =
-        WriteRequest.createCall("queue-" + sentCount++, 1, "use_queue", arguments);
-    unansweredCount++;
-    run.cluster()
-        .<List<WriteResult>>sendRequest(
-            node,
-            WriteApi.TIMEOUT_MILLIS,
-            (service, responder) ->
-                service.submitWrites(CONTEXT, List.of(new WriteSubmission(request)), 0, responder),
-            _ -> unansweredCount--);
+    writes.submitCall(node, "use_queue", arguments);
   }
 
   private void checkReport(String node) {

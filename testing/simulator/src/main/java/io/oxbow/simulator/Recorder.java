@@ -7,6 +7,7 @@ import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.RecordDigest;
 import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
@@ -129,6 +130,12 @@ final class Recorder implements AutoCloseable {
       }
     }
     return converted;
+  }
+
+  static Map<String, Map<String, Object>> getValuesByKey(RecordPage page) {
+    Map<String, Map<String, Object>> values = new HashMap<>();
+    toReadRecords(page.records()).forEach(record -> values.put(record.key(), record.value()));
+    return values;
   }
 
   static Map<String, Object> getDetail(WriteStatus status) {

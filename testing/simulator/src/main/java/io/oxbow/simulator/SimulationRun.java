@@ -22,7 +22,6 @@ import io.oxbow.testkit.Simulation;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -312,9 +311,7 @@ public final class SimulationRun {
           answer -> {
             RecordPage page = answer.value();
             if (page != null) {
-              Map<String, Map<String, Object>> records = new HashMap<>();
-              Recorder.toReadRecords(page.records())
-                  .forEach(record -> records.put(record.key(), record.value()));
+              Map<String, Map<String, Object>> records = Recorder.getValuesByKey(page);
               GoodsCounter goods = new GoodsCounter();
               records.forEach(goods::addRecord);
               recorder.recordEvent(goods.createEvent(partition));

@@ -118,6 +118,11 @@ public final class MessageLink {
     }
   }
 
+  /** See {@link Link#flush}. */
+  public void flush() {
+    link.flush();
+  }
+
   /** Returns whether part of a message has arrived, as it does on a slow link. */
   public boolean isMessageArriving() {
     return link.getPartialMessageBytes() > 0;

@@ -17,6 +17,9 @@ public interface Link {
   /** Queues {@code message}, which must not be modified afterwards. A closed link drops it. */
   void send(byte[] message);
 
+  /** Starts to transmit the queued messages now, and not when the loop's current task ends. */
+  default void flush() {}
+
   /** Returns how many sent bytes the operating system has not taken yet. */
   long getQueuedBytes();
 

@@ -85,6 +85,14 @@ final class SocketLink implements Link {
   }
 
   @Override
+  public void flush() {
+    Channel channel = socket;
+    if (channel != null && !unsentMessages.isEmpty() && channel.eventLoop().inEventLoop()) {
+      flushMessages(channel);
+    }
+  }
+
+  @Override
   public long getQueuedBytes() {
     return queuedBytes.get();
   }

@@ -147,6 +147,8 @@ public final class AntiEntropySession {
       }
       sender.sendMissing(fanOut.getMode(peer), hasFeed);
     }
+    // Replies wait for these messages, and the round goes on with the upload and the view.
+    link.flush();
   }
 
   private void handleStatus(PeerStatus status) {

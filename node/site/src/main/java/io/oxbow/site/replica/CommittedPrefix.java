@@ -1,6 +1,7 @@
 package io.oxbow.site.replica;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.PartitionSet;
 import io.oxbow.engine.RecordKey;
@@ -34,6 +35,10 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
   private final CommittedOrigins origins;
   private final RejectionIndex rejections;
   private final RecentValues recentValues;
+
+  /** Equal in consecutive prefixes while no frame changes the catalog or a site's device blocks. */
+  private final Object deviceBlocksEpoch;
+
   private final Map<SessionKey, Long> verdictSequences = new HashMap<>();
 
   /** Some of the runs that the last frames brought. */
@@ -47,6 +52,7 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
       CommittedOrigins origins,
       RejectionIndex rejections,
       RecentValues recentValues,
+      Object deviceBlocksEpoch,
       Map<SessionKey, VerdictRun> recentRuns) {
     this.state = state;
     this.partitions = partitions;
@@ -55,6 +61,7 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
     this.origins = origins;
     this.rejections = rejections;
     this.recentValues = recentValues;
+    this.deviceBlocksEpoch = deviceBlocksEpoch;
     this.recentRuns = recentRuns;
   }
 
@@ -77,6 +84,7 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
         new SetReader(state, setRecords).readRecentOrigins(),
         new RejectionIndex(),
         new RecentValues(),
+        new Object(),
         Map.of());
   }
 
@@ -86,9 +94,11 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
     recentValues.addEffects(effects, nextState.getPosition().getCsn());
     CommittedOrigins nextOrigins = origins;
     Catalog.Builder catalogBuilder = null;
+    boolean changesDeviceBlocks = false;
     for (Effect effect : effects) {
       RecordKey key = effect.key();
       byte[] value = effect.value();
+      changesDeviceBlocks |= key.isInternal() && DeviceBlocks.isBlocksKey(key);
       if (Catalog.isSystemKey(key)) {
         catalogBuilder = catalogBuilder == null ? catalog.toBuilder() : catalogBuilder;
         catalogBuilder.applyRecord(key, effect.version(), value);
@@ -104,6 +114,7 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
         nextOrigins,
         rejections,
         recentValues,
+        catalogBuilder != null || changesDeviceBlocks ? new Object() : deviceBlocksEpoch,
         newRuns);
   }
 
@@ -144,6 +155,10 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
     byte[] stored =
         timestamp == 0 && origins.isPruned() ? read(setRecords.createOriginKey(originId)) : null;
     return stored == null ? timestamp : SetRecords.decodeTimestamp(stored);
+  }
+
+  public Object getDeviceBlocksEpoch() {
+    return deviceBlocksEpoch;
   }
 
   public SetRecords getSetRecords() {

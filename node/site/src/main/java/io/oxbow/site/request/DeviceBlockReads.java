@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads this site's {@link DeviceBlocks} from the published view. Every request does that, so the
- * store is read once for each committed prefix. Owned by the main loop.
+ * store is read only after a commit that may have changed them. Owned by the main loop.
  */
 public final class DeviceBlockReads {
   private final PublishedView published;
   private final String siteName;
 
-  private @Nullable CommittedPrefix prefix;
+  private @Nullable Object epoch;
 
   /** Null while the site is not registered. */
   private @Nullable RecordKey key;
@@ -33,8 +33,8 @@ public final class DeviceBlockReads {
 
   public DeviceBlocks readBlocks() {
     CommittedPrefix current = published.getPrefix();
-    if (!current.equals(prefix)) {
-      prefix = current;
+    if (!current.getDeviceBlocksEpoch().equals(epoch)) {
+      epoch = current.getDeviceBlocksEpoch();
       SiteRecord site = current.getCatalog().getSite(siteName);
       key = site == null ? null : DeviceBlocks.createKey(site);
       committedValue = key == null ? null : current.read(key);

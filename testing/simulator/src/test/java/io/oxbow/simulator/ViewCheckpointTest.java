@@ -77,6 +77,30 @@ final class ViewCheckpointTest {
   }
 
   @Test
+  void drainWithLongRebaseIntervalsTakesNoCheckpoint() {
+    while (lastSequence < 48_000) {
+      submitBatch();
+    }
+    // Without recent writes, replaying this tail delays the next rebase by over 2 s.
+    fleet.simulation.runFor(11_000);
+    long checkpointCount = node.getMetrics().getCount("site_view_checkpoints");
+    for (String member : SimulatedCluster.COMMIT_NODES) {
+      fleet.simulation.getNetwork().setBandwidth(NODE_A, member, 8 << 10);
+    }
+
+    fleet.simulation.getNetwork().healAll();
+    for (int sequence = 1; sequence <= 30; sequence++) {
+      fleet.commitWrite("hq-1", RecoveryCluster.createReceipt("office", sequence, 1));
+      fleet.simulation.runFor(200);
+    }
+
+    assertThat(node.getMetrics().readGauge("site_replayed_writes")).isGreaterThan((double) lastSequence);
+    assertThat(fleet.getStatus(NODE_A).tentativeCount()).isGreaterThan(SAVED_COUNT);
+    assertThat(node.getMetrics().getCount("site_view_checkpoints")).isEqualTo(checkpointCount);
+    assertThat(node.getDisk().exists(ViewCheckpointer.DIRECTORY + "/manifest")).isFalse();
+  }
+
+  @Test
   void damagedPageCostsOnlyTheView() {
     submitBatch();
     node.kill();

@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A checkpoint is valid only on the committed prefix that it was taken on. It is therefore taken
  * only while no commits arrive, which is when a tail grows, and deleted when they arrive again.
+ * Their arrival shows in the commit log: in a drain, the published prefix may not move for seconds.
  */
 public final class ViewCheckpointer {
   public static final String DIRECTORY = "view";
@@ -49,7 +50,10 @@ public final class ViewCheckpointer {
   private final ScopedView view;
   private final long minIntervalWrites;
   private final Metrics.Counter checkpointCounter;
-  private Position position;
+
+  /** The commit log's position at the last poll. */
+  private Position loggedPosition;
+
   private int idlePollCount;
 
   /** The entries of the last checkpoint that began, or null if there is none. */
@@ -75,7 +79,7 @@ public final class ViewCheckpointer {
         metrics.getCounter("site_view_checkpoints", "Checkpoints of the tentative view");
     Metrics.Counter restoredWrites =
         metrics.getCounter("site_restored_writes", "Writes that a start took from a checkpoint");
-    position = replica.getPrefix().getPosition();
+    loggedPosition = replica.getCommitLog().getPosition();
     if (checkpoints.restoreCheckpoint(this::tryLoadState)) {
       replica.watchUnpublishedEntries();
       restoredWrites.add(view.getWriteCount());
@@ -91,9 +95,9 @@ public final class ViewCheckpointer {
   }
 
   private void pollReplica() {
-    Position published = replica.getPrefix().getPosition();
-    boolean hasAdvanced = !published.equals(position);
-    position = published;
+    Position previous = loggedPosition;
+    loggedPosition = replica.getCommitLog().getPosition();
+    boolean hasAdvanced = !loggedPosition.equals(previous) || hasUnpublishedCommits();
     idlePollCount = hasAdvanced || !checkpoints.isIdle() ? 0 : idlePollCount + 1;
     isObsolete |= hasAdvanced && savedVector != null;
     if (isObsolete && checkpoints.tryDeleteCheckpoints()) {
@@ -104,6 +108,16 @@ public final class ViewCheckpointer {
       beginCheckpoint();
     }
     start();
+  }
+
+  private boolean hasUnpublishedCommits() {
+    Position published = replica.getPrefix().getPosition();
+    return published.getCsn() != loggedPosition.getCsn()
+        || !Replica.isSameLineage(published, loggedPosition);
+  }
+
+  private byte[] encodePublishedPosition() {
+    return replica.getPrefix().getPosition().toByteArray();
   }
 
   private boolean isCheckpointDue() {
@@ -118,7 +132,7 @@ public final class ViewCheckpointer {
     VersionVector vector = replica.getPublishedVector();
     savedVector = vector;
     ByteWriter output = new ByteWriter(1 << 16);
-    output.writeBytes(position.toByteArray());
+    output.writeBytes(encodePublishedPosition());
     Vectors.writeVector(output, vector);
     output.writeVarint(countWritesThrough(vector));
     transferState(Archive.createForSaving(output), vector);
@@ -142,7 +156,7 @@ public final class ViewCheckpointer {
   private boolean tryLoadState(ByteReader input) {
     byte[] savedPosition = input.readBytes();
     VersionVector vector = Vectors.readVector(input);
-    if (!Arrays.equals(savedPosition, position.toByteArray())
+    if (!Arrays.equals(savedPosition, encodePublishedPosition())
         || !tail.getReceivedVector().dominates(vector)
         || input.readVarint() != countWritesThrough(vector)) {
       return false;

@@ -37,10 +37,13 @@ final class ViewDriver {
   private boolean tickElapsed;
 
   /** The time that the running rebase has spent on replays, less its pauses. */
+  private long unpausedReplayNanos;
+
+  /** The time of the slices with any replay, since the last publication. */
   private long replayNanos;
 
   private long replayCountAtPublication;
-  private long lastRebaseReplayCount;
+  private PacingPolicy.ReplayCost lastRebaseReplays = new PacingPolicy.ReplayCost(0, 0);
 
   ViewDriver(Environment environment, Components parts, int stepBudget, Runnable requestRound) {
     this.mainLoop = environment.getMainLoop();
@@ -109,26 +112,30 @@ final class ViewDriver {
         && ++callCount < CALLS_PER_SLICE
         && replica.getTotalCostSteps() - startCostSteps < WriteRunner.SLICE_COST_STEPS
         && clock.getMonotonicNanos() - startNanos < SLICE_NANOS);
+    long sliceNanos = clock.getMonotonicNanos() - startNanos;
+    long replayCount = getReplayCount() - initialReplayCount;
+    replayNanos += replayCount > 0 ? sliceNanos : 0;
     // Removing committed writes is never paced.
-    if (getReplayCount() - initialReplayCount >= stepBudget) {
-      replayNanos += clock.getMonotonicNanos() - startNanos;
-    }
+    unpausedReplayNanos += replayCount >= stepBudget ? sliceNanos : 0;
     if (busy) {
       sliceQueued = true;
       long pauseMillis =
           policy.computeSlicePauseMillis(
               demand.getDemand(),
-              TimeUnit.NANOSECONDS.toMillis(replayNanos),
+              TimeUnit.NANOSECONDS.toMillis(unpausedReplayNanos),
               replica.getTotalCostSteps() - startCostSteps);
-      replayNanos -= TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+      unpausedReplayNanos -= TimeUnit.MILLISECONDS.toNanos(pauseMillis);
       mainLoop.schedule(pauseMillis, this::runSlice);
     }
   }
 
   private void handlePublication() {
-    lastRebaseReplayCount = getReplayCount() - replayCountAtPublication;
-    replayCountAtPublication += lastRebaseReplayCount;
+    lastRebaseReplays =
+        new PacingPolicy.ReplayCost(
+            getReplayCount() - replayCountAtPublication, TimeUnit.NANOSECONDS.toMillis(replayNanos));
+    replayCountAtPublication += lastRebaseReplays.count();
     replayNanos = 0;
+    unpausedReplayNanos = 0;
     rebaseTimer.restart();
     // Held blocks, queued frames and replies may have been waiting for the new prefix.
     requestRound.run();
@@ -140,7 +147,7 @@ final class ViewDriver {
         || rebaseTimer.checkDue(
             policy.computeRebaseIntervalMillis(
                 demand.getDemand(),
-                lastRebaseReplayCount,
+                lastRebaseReplays,
                 replica.getTail().countWritesAfter(applier.getLatestPrefix().getVector())));
   }
 

@@ -25,7 +25,10 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
   /** No tail drains faster, so waiting for its length at this rate delays no last verdict. */
   private static final long MAX_DRAINED_WRITES_PER_MILLI = 200;
 
-  /** A replay takes a few microseconds, so this holds replays to about a tenth of a core. */
+  /** Holds replays to a tenth of the loop's time. */
+  private static final long DELAY_PER_REPLAY_MILLI = 9;
+
+  /** The same share, for the cheapest replays: those of resident writes by compiled code. */
   private static final long REPLAYS_PER_DELAY_MILLI = 20;
 
   /** Replays serve only reads and new writes, so a node without them waits this much longer. */
@@ -44,6 +47,9 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
 
   /** A rebase replays without pauses for this long, and then takes half of the loop's time. */
   private static final long UNPACED_REPLAY_MILLIS = 500;
+
+  /** The replays of one rebase, and the time of the slices that ran them. */
+  public record ReplayCost(long count, long millis) {}
 
   /**
    * Returns the least interval between two appends to the commit log. Each costs the site syncs, a
@@ -77,17 +83,21 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
    * Returns the least interval between a publication and the next rebase onto commits. In a drain,
    * each rebase replays the writes that depend on contended records, however few commits it brings.
    *
-   * @param lastReplayCount the replays of the previous rebase
+   * @param lastReplays the replays of the previous rebase
    * @param remainingWriteCount the writes that will stay in the tail, which alone can be replayed
    */
   public long computeRebaseIntervalMillis(
-      Demand demand, long lastReplayCount, long remainingWriteCount) {
+      Demand demand, ReplayCost lastReplays, long remainingWriteCount) {
     if (demand.forbidsDelay()) {
       return 0;
     }
     long factor = demand == Demand.RECORDS ? 1 : UNUSED_VIEW_DELAY_FACTOR;
+    long delayMillis =
+        Math.max(
+            lastReplays.count() / REPLAYS_PER_DELAY_MILLI,
+            lastReplays.millis() * DELAY_PER_REPLAY_MILLI);
     return Math.min(
-        factor * Math.min(lastReplayCount / REPLAYS_PER_DELAY_MILLI, maxRebaseDelayMillis),
+        factor * Math.min(delayMillis, maxRebaseDelayMillis),
         remainingWriteCount / REPLAYS_PER_DELAY_MILLI);
   }
 

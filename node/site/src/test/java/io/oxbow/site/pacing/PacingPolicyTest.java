@@ -2,6 +2,7 @@ package io.oxbow.site.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.site.pacing.PacingPolicy.ReplayCost;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +14,7 @@ class PacingPolicyTest {
     for (Demand demand : List.of(Demand.BLOCKED, Demand.NOT_READY)) {
       assertThat(policy.computeFrameIntervalMillis(demand, 50, 400_000)).isZero();
       assertThat(policy.computeApplyIntervalMillis(demand, false, 400_000)).isZero();
-      assertThat(policy.computeRebaseIntervalMillis(demand, 400_000, 400_000)).isZero();
+      assertThat(policy.computeRebaseIntervalMillis(demand, new ReplayCost(400_000, 4_000), 400_000)).isZero();
       assertThat(policy.isViewDue(demand, false, 0)).isTrue();
     }
   }
@@ -23,7 +24,7 @@ class PacingPolicyTest {
     for (Demand demand : List.of(Demand.VERDICTS, Demand.RECORDS)) {
       assertThat(policy.computeFrameIntervalMillis(demand, 0.3, 0)).isZero();
       assertThat(policy.computeApplyIntervalMillis(demand, false, 100)).isZero();
-      assertThat(policy.computeRebaseIntervalMillis(demand, 19, 100)).isZero();
+      assertThat(policy.computeRebaseIntervalMillis(demand, new ReplayCost(19, 0), 100)).isZero();
     }
   }
 
@@ -48,10 +49,20 @@ class PacingPolicyTest {
   @Test
   void drainDelaysAreBoundedBySettingAndVanishAtItsEnd() {
     long count = 12_000_000;
+    ReplayCost replays = new ReplayCost(count, 60_000);
     assertThat(policy.computeApplyIntervalMillis(Demand.RECORDS, false, count)).isEqualTo(500);
-    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, count, count)).isEqualTo(1000);
-    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, count, count)).isEqualTo(4000);
-    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, count, 0)).isZero();
+    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, replays, count)).isEqualTo(1000);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, replays, count)).isEqualTo(4000);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, replays, 0)).isZero();
+  }
+
+  @Test
+  void slowReplaysLengthenRebaseIntervalOnlyWithLongTail() {
+    ReplayCost fast = new ReplayCost(4_000, 20);
+    ReplayCost slow = new ReplayCost(4_000, 60);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, fast, 400_000)).isEqualTo(200);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, slow, 400_000)).isEqualTo(540);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, slow, 19)).isZero();
   }
 
   @Test

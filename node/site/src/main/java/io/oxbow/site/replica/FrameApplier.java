@@ -24,6 +24,7 @@ import io.oxbow.runtime.Metrics;
 import io.oxbow.site.log.CommitLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +50,9 @@ public final class FrameApplier {
 
   /** Bounds the store's open snapshots while a rebase runs for long. */
   private static final int MAX_QUEUED_BATCHES = 256;
+
+  private static final Comparator<Effect> BY_KEY =
+      (first, second) -> first.key().compareTo(second.key());
 
   /**
    * A committed prefix, and what changed since the previous one.
@@ -307,27 +311,30 @@ public final class FrameApplier {
   }
 
   /**
-   * Returns the last effect of each record, in order of the records' first effects. Every effect on
-   * an internal partition stays, since the catalog and the verdicts follow their whole sequence.
+   * Returns the last effect of each record in key order, in which the store inserts them fastest.
+   * All effects on internal partitions follow in their own order, since the catalog and the verdicts
+   * depend on their whole sequence.
    */
   private static List<Effect> decodeLastEffects(List<Frame> frames) {
-    List<Effect> effects = new ArrayList<>();
-    Map<RecordKey, Integer> indexesByKey = new HashMap<>();
+    List<Effect> recordEffects = new ArrayList<>();
+    List<Effect> internalEffects = new ArrayList<>();
     for (Frame frame : frames) {
       for (ByteString chunk : frame.getChunksList()) {
         for (Effect effect : EffectChunks.decode(chunk)) {
-          Integer index =
-              effect.key().isInternal()
-                  ? null
-                  : indexesByKey.putIfAbsent(effect.key(), effects.size());
-          if (index == null) {
-            effects.add(effect);
-          } else {
-            effects.set(index, effect);
-          }
+          (effect.key().isInternal() ? internalEffects : recordEffects).add(effect);
         }
       }
     }
+    // The sort is stable, and only merges runs: each chunk is in key order.
+    recordEffects.sort(BY_KEY);
+    List<Effect> effects = new ArrayList<>(recordEffects.size() + internalEffects.size());
+    for (Effect effect : recordEffects) {
+      if (!effects.isEmpty() && effects.getLast().key().equals(effect.key())) {
+        effects.removeLast();
+      }
+      effects.add(effect);
+    }
+    effects.addAll(internalEffects);
     return effects;
   }
 }

@@ -26,7 +26,7 @@ final class UplinkSharingTest {
   private static final int RECORD_ENTROPY_BYTES = 750;
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 11})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 11, 24, 69})
   void oneNodeUploadsAndOneDownloadsAfterReconnection(long seed) {
     RecoveryCluster fleet = startSlowSite(seed);
     fleet.cutSite(SITE);

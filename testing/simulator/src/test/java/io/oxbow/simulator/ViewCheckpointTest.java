@@ -94,7 +94,8 @@ final class ViewCheckpointTest {
       fleet.simulation.runFor(200);
     }
 
-    assertThat(node.getMetrics().readGauge("site_replayed_writes")).isGreaterThan((double) lastSequence);
+    assertThat(node.getMetrics().readGauge("site_replayed_writes"))
+        .isGreaterThan((double) lastSequence);
     assertThat(fleet.getStatus(NODE_A).tentativeCount()).isGreaterThan(SAVED_COUNT);
     assertThat(node.getMetrics().getCount("site_view_checkpoints")).isEqualTo(checkpointCount);
     assertThat(node.getDisk().exists(ViewCheckpointer.DIRECTORY + "/manifest")).isFalse();

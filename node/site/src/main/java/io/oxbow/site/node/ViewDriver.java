@@ -132,7 +132,8 @@ final class ViewDriver {
   private void handlePublication() {
     lastRebaseReplays =
         new PacingPolicy.ReplayCost(
-            getReplayCount() - replayCountAtPublication, TimeUnit.NANOSECONDS.toMillis(replayNanos));
+            getReplayCount() - replayCountAtPublication,
+            TimeUnit.NANOSECONDS.toMillis(replayNanos));
     replayCountAtPublication += lastRebaseReplays.count();
     replayNanos = 0;
     unpausedReplayNanos = 0;

@@ -312,8 +312,8 @@ public final class FrameApplier {
 
   /**
    * Returns the last effect of each record in key order, in which the store inserts them fastest.
-   * All effects on internal partitions follow in their own order, since the catalog and the verdicts
-   * depend on their whole sequence.
+   * All effects on internal partitions follow in their own order, since the catalog and the
+   * verdicts depend on their whole sequence.
    */
   private static List<Effect> decodeLastEffects(List<Frame> frames) {
     List<Effect> recordEffects = new ArrayList<>();

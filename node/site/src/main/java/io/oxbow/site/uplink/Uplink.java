@@ -155,6 +155,7 @@ public final class Uplink {
       claimedMillis += elapsedMillis;
     }
     feed.handleTick(elapsedMillis);
+    leaderWatch.setEnabled(feed.isConnected() || uploader.isConnected());
     reporter.handleTick();
     diagnosis.handleTick(elapsedMillis, isSiteConnected());
     millisSinceReport += elapsedMillis;
@@ -180,14 +181,13 @@ public final class Uplink {
     boolean enabled = !membership.isRetired() && shouldConnect();
     feed.setEnabled(enabled);
     uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
-    leaderWatch.setEnabled(enabled && (feed.isConnected() || uploader.isConnected()));
-    if (!isClaimContestable()) {
-      feed.sendRequests();
-    }
     if (uploader.isConnected()) {
       reporter.markUploading();
     }
-    uploader.sendNextBlock();
+    if (!isClaimContestable()) {
+      feed.sendRequests();
+      uploader.sendNextBlock();
+    }
   }
 
   /** Returns whether the published view, whose vector uploads build on, is of a former history. */

@@ -14,7 +14,9 @@ class PacingPolicyTest {
     for (Demand demand : List.of(Demand.BLOCKED, Demand.NOT_READY)) {
       assertThat(policy.computeFrameIntervalMillis(demand, 50, 400_000)).isZero();
       assertThat(policy.computeApplyIntervalMillis(demand, false, 400_000)).isZero();
-      assertThat(policy.computeRebaseIntervalMillis(demand, new ReplayCost(400_000, 4_000), 400_000)).isZero();
+      assertThat(
+              policy.computeRebaseIntervalMillis(demand, new ReplayCost(400_000, 4_000), 400_000))
+          .isZero();
       assertThat(policy.isViewDue(demand, false, 0)).isTrue();
     }
   }

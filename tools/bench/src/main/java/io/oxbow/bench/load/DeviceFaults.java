@@ -172,7 +172,11 @@ public final class DeviceFaults {
     switch (fault) {
       case RESTART_DEVICE -> {}
       case RESTORE_OUTBOX -> disk = Objects.requireNonNullElseGet(backup, FaultyDevice.Disk::new);
-      case RESET_OUTBOX -> disk = new FaultyDevice.Disk();
+      case RESET_OUTBOX -> {
+        // Otherwise cloning would in the end give all devices one name.
+        name = "device-" + index;
+        disk = new FaultyDevice.Disk();
+      }
       case CLONE_OUTBOX -> {
         FaultyDevice original = devices.get((index + 1) % DEVICE_COUNT);
         name = original.name;

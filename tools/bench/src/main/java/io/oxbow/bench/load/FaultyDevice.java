@@ -161,6 +161,8 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
     if (!write.toReference().equals(new WriteReference(verdict.session(), verdict.sequence()))) {
       throw new LoadException(write.body() + " was reported with " + verdict);
     }
+    // The checker compares what the application is told with what the nodes sent.
+    site.recordIfVerdict(verdict, /* isRetryResponse= */ false);
     openWrites.remove(write.toReference());
     disk.acknowledgedIds().remove(write.toReference());
     core.confirmDelivery(write);

@@ -221,24 +221,33 @@ final class ScannerTransport implements Transport {
       }
     }
 
-    /** Returns the sequence that the node lacks, or 0. */
+    /**
+     * Records every result, because a node goes on after {@code outcome_unknown}. Returns the
+     * sequence that the node lacks, or 0.
+     */
     private long recordResults(
         List<OutgoingWrite> writes, @Nullable BatchReply reply, @Nullable Problem refusal) {
       if (refusal != null) {
         recorder.recordRefusal(nodeIndex, writes.getFirst().write(), refusal);
       }
+      Problem firstError = null;
       for (int index = 0; reply != null && index < writes.size(); index++) {
         StoredWrite write = writes.get(index).write();
         BatchReply.Result result = reply.results().get(index);
-        if (result.error() != null) {
-          recorder.recordRefusal(nodeIndex, write, result.error());
-          return Objects.requireNonNullElse(result.error().expectedSequence(), 0L);
+        Problem error = result.error();
+        if (error == null) {
+          WriteReply status = Objects.requireNonNull(result.write());
+          site.recordIfVerdict(status, /* isRetryResponse= */ true);
+          recorder.recordAcceptance(write, status);
+        } else if (firstError == null) {
+          recorder.recordRefusal(nodeIndex, write, error);
+          // Later errors follow from this one, unless the node went on.
+          firstError = error.hasCode(ErrorCode.OUTCOME_UNKNOWN) ? null : error;
         }
-        WriteReply status = Objects.requireNonNull(result.write());
-        site.recordIfVerdict(status, /* isRetryResponse= */ true);
-        recorder.recordAcceptance(write, status);
       }
-      return 0;
+      return firstError != null && firstError.hasCode(ErrorCode.SEQUENCE_GAP)
+          ? Objects.requireNonNullElse(firstError.expectedSequence(), 0L)
+          : 0;
     }
   }
 

@@ -35,6 +35,8 @@ export class PendingWrite {
   acknowledged = false;
   /** Whether some node may hold the write, whatever the nodes answer from now on. */
   possiblyAccepted = false;
+  /** Whether a node has answered that the id has a verdict, which that node cannot fetch. */
+  decided = false;
   /** The indexes of the nodes that got the write and did not answer. */
   unansweredNodes: readonly number[] = [];
   /** When the first of those attempts ended. */

@@ -47,7 +47,7 @@ export class VerdictFollower {
     let backoff = new Backoff();
     while (!this.signal.aborted) {
       const write = this.window.findOldestOpenWrite();
-      if (!write || !(write.acknowledged || this.window.isBlocked())) {
+      if (!write || !(write.acknowledged || write.decided || this.window.isBlocked())) {
         await this.window.changes.wait(this.signal, write && RECONNECT_DELAY_MILLIS);
       } else if (!(await runWithStreamPermit(() => this.#followStream(write)))) {
         backoff = write === polledWrite ? backoff : new Backoff();
@@ -149,7 +149,7 @@ export class VerdictFollower {
     let lookupCount = 0;
     for (const write of this.window.listOpenWrites()) {
       if (
-        write.sequence >= endSequence ||
+        (write.sequence >= endSequence && !write.decided) ||
         lookupCount++ === MAX_LOOKUPS_PER_INTERVAL ||
         !(await this.#lookUpWrite(write))
       ) {

@@ -149,6 +149,8 @@ export class WriteWindow {
       write.possiblyAccepted ||= !("error" in result) || result.error.code === "outcome_unknown";
       if ("error" in result && result.error.code === "expired") {
         this.setOutcome(write, { kind: "unknown", problem: result.error });
+      } else if ("error" in result && isVerdictUnreachable(result.error)) {
+        this.#skipDecidedWrites(write, result.error.expected_sequence!);
       } else if ("error" in result) {
         failure ??= [write, result.error];
       } else if (write.sentAsNoop && !write.outcome) {
@@ -207,6 +209,9 @@ export class WriteWindow {
       this.resendFrom(write.sequence);
     } else if (write.acknowledged || this.chain?.block) {
       this.setOutcome(write, { kind: "verdict", verdict: status });
+    } else if (write.decided) {
+      // Only the answer to sending the write shows that the id is its own.
+      this.resendFrom(write.sequence);
     }
     return true;
   }
@@ -225,6 +230,23 @@ export class WriteWindow {
     this.callbacks.deliverOutcomes();
     this.changes.notify();
     this.sendable.notify();
+  }
+
+  /**
+   * Leaves the session's writes below `endSequence` to the follower. Sending them again would hold
+   * up the later writes for as long as the site is cut off.
+   */
+  #skipDecidedWrites(first: PendingWrite, endSequence: number): void {
+    for (const write of this.listOpenWrites(first.sequence)) {
+      if (write.decided || write.sequence >= endSequence || write.session !== first.session) {
+        break;
+      }
+      write.decided = true;
+      if (this.#nextSequenceToSend >= first.sequence) {
+        this.#nextSequenceToSend = Math.max(this.#nextSequenceToSend, write.sequence + 1);
+      }
+    }
+    this.changes.notify();
   }
 
   /** Returns the JSON of `write` with its ordering fields. */
@@ -333,6 +355,10 @@ export class WriteWindow {
       );
     }
   }
+}
+
+function isVerdictUnreachable({ code, expected_sequence }: Problem): boolean {
+  return code === "outcome_unknown" && expected_sequence !== undefined;
 }
 
 /** Returns whether every node refuses `write` at all times, whatever its catalog and settings. */

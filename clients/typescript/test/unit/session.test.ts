@@ -31,6 +31,25 @@ test("a write that was accepted before it was refused ends with its verdict", as
   assert.deepEqual(events, ["1 committed"]);
 });
 
+test("a write with an unreachable verdict does not block later ones", async (context) => {
+  const site = new MockSite(context);
+  const error = { ...createProblem(504, "outcome_unknown"), expected_sequence: 2 };
+  site.answerBatch = (writes) =>
+    Response.json({
+      results: writes.map((write) => (write.sequence === 1 ? { error } : createReply(write))),
+    });
+  const { session, events } = await site.openSession();
+  const first = await session.submitWrite(CALL);
+  await (
+    await session.submitWrite(CALL)
+  ).acknowledgement;
+
+  site.answerBatch = (writes) => answerWrites(writes);
+  site.streamedVerdicts = [createReply(first)];
+  assert.ok(await session.waitForVerdicts());
+  assert.deepEqual(events, ["1 committed", "2 committed"]);
+});
+
 test("a refusal that is not about a write's content does not discard it", async (context) => {
   const site = new MockSite(context);
   const answers = [

@@ -31,6 +31,7 @@ abstract class AbstractView implements TentativeView {
 
   private @Nullable Execution predictedExecution;
   private Stamp greatestStamp = new Stamp(0, 0, 0);
+  private Stamp greatestStampAtRebase = greatestStamp;
   private long predictionCostSteps;
 
   /** The cost of replays that appends have run and not yet paid for. */
@@ -51,6 +52,9 @@ abstract class AbstractView implements TentativeView {
 
   /** Appends the write that has just run on {@link #openPublishedReader}. */
   abstract void appendWrite(Stamp stamp, Write write, Execution execution);
+
+  /** Appends a write without effects, which the running rebase must run. */
+  abstract void appendUnexecutedWrite(Stamp stamp, Write write);
 
   abstract void startPass(Rebase rebase, TailEdits edits);
 
@@ -79,6 +83,10 @@ abstract class AbstractView implements TentativeView {
     return greatestStamp;
   }
 
+  final boolean isAppendedDuringRebase(Stamp stamp) {
+    return rebase != null && stamp.compareTo(greatestStampAtRebase) > 0;
+  }
+
   final Execution runWrite(Write write, RecordReader reader, boolean isReplay) {
     executionCount++;
     if (isReplay) {
@@ -97,6 +105,20 @@ abstract class AbstractView implements TentativeView {
 
   @Override
   public final void appendPredicted(Stamp stamp, Write write) {
+    appendWrite(stamp, write, beginAppend(stamp));
+    advancePassForAppend();
+  }
+
+  @Override
+  public final void appendUnexecuted(Stamp stamp, Write write) {
+    Invariants.check(rebase != null, "appended %s unexecuted without a rebase", stamp);
+    beginAppend(stamp);
+    appendUnexecutedWrite(stamp, write);
+    advancePassForAppend();
+  }
+
+  /** Returns the execution of the last prediction. */
+  private Execution beginAppend(Stamp stamp) {
     Execution execution = predictedExecution;
     if (execution == null) {
       throw new IllegalStateException("append of " + stamp + " does not follow a prediction");
@@ -105,14 +127,14 @@ abstract class AbstractView implements TentativeView {
         stamp.compareTo(greatestStamp) > 0, "appended %s after %s", stamp, greatestStamp);
     predictedExecution = null;
     greatestStamp = stamp;
-    appendWrite(stamp, write, execution);
-    if (passEdits != null) {
-      advancePassForAppend();
-    }
+    return execution;
   }
 
   /** Spreads a costly replay over many cheap appends, so that few of them wait for one. */
   private void advancePassForAppend() {
+    if (passEdits == null) {
+      return;
+    }
     unpaidCostSteps -= STEPS_PER_APPEND * Math.max(MIN_APPEND_COST_STEPS, predictionCostSteps);
     long startCostSteps = runner.getTotalCostSteps();
     advancePass(STEPS_PER_APPEND, -unpaidCostSteps);
@@ -124,6 +146,7 @@ abstract class AbstractView implements TentativeView {
     Invariants.check(rebase == null, "a rebase began before the previous one was published");
     predictedExecution = null;
     rebase = newRebase;
+    greatestStampAtRebase = greatestStamp;
     if (!newRebase.insertions().isEmpty()) {
       Stamp lastStamp = newRebase.insertions().getLast().stamp();
       greatestStamp = lastStamp.compareTo(greatestStamp) > 0 ? lastStamp : greatestStamp;

@@ -55,6 +55,15 @@ public record Rebase(
   /** A record's new committed value, which is null if it was deleted. */
   public record Change(RecordKey key, byte @Nullable [] value) {}
 
-  /** A write that enters the tail at any position. */
-  public record Insertion(Stamp stamp, Write write) {}
+  /**
+   * A write that enters the tail at any position.
+   *
+   * @param replaysLaterWrites whether it can affect later writes in a way that their reads do not
+   *     show, so that all of them must run again
+   */
+  public record Insertion(Stamp stamp, Write write, boolean replaysLaterWrites) {
+    public Insertion(Stamp stamp, Write write) {
+      this(stamp, write, false);
+    }
+  }
 }

@@ -3,6 +3,7 @@ package io.oxbow.replay;
 import static io.oxbow.replay.WriteTable.INSERTED;
 import static io.oxbow.replay.WriteTable.REMOVAL_STAGED;
 import static io.oxbow.replay.WriteTable.REMOVED;
+import static io.oxbow.replay.WriteTable.UNEXECUTED;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.Execution;
@@ -55,6 +56,9 @@ final class ScopedPass {
   /** One bit for each change of the batch whose key may be in the tail. */
   private long candidateMask;
 
+  /** Every write after this stamp runs again; null if only changed inputs cause a replay. */
+  private @Nullable Stamp replayedSuffixStart;
+
   private @Nullable BaseComparison baseComparison;
   private int changeIndex;
   private int batchStartIndex;
@@ -100,6 +104,7 @@ final class ScopedPass {
     isFullReplay = rebase.isFullReplay();
     if (isFullReplay) {
       keys.invalidateBaseValues();
+      replayedSuffixStart = new Stamp(0, 0, 0);
     }
   }
 
@@ -132,8 +137,8 @@ final class ScopedPass {
       }
       phase = Phase.VISITING;
       phantoms.startVisits();
-      if (isFullReplay) {
-        writes.forEachFirstOfOrigin(writes::enqueueVisit);
+      if (replayedSuffixStart != null) {
+        writes.forEachFirstAfter(replayedSuffixStart, writes::enqueueVisit);
       }
     }
     int writeNode = writes.pollVisit();
@@ -197,6 +202,9 @@ final class ScopedPass {
     if (insertion != null) {
       writes.enqueueVisit(writes.addNode(insertion.stamp(), insertion.write(), INSERTED));
       writeCountChange++;
+      if (insertion.replaysLaterWrites() && replayedSuffixStart == null) {
+        replayedSuffixStart = insertion.stamp();
+      }
       return true;
     }
     Stamp removal = edits.pollRemoval();
@@ -209,8 +217,10 @@ final class ScopedPass {
   }
 
   private void visitWrite(int writeNode) {
-    // Each visit of a full replay queues its origin's next write, which keeps the queue short.
-    if (isFullReplay && writes.getNextOfOrigin(writeNode) != NULL) {
+    boolean isInSuffix =
+        replayedSuffixStart != null && writes.compareStamp(writeNode, replayedSuffixStart) > 0;
+    // Each visit in the suffix queues its origin's next write, which keeps the queue short.
+    if (isInSuffix && writes.getNextOfOrigin(writeNode) != NULL) {
       writes.enqueueVisit(writes.getNextOfOrigin(writeNode));
     }
     if (writes.hasFlag(writeNode, REMOVED)) {
@@ -224,7 +234,10 @@ final class ScopedPass {
       writes.markRemoved(writeNode);
       writeCountChange--;
       recordAccesses(visit);
-    } else if (isInserted || isFullReplay || hasChangedInput(visit) || phantoms.hasPhantom(visit)) {
+    } else if (isInserted
+        || isInSuffix
+        || (writes.hasFlag(writeNode, UNEXECUTED) && view.isAppendedDuringRebase(visit.stamp))
+        || hasChangedInput(visit) || phantoms.hasPhantom(visit)) {
       Execution execution = view.runWrite(writes.loadWrite(writeNode), visit, !isInserted);
       if (writes.updatePrediction(writeNode, Prediction.of(execution))) {
         writes.addModified(writeNode);

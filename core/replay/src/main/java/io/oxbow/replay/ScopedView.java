@@ -175,6 +175,20 @@ public final class ScopedView extends AbstractView {
     writeCount++;
   }
 
+  @Override
+  void appendUnexecutedWrite(Stamp stamp, Write write) {
+    int writeNode = writes.addNode(stamp, write, WriteTable.UNEXECUTED);
+    writes.updatePrediction(writeNode, Prediction.of(Execution.DEFERRED));
+    writes.enqueueVisit(writeNode);
+    writeCount++;
+  }
+
+  @Override
+  public boolean isUnexecuted(Stamp stamp) {
+    int writeNode = isAppendedDuringRebase(stamp) ? writes.findNode(stamp) : NULL;
+    return writeNode != NULL && writes.hasFlag(writeNode, WriteTable.UNEXECUTED);
+  }
+
   private int appendAccess(int writeNode, KeyAccess access) {
     if (access.keyNode == NULL) {
       access.keyNode = keys.addNode(Objects.requireNonNull(access.key));

@@ -31,6 +31,16 @@ public interface TentativeView extends AutoCloseable {
    */
   void appendPredicted(Stamp stamp, Write write);
 
+  /**
+   * Appends a write that must follow the running rebase's insertions. The published view lists it
+   * as deferred and has none of its effects; the rebase runs it. The last {@link #predict} call
+   * only estimates its cost.
+   */
+  void appendUnexecuted(Stamp stamp, Write write);
+
+  /** Returns whether the write came by {@link #appendUnexecuted} during the running rebase. */
+  boolean isUnexecuted(Stamp stamp);
+
   /** Returns null if no tentative write wrote {@code key}, so that the base has its value. */
   @Nullable TentativeValue get(RecordKey key);
 

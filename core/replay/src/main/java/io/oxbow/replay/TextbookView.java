@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class TextbookView extends AbstractView {
   private final PredictionListener listener;
   private final Queue<ExecutedWrite> changedWrites = new ArrayDeque<>();
+  private final Set<Stamp> unexecutedStamps = new HashSet<>();
   private State published;
   private @Nullable Pass pass;
 
@@ -173,6 +174,17 @@ public final class TextbookView extends AbstractView {
   }
 
   @Override
+  void appendUnexecutedWrite(Stamp stamp, Write write) {
+    published.addWrite(stamp, write, Execution.DEFERRED);
+    unexecutedStamps.add(stamp);
+  }
+
+  @Override
+  public boolean isUnexecuted(Stamp stamp) {
+    return unexecutedStamps.contains(stamp);
+  }
+
+  @Override
   void startPass(Rebase rebase, TailEdits edits) {
     pass = new Pass(rebase, edits);
   }
@@ -186,6 +198,7 @@ public final class TextbookView extends AbstractView {
   void publishPass() {
     published = Objects.requireNonNull(pass).next;
     pass = null;
+    unexecutedStamps.clear();
   }
 
   @Override

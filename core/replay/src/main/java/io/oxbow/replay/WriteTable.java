@@ -34,7 +34,10 @@ final class WriteTable {
   /** The running pass will remove the write when it visits it. */
   static final int REMOVAL_STAGED = 4;
 
-  private static final int QUEUED = 8;
+  /** The rebase during which the write was appended runs it first. The flag outlasts that. */
+  static final int UNEXECUTED = 8;
+
+  private static final int QUEUED = 16;
   private static final int FLAG_BITS = 8;
 
   // Offsets in a node.
@@ -117,6 +120,17 @@ final class WriteTable {
 
   void forEachFirstOfOrigin(IntConsumer action) {
     ownersByOriginId.values().forEach(owner -> action.accept(originOrder.getFirst(owner)));
+  }
+
+  /** Passes each origin's first node after {@code stamp} to {@code action}. */
+  void forEachFirstAfter(Stamp stamp, IntConsumer action) {
+    for (int owner : ownersByOriginId.values()) {
+      int previous = originOrder.findLast(owner, node -> compareStamp(node, stamp) <= 0);
+      int first = originOrder.getNextOrFirst(owner, previous);
+      if (first != NULL) {
+        action.accept(first);
+      }
+    }
   }
 
   int getNextOfOrigin(int node) {

@@ -48,6 +48,7 @@ final class RandomHistory implements AutoCloseable {
   private ScopedView view;
   private MapBase base = new MapBase();
   private VersionVector committedVector = VersionVector.EMPTY;
+  private Stamp replayedSuffixStart;
   private boolean isPredicting;
   private long restartCount;
   private long closedReplayCount;
@@ -208,8 +209,14 @@ final class RandomHistory implements AutoCloseable {
       Stamp stamp = new Stamp(++clock, LOCAL_ORIGIN, 0);
       clock += random.nextInt(3);
       addToTail(stamp, write);
-      view.appendPredicted(stamp, write);
-      oracle.appendPredicted(stamp, write);
+      if (view.isRebasing() && random.nextInt(4) == 0) {
+        readsBySequence.remove(write.getSequence());
+        view.appendUnexecuted(stamp, write);
+        oracle.appendUnexecuted(stamp, write);
+      } else {
+        view.appendPredicted(stamp, write);
+        oracle.appendPredicted(stamp, write);
+      }
     }
   }
 
@@ -237,6 +244,10 @@ final class RandomHistory implements AutoCloseable {
             committedVector,
             removals,
             insertions);
+    insertions.stream()
+        .filter(Rebase.Insertion::replaysLaterWrites)
+        .findFirst()
+        .ifPresent(first -> replayedSuffixStart = first.stamp());
     view.beginRebase(rebase);
     oracle.beginRebase(rebase);
     int maxStepBudget = 1 << random.nextInt(7);
@@ -249,6 +260,10 @@ final class RandomHistory implements AutoCloseable {
     assertThat(actualNotifications).isEqualTo(expectedNotifications);
     actualNotifications.clear();
     expectedNotifications.clear();
+    if (replayedSuffixStart != null) {
+      tail.tailMap(replayedSuffixStart).values().forEach(write -> readsBySequence.remove(write.getSequence()));
+      replayedSuffixStart = null;
+    }
     assertThat(oracle.stepRebase(Integer.MAX_VALUE)).isTrue();
     assertThat(oracle.stepCleanup(Integer.MAX_VALUE)).isTrue();
     base.releaseRecords();
@@ -292,7 +307,7 @@ final class RandomHistory implements AutoCloseable {
     }
     inserted.forEach(this::addToTail);
     return inserted.entrySet().stream()
-        .map(entry -> new Rebase.Insertion(entry.getKey(), entry.getValue()))
+        .map(entry -> new Rebase.Insertion(entry.getKey(), entry.getValue(), random.nextInt(40) == 0))
         .toList();
   }
 
@@ -308,6 +323,7 @@ final class RandomHistory implements AutoCloseable {
     if (!allStamps.isEmpty()) {
       Stamp stamp = allStamps.get(random.nextInt(allStamps.size()));
       assertThat(view.getPrediction(stamp)).isEqualTo(oracle.getPrediction(stamp));
+      assertThat(view.isUnexecuted(stamp)).isEqualTo(oracle.isUnexecuted(stamp));
     }
   }
 

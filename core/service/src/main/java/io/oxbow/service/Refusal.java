@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Why a request was not served. It had no effect, unless the code is {@code outcome_unknown}.
  *
  * @param field the offending field of the request
- * @param expectedSequence for {@code sequence_gap}, the first sequence to resend; otherwise 0
+ * @param expectedSequence for {@code sequence_gap}, the first sequence to resend; for {@code
+ *     outcome_unknown} about a decided write, the first one that is not decided; otherwise 0
  */
 public record Refusal(ErrorCode code, String message, @Nullable String field, long expectedSequence)
     implements WriteResult {
@@ -86,6 +87,11 @@ public record Refusal(ErrorCode code, String message, @Nullable String field, lo
   public static Refusal createVerdictExpired(long sequence) {
     return new Refusal(
         ErrorCode.EXPIRED, "the verdict of sequence " + sequence + " is past its retention");
+  }
+
+  /** Answers a retry whose token shows the verdicts through {@code decidedSequence}. */
+  public static Refusal createVerdictUnreachable(String message, long decidedSequence) {
+    return new Refusal(ErrorCode.OUTCOME_UNKNOWN, message, null, decidedSequence + 1);
   }
 
   public static Refusal createWriteNotFound(long sequence) {

@@ -24,6 +24,8 @@ import io.oxbow.storage.Disk;
  * @param siteDiskReserveBytes the free space at which writes are refused, so that sync goes on
  * @param siteFailureTimeoutMillis the silence after which a peer counts as failed
  * @param siteSessionWaitMillis how long a request waits for the view to cover its token
+ * @param siteRebaseWaitMillis until when after its start a rebase delays the writes of the sessions
+ *     that it changes; later ones are accepted without a prediction
  * @param siteAcknowledgeTimeoutMillis how long a reply waits for a second disk
  * @param siteHedgeDelayMillis how long a reply waits for one peer, beyond twice the own sync time,
  *     before the others get its write; 0 sends every write to all peers at once, which costs CPU
@@ -50,6 +52,7 @@ public record SiteSettings(
     @Setting("site.disk_reserve_bytes") long siteDiskReserveBytes,
     @Setting("site.failure_timeout_millis") long siteFailureTimeoutMillis,
     @Setting("site.session_wait_millis") long siteSessionWaitMillis,
+    @Setting("site.rebase_wait_millis") long siteRebaseWaitMillis,
     @Setting("site.acknowledge_timeout_millis") long siteAcknowledgeTimeoutMillis,
     @Setting("site.hedge_delay_millis") long siteHedgeDelayMillis,
     @Setting("site.max_pending_replies") int siteMaxPendingReplies,
@@ -78,6 +81,7 @@ public record SiteSettings(
           /* siteDiskReserveBytes= */ 256L << 20,
           /* siteFailureTimeoutMillis= */ 750,
           /* siteSessionWaitMillis= */ 250,
+          /* siteRebaseWaitMillis= */ 2000,
           /* siteAcknowledgeTimeoutMillis= */ 10_000,
           /* siteHedgeDelayMillis= */ 3,
           /* siteMaxPendingReplies= */ 16_384,
@@ -108,6 +112,7 @@ public record SiteSettings(
     checkPositive("site.disk_reserve_bytes", siteDiskReserveBytes);
     checkPositive("site.failure_timeout_millis", siteFailureTimeoutMillis);
     checkPositive("site.session_wait_millis", siteSessionWaitMillis);
+    checkRange("site.rebase_wait_millis", siteRebaseWaitMillis, 0, 60_000);
     checkPositive("site.acknowledge_timeout_millis", siteAcknowledgeTimeoutMillis);
     checkRange("site.hedge_delay_millis", siteHedgeDelayMillis, 0, 1000);
     checkPositive("site.max_pending_replies", siteMaxPendingReplies);

@@ -36,6 +36,7 @@ final class RandomSettings {
         1 << 10,
         defaults.siteFailureTimeoutMillis(),
         defaults.siteSessionWaitMillis(),
+        random.nextBoolean() ? 0 : defaults.siteRebaseWaitMillis(),
         defaults.siteAcknowledgeTimeoutMillis(),
         defaults.siteHedgeDelayMillis(),
         defaults.siteMaxPendingReplies(),

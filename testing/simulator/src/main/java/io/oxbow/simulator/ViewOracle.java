@@ -61,6 +61,7 @@ final class ViewOracle {
     // For each write in the view, its nearest predecessor that is not in the view.
     Map<WriteId, Optional<WriteId>> absentPredecessors = new HashMap<>();
     Set<WriteId> viewIds = new HashSet<>();
+    long unexecutedCount = 0;
     for (Entry entry : published.entries()) {
       List<Write> writes = entry.decodeWrites();
       for (int index = 0; index < writes.size(); index++) {
@@ -68,9 +69,14 @@ final class ViewOracle {
         WriteId id = new WriteId(write.getSessionKey().getSession(), write.getSequence());
         Prediction prediction = published.view().getPrediction(entry.getStamp(index));
         if (prediction == null) {
-          if (!absentPredecessors.containsKey(id)) {
+          if (!absentPredecessors.containsKey(id) && !published.isDecidedInRebase().test(write)) {
             recordAbsence(id, sighting);
           }
+          continue;
+        }
+        // A successor that runs finds this write absent.
+        if (published.view().isUnexecuted(entry.getStamp(index))) {
+          unexecutedCount++;
           continue;
         }
         if (mayRequireExpiredVerdict(id, sighting.csn())
@@ -91,12 +97,13 @@ final class ViewOracle {
     }
     compareValues(sighting, published.view(), expected);
     compareValues(sighting, expected, published.view());
-    if (expected.getWriteCount() != published.view().getWriteCount()) {
+    if (expected.getWriteCount() + unexecutedCount != published.view().getWriteCount()) {
       reportViolation(
           sighting,
           "has %d writes, but its tail has %d"
               .formatted(published.view().getWriteCount(), expected.getWriteCount()));
     }
+    recorder.getCounts().merge("oracle_unexecuted_writes", unexecutedCount, Long::sum);
     recorder.getCounts().merge("oracle_predictions", expected.getWriteCount(), Long::sum);
     return expected;
   }

@@ -126,6 +126,7 @@ final class LongTailTest {
         defaults.siteDiskReserveBytes(),
         defaults.siteFailureTimeoutMillis(),
         defaults.siteSessionWaitMillis(),
+        defaults.siteRebaseWaitMillis(),
         defaults.siteAcknowledgeTimeoutMillis(),
         defaults.siteHedgeDelayMillis(),
         defaults.siteMaxPendingReplies(),

@@ -223,7 +223,7 @@ final class BatchSender {
     for (int index = 0; index < batch.writes().size(); index++) {
       ChainedWrite write = chain.findUnresolvedWrite(batch.writes().get(index).sequence);
       Problem problem = results.get(index).error();
-      if (problem != null && firstErrorIndex < 0) {
+      if (problem != null && firstErrorIndex < 0 && !isVerdictUnreachable(problem)) {
         firstErrorIndex = index;
       }
       if (write == null) {
@@ -236,6 +236,9 @@ final class BatchSender {
       } else if (problem.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
         write.markOutcomeUnknown();
         queue.markHeld(write.sequence);
+        if (isVerdictUnreachable(problem)) {
+          skipDecidedWrites(write, Objects.requireNonNull(problem.expectedSequence()));
+        }
       }
     }
     if (firstErrorIndex < 0) {
@@ -248,6 +251,29 @@ final class BatchSender {
     budget.recordRefusedWrite();
     if (chain.findUnresolvedWrite(write.sequence) != null) {
       handleProblem(write, Objects.requireNonNull(results.get(firstErrorIndex).error()), nodeIndex);
+    }
+  }
+
+  private static boolean isVerdictUnreachable(Problem problem) {
+    return problem.hasCode(ErrorCode.OUTCOME_UNKNOWN) && problem.expectedSequence() != null;
+  }
+
+  /**
+   * Leaves the session's writes below {@code endSequence} to the follower. Sending them again would
+   * hold up the later writes for as long as the site is cut off.
+   */
+  private void skipDecidedWrites(ChainedWrite first, long endSequence) {
+    String session = first.stored.session();
+    for (ChainedWrite write = first;
+        write != null
+            && !write.isDecided
+            && write.sequence < endSequence
+            && write.stored.session().equals(session);
+        write = chain.findWriteAfter(write.sequence)) {
+      write.isDecided = true;
+      if (nextSequence >= first.sequence) {
+        nextSequence = Math.max(nextSequence, write.sequence + 1);
+      }
     }
   }
 

@@ -22,6 +22,9 @@ final class ChainedWrite {
    */
   boolean isContested;
 
+  /** Whether a node has answered that the id has a verdict, which that node cannot fetch. */
+  boolean isDecided;
+
   /** The refusal that cannot be reported as final, because another node may hold the write. */
   @Nullable Problem blockingProblem;
 
@@ -52,6 +55,11 @@ final class ChainedWrite {
 
   /** Returns whether its verdict can exist, and sending it again does not fetch that. */
   boolean awaitsVerdict() {
+    return isDecided || hasOwnAnswer();
+  }
+
+  /** Returns whether a node has answered for this write's content, and not only for its id. */
+  boolean hasOwnAnswer() {
     return isAcknowledged || isContested || blockingProblem != null;
   }
 

@@ -135,7 +135,7 @@ final class WriteChain {
   /** An id without a random suffix is from release 0.1.0, where another write may have it too. */
   private boolean isOwnId(ChainedWrite write) {
     return !write.stored.session().equals(queue.core.name)
-        || (write.awaitsVerdict() && write.stored.noopCause() == null);
+        || (write.hasOwnAnswer() && write.stored.noopCause() == null);
   }
 
   private void markAcknowledged(ChainedWrite write, WriteReply reply) {

@@ -38,6 +38,26 @@ class DeliveryTest {
   }
 
   @Test
+  void writesWithUnreachableVerdictsDoNotBlockNewOnes() throws IOException {
+    int decidedCount = 500;
+    for (int index = 0; index < decidedCount; index++) {
+      device.submitWrite("receive");
+    }
+    site.unreachableSequence = decidedCount;
+    site.sentWriteCount = 0;
+    device.restartWith(device.outbox);
+    device.submitWrite("receive");
+    site.runMillis(100);
+    assertThat(site.log).hasSize(decidedCount + 1);
+    assertThat(site.sentWriteCount).isLessThan(decidedCount);
+
+    site.unreachableSequence = 0;
+    site.commitLog();
+    site.runMillis(5000);
+    assertThat(device.events).hasSize(decidedCount + 1).allMatch(event -> event.endsWith("COMMITTED"));
+  }
+
+  @Test
   void unauthorizedAtAllNodesKeepsWrite() throws IOException {
     site.requestRefusals = (node, request) -> createProblem(ErrorCode.UNAUTHORIZED, null);
     device.submitWrite("receive");

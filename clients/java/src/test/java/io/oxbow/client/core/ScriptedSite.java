@@ -40,6 +40,10 @@ final class ScriptedSite implements Transport, Scheduler {
   boolean isReachable = true;
   boolean hasExpiredVerdicts;
   boolean isTokenForked;
+
+  /** The verdicts through this sequence are beyond a cut uplink, although the token shows them. */
+  long unreachableSequence;
+
   boolean reportsProgress;
   long nanosPerByte;
   long sentWriteCount;
@@ -158,7 +162,9 @@ final class ScriptedSite implements Transport, Scheduler {
       List<BatchReply.Result> results = new ArrayList<>();
       for (OutgoingWrite write : submit.writes()) {
         results.add(
-            results.isEmpty() || results.get(results.size() - 1).error() == null
+            results.isEmpty()
+                    || results.get(results.size() - 1).error() == null
+                    || results.get(results.size() - 1).error().expectedSequence() != null
                 ? acceptWrite(principal, write.toBody())
                 : refuseWrite(ErrorCode.PREDECESSOR_REFUSED));
       }
@@ -190,6 +196,11 @@ final class ScriptedSite implements Transport, Scheduler {
   }
 
   private BatchReply.Result acceptWrite(String principal, WriteBody write) {
+    if (write.sequence() <= unreachableSequence) {
+      String code = ErrorCode.OUTCOME_UNKNOWN.getCode();
+      return new BatchReply.Result(
+          null, new Problem(504, code, "", null, true, unreachableSequence + 1));
+    }
     List<Object> id = List.of(principal, write.session(), write.sequence());
     if (!log.containsKey(id)) {
       if (!hasPredecessor(principal, write)) {

@@ -95,9 +95,12 @@ public final class Durability {
     return getLevel(vector, replica.getCsn()) != Level.PENDING;
   }
 
-  /** Calls {@code listener} once the view that is published now may be exposed. */
+  /**
+   * Calls {@code listener} once the view that is published now may be exposed. That includes the
+   * entries that a running rebase inserts, because a retry of one of them is acknowledged.
+   */
   public void awaitPublishedView(boolean includeTentative, Listener listener) {
-    VersionVector vector = includeTentative ? replica.getPublishedVector() : VersionVector.EMPTY;
+    VersionVector vector = includeTentative ? replica.getTargetVector() : VersionVector.EMPTY;
     Level level = getLevel(vector, replica.getCsn());
     if (level == Level.PENDING) {
       long deadlineMillis = clock.getMonotonicMillis() + timeoutMillis;

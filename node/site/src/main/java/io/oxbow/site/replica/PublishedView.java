@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a request may see of a replica: the committed prefix and the tentative writes of the last
- * publication, and nothing that a running rebase has changed. Main loop only.
+ * publication, and of a running rebase only its inputs. Main loop only.
  */
 public final class PublishedView {
   private final Replica replica;
@@ -99,11 +99,26 @@ public final class PublishedView {
   /** Returns whether a running rebase drops the index, so that new writes no longer maintain it. */
   public boolean isDroppingIndex(String name) {
     IndexRecord current = getPrefix().getCatalog().getIndex(name);
-    IndexRecord next = replica.getTargetCatalog().getIndex(name);
+    IndexRecord next = getTargetPrefix().getCatalog().getIndex(name);
     return current != null
         && (next == null
             || next.id() != current.id()
             || next.state() == IndexRecord.State.DROPPING);
+  }
+
+  /** Returns the committed prefix that follows the running rebase. Two disks hold it. */
+  public CommittedPrefix getTargetPrefix() {
+    return replica.getTargetPrefix();
+  }
+
+  /** Returns the vector of the view's entries and of those that the running rebase inserts. */
+  public VersionVector getTargetVector() {
+    return replica.getTargetVector();
+  }
+
+  /** Returns about how long the running rebase has lasted. */
+  public long getRebaseMillis() {
+    return replica.getRebaseMillis();
   }
 
   public boolean isRebasing() {

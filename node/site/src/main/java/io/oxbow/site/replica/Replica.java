@@ -64,9 +64,12 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private final MergePolicy mergePolicy = new MergePolicy();
   private boolean cleaning;
 
+  /** How long the running rebase has lasted, in whole ticks. */
+  private long rebaseMillis;
+
   /**
-   * Whether the last rebase left its insertions to one of their own. A session cannot write while a
-   * rebase inserts its writes. Commits can keep a rebase of a long tail, and its cleanup, running
+   * Whether the last rebase left its insertions to one of their own. A session gets no predictions
+   * while a rebase inserts its writes. Commits can keep a rebase of a long tail, and its cleanup, running
    * for seconds, while insertions are usually near the tail's end.
    */
   private boolean insertionsDeferred;
@@ -130,10 +133,21 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return prefix;
   }
 
-  /** Returns the catalog that new writes run with, which is that of a running rebase. */
-  Catalog getTargetCatalog() {
+  /** Returns the prefix of the running rebase, if any. New writes already run with its catalog. */
+  CommittedPrefix getTargetPrefix() {
     FrameApplier.Batch batch = pass == null ? null : pass.batch();
-    return (batch == null ? prefix : batch.prefix()).getCatalog();
+    return batch == null ? prefix : batch.prefix();
+  }
+
+  /** Returns the published entries, with those that the running rebase inserts. */
+  public VersionVector getTargetVector() {
+    return pass == null || pass.insertedVector().isEmpty()
+        ? publishedVector
+        : publishedVector.merge(pass.insertedVector());
+  }
+
+  long getRebaseMillis() {
+    return rebaseMillis;
   }
 
   public SessionState getSession(SessionKey key) {
@@ -201,13 +215,14 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       }
       cursor = cursor.advance(entry.originId(), entry.timestamp());
     }
-    boolean isChangingCatalog = !getTargetCatalog().equals(prefix.getCatalog());
+    boolean isChangingCatalog = !getTargetPrefix().getCatalog().equals(prefix.getCatalog());
     return new ViewInputs(
         prefix.getState(),
         prefix,
         entries,
         new TentativeRunner(prefix.getCatalog()),
         view,
+        write -> getSession(write.getSessionKey()).isDecidedInRebase(write.getSequence()),
         isChangingCatalog);
   }
 
@@ -246,14 +261,20 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   }
 
   @Override
-  public int acceptWrite(SessionState session, Write write, Execution execution) {
+  public int acceptWrite(SessionState session, Write write, Execution execution, boolean followsInsertion) {
     long timestamp = Math.max(tail.getLastTimestamp(), lastCommittedTimestamp) + 1;
     lastStamp = new Stamp(timestamp, originId, openWrites.size());
     Write accepted = write.withPrediction(execution);
     // As at the peers, a copy of a write that looks decided is only logged.
-    if (write.getSequence() > session.getVerdictSequence()) {
-      view.appendPredicted(lastStamp, accepted);
-      viewChanges.addExecution(execution);
+    if (write.getSequence() > session.getVerdictSequence()
+        && !session.isDecidedInRebase(write.getSequence())) {
+      if (followsInsertion) {
+        view.appendUnexecuted(lastStamp, accepted);
+        session.markInserting();
+      } else {
+        view.appendPredicted(lastStamp, accepted);
+        viewChanges.addExecution(execution);
+      }
       session.putStamp(write.getSequence(), lastStamp);
     }
     openWrites.add(accepted);
@@ -309,6 +330,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   public void handleTick(long elapsedMillis) {
     mergePolicy.handleTick(elapsedMillis);
+    rebaseMillis += elapsedMillis;
   }
 
   /** Appends about {@code writeBudget} received writes to the view. Returns whether it had any. */
@@ -400,31 +422,32 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       runner.beginRebase(target, batch.changes());
     }
     List<Rebase.Insertion> insertions = new ArrayList<>();
-    boolean defersInsertions = batch != null && tail.getWriteCount() > maxInsertionCount;
+    boolean isFullReplay =
+        // Another lineage may hold other partitions, which decides what is deferred.
+        !isSameLineage(prefix.getPosition(), target.getPosition())
+            // No read set shows that a write depends on the indexes that it maintains.
+            || !prefix.getCatalog().hasSameIndexes(target.getCatalog())
+            || !runner.hasSameScopeRules(prefix.getCatalog());
+    boolean defersInsertions =
+        batch != null && (isFullReplay || tail.getWriteCount() > maxInsertionCount);
     VersionVector insertedVector =
         defersInsertions
             ? VersionVector.EMPTY
-            : collectInsertions(committed, Long.MAX_VALUE, insertions, removals);
-    boolean insertsAwaitingWrite =
-        insertions.stream().anyMatch(each -> each.write().getAwaitedCsn() > target.getCsn());
+            : collectInsertions(committed, target.getCsn(), insertions, removals);
     if (batch != null || !insertedVector.isEmpty()) {
       insertionsDeferred = defersInsertions;
       pass = new Pass(batch, insertedVector);
+      rebaseMillis = 0;
       viewChanges.beginRebase();
       view.beginRebase(
           new Rebase(
               target,
               batch == null ? List.of() : batch.changes(),
-              // Another lineage may hold other partitions, which decides what is deferred.
-              /* isFullReplay= */ !isSameLineage(prefix.getPosition(), target.getPosition())
-                  // No read set shows that a write depends on the indexes that it maintains.
-                  || !prefix.getCatalog().hasSameIndexes(target.getCatalog())
-                  || insertsAwaitingWrite
-                  || !runner.hasSameScopeRules(prefix.getCatalog()),
+              isFullReplay,
               committed,
               removals,
               insertions,
-              batch == null && !insertsAwaitingWrite && insertions.size() >= maxInsertionCount
+              batch == null && insertions.size() >= maxInsertionCount
                   ? this::continueInsertions
                   : null));
     }
@@ -457,13 +480,10 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return insertions.size() >= maxInsertionCount;
   }
 
-  /**
-   * Collects the received entries that sort before the view's end, and returns their vector. It
-   * stops at an entry with a write that waits for a CSN above {@code maxAwaitedCsn}.
-   */
+  /** Collects the received entries that sort before the view's end, and returns their vector. */
   private VersionVector collectInsertions(
       VersionVector excludedVector,
-      long maxAwaitedCsn,
+      long targetCsn,
       Collection<Rebase.Insertion> insertions,
       Collection<Stamp> removals) {
     VersionVector cursor = tail.mergeHeldOrigins(publishedVector, excludedVector);
@@ -474,10 +494,6 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         break;
       }
       List<Write> writes = entry.decodeWrites();
-      if (runner.getHighestAwaitedCsn() > maxAwaitedCsn
-          && writes.stream().anyMatch(write -> write.getAwaitedCsn() > maxAwaitedCsn)) {
-        break;
-      }
       for (int index = 0; index < writes.size(); index++) {
         Write write = writes.get(index);
         Stamp stamp = entry.getStamp(index);
@@ -492,7 +508,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         }
         session.markInserting();
         session.putStamp(write.getSequence(), stamp);
-        insertions.add(new Rebase.Insertion(stamp, write));
+        insertions.add(new Rebase.Insertion(stamp, write, /* replaysLaterWrites= */ write.getAwaitedCsn() > targetCsn));
       }
       cursor = cursor.advance(entry.originId(), entry.timestamp());
       insertedVector = insertedVector.advance(entry.originId(), entry.timestamp());

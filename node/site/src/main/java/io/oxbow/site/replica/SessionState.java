@@ -87,6 +87,11 @@ public final class SessionState {
     return nextVerdictSequence;
   }
 
+  /** Returns whether only the running rebase's commits have {@code sequence}. */
+  public boolean isDecidedInRebase(long sequence) {
+    return sequence <= nextVerdictSequence && !holdsWrite(sequence);
+  }
+
   public long getLastLoggedSequence() {
     return lastLoggedSequence;
   }
@@ -129,7 +134,7 @@ public final class SessionState {
 
   /** Returns whether the published view says all that this node knows about {@code sequence}. */
   public boolean isSettled(long sequence) {
-    return !inserting && (sequence > nextVerdictSequence || holdsWrite(sequence));
+    return !inserting && !isDecidedInRebase(sequence);
   }
 
   /** Returns whether the published view includes the writes through {@code sequence}. */

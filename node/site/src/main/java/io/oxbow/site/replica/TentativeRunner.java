@@ -24,6 +24,12 @@ import org.jspecify.annotations.Nullable;
  * and deferral. It expresses them through {@link VirtualRecords}. Owned by the main loop.
  */
 public final class TentativeRunner implements WriteRunner {
+  /**
+   * The awaited CSN of a write that was accepted without a prediction and waits for no commit. Every
+   * view has reached it. The write runs wherever its predecessor does.
+   */
+  public static final long INITIAL_CSN = 1;
+
   private final WriteExecutor executor = WriteExecutor.createForSite();
 
   /** The CSNs that deferred writes wait for. The writes of one session share theirs. */
@@ -125,13 +131,13 @@ public final class TentativeRunner implements WriteRunner {
 
   /**
    * A write's accepting node may have run a predecessor of which this view has a copy that waits.
-   * The records are read only while some write waits, so inserting such a write needs a full
-   * replay.
+   * The records are read only while some write waits, so inserting such a write replays all
+   * later ones.
    */
   private boolean followsAwaitingWrite(Write write, RecordReader reader) {
     // The accepting node exempts a write by naming a CSN that it has already reached.
     if (awaitedCsns.isEmpty()
-        || (write.getAwaitedCsn() != 0 && write.getAwaitedCsn() <= write.getAcceptedCsn())) {
+        || (write.getAwaitedCsn() > INITIAL_CSN && write.getAwaitedCsn() <= write.getAcceptedCsn())) {
       return false;
     }
     SessionKey session = write.getSessionKey();

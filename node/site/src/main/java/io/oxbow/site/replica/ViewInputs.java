@@ -1,11 +1,13 @@
 package io.oxbow.site.replica;
 
 import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.Write;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.state.StateView;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A node's published view with its inputs, for a check that computes it again. It is valid until
@@ -14,6 +16,8 @@ import java.util.List;
  * @param state the committed prefix, which writes read through {@code base}
  * @param entries the published part of the tail, in tentative order. {@code view} has no prediction
  *     for those of its writes that are duplicates.
+ * @param isDecidedInRebase whether only the commits of a running rebase have a write, so that
+ *     {@code view} omits the tail's copy too
  * @param isChangingCatalog whether a running rebase brings another catalog, which new writes use
  *     already
  */
@@ -23,4 +27,5 @@ public record ViewInputs(
     List<Entry> entries,
     WriteRunner runner,
     TentativeView view,
+    Predicate<Write> isDecidedInRebase,
     boolean isChangingCatalog) {}

@@ -11,8 +11,11 @@ public interface WriteAcceptor {
   /**
    * Accepts the write that was just predicted, and returns how many the open entry holds. The
    * caller closes the entry before it is full, and before the loop's task ends.
+   *
+   * @param followsInsertion whether the running rebase inserts a predecessor. That rebase then runs
+   *     the write, and {@code execution} must be {@link Execution#DEFERRED}.
    */
-  int acceptWrite(SessionState session, Write write, Execution execution);
+  int acceptWrite(SessionState session, Write write, Execution execution, boolean followsInsertion);
 
   /** Appends the accepted writes to the tail as one entry. */
   void closeEntry();

@@ -78,11 +78,11 @@ public final class AcceptanceQueue {
   }
 
   /** Appends the write that was just predicted. Returns whether it filled and closed the entry. */
-  boolean appendWrite(SessionState session, Write write, Execution execution) {
+  boolean appendWrite(SessionState session, Write write, Execution execution, boolean followsInsertion) {
     entryBytes += write.getLength();
     recentAppends.addWrite(execution);
     boolean isFull =
-        acceptor.acceptWrite(session, write, execution) == Stamp.MAX_ENTRY_WRITES
+        acceptor.acceptWrite(session, write, execution, followsInsertion) == Stamp.MAX_ENTRY_WRITES
             || entryBytes >= MAX_ENTRY_BYTES;
     if (isFull) {
       closeEntry();

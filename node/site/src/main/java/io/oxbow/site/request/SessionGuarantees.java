@@ -127,8 +127,11 @@ public final class SessionGuarantees {
 
   /** Covers the writes of {@code mark} by the view's vector, which keeps the token small. */
   private SessionToken replaceByVector(SessionToken token, Mark mark) {
-    VersionVector viewVector = published.getPublishedVector();
-    boolean deferred = hasDeferredWrite(mark);
+    // Until a rebase has run the session's writes, it is unknown whether it defers one.
+    boolean isInserting = published.getSession(mark.session()).isInserting();
+    VersionVector viewVector =
+        isInserting ? published.getTargetVector() : published.getPublishedVector();
+    boolean deferred = isInserting || hasDeferredWrite(mark);
     List<Mark> marks = new ArrayList<>(token.marks());
     marks.removeIf(
         other ->

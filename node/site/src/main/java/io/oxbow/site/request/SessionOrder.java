@@ -9,6 +9,7 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.SessionState;
+import io.oxbow.site.replica.TentativeRunner;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,18 @@ final class SessionOrder {
         && (previous == null || getSession(previous.session()).isSettled(previous.sequence()));
   }
 
+  /** Returns whether the running rebase inserts writes that may precede the write. */
+  boolean followsInsertion(SessionState session, WriteRequest request) {
+    return session.isInserting()
+        || published.getSession(getPredecessorSession(session, request)).isInserting();
+  }
+
+  /** Returns whether this node has the write, or a later one of its session. */
+  static boolean isOvertaken(SessionState session, WriteRequest request) {
+    return request.sequence() <= session.getLastSequence()
+        || session.isDecidedInRebase(request.sequence());
+  }
+
   /** Returns whether the predecessor, if there is one, has committed or is in the tail. */
   boolean holdsPredecessor(SessionState session, WriteRequest request) {
     if (request.link() == null) {
@@ -54,7 +67,9 @@ final class SessionOrder {
 
   /** Refuses a write that could commit before its predecessor. */
   @Nullable Refusal checkPredecessor(SessionState session, WriteRequest request) {
-    if (holdsPredecessor(session, request) || context.showsPredecessorVerdict(request)) {
+    if (holdsPredecessor(session, request)
+        || context.showsPredecessorVerdict(request)
+        || isPredecessorDecidedInRebase(session, request)) {
       return null;
     }
     WriteId previous = findLinkedWrite(request);
@@ -70,12 +85,20 @@ final class SessionOrder {
    * client that has dropped its read guarantees gets predictions again.
    */
   long getAwaitedCsn(SessionState session, WriteRequest request) {
-    if (request.sequence() <= session.getLastSequence()) {
+    if (isOvertaken(session, request)) {
       // No view ever runs a write that its session has overtaken.
       return 0;
     }
     if (!holdsPredecessor(session, request)) {
-      return context.token().csn();
+      return isPredecessorDecidedInRebase(session, request)
+          ? published.getTargetPrefix().getCsn()
+          : context.token().csn();
+    }
+    if (followsInsertion(session, request)) {
+      // The view does not show whether the predecessor waits, so the write follows it anywhere.
+      return isPredecessorFromAnotherSet(session, request)
+          ? published.getCsn()
+          : TentativeRunner.INITIAL_CSN;
     }
     long inheritedCsn = getInheritedCsn(session, request);
     // A peer has what committed through this replica set before the write, but maybe nothing else.
@@ -96,6 +119,14 @@ final class SessionOrder {
   boolean hasDeferredPredecessor(SessionState session, WriteRequest request) {
     return getPredecessorsAwaitedCsn(session, request) != 0
         || published.hasDeferredWrite(getPredecessorSession(session, request));
+  }
+
+  private boolean isPredecessorDecidedInRebase(SessionState session, WriteRequest request) {
+    WriteId predecessor = request.getPredecessor();
+    return predecessor != null
+        && published
+            .getSession(getPredecessorSession(session, request))
+            .isDecidedInRebase(predecessor.sequence());
   }
 
   private long getInheritedCsn(SessionState session, WriteRequest request) {

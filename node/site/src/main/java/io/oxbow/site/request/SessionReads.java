@@ -259,7 +259,9 @@ public final class SessionReads {
       }
       case null -> {
         if (session.findStamp(sequence) != null && session.isInserting()) {
-          responder.refuse(Refusal.createSessionAhead());
+          // After session_ahead, a client would resend all its pending writes.
+          responder.refuse(
+              new Refusal(ErrorCode.OVERLOADED, "a rebase is inserting the session's writes"));
         } else {
           lookUpRemotely(context, key, sequence, waitMillis, responder);
         }

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * the main loop.
  */
 public final class WriteAcceptance {
-  /** How long a write waits for a rebase that concerns its session. */
-  private static final long REBASE_WAIT_MILLIS = 5000;
-
   private enum Wait {
     NONE,
     /** A rebase that changes the write's session. */
@@ -60,6 +57,9 @@ public final class WriteAcceptance {
 
   /** Whether the request has used up its wait for missing writes. */
   private boolean waited;
+
+  /** Whether the request has used up its wait for a rebase, and so goes without predictions. */
+  private boolean waitedForRebase;
 
   /** Whether a binding conflict was predicted on a view that does not cover the token. */
   private boolean hasUncoveredConflict;
@@ -160,7 +160,9 @@ public final class WriteAcceptance {
     support
         .waiters()
         .awaitView(
-            rebasing ? REBASE_WAIT_MILLIS : support.settings().siteSessionWaitMillis(),
+            rebasing
+                ? support.settings().siteRebaseWaitMillis() - published.getRebaseMillis()
+                : support.settings().siteSessionWaitMillis(),
             () -> {
               boolean unblocked = findWait(getSession(submission), submission) == Wait.NONE;
               if (unblocked) {
@@ -169,14 +171,9 @@ public final class WriteAcceptance {
               return unblocked;
             },
             () -> {
-              waited = true;
-              if (rebasing) {
-                reply.addResult(
-                    getSession(submission).getKey(),
-                    submission,
-                    new Refusal(ErrorCode.OVERLOADED, "the session's writes are being replayed"));
-              }
-              queue.addRequest(this);
+              waited |= !rebasing;
+              waitedForRebase |= rebasing;
+              resumeLater();
             });
   }
 
@@ -202,7 +199,7 @@ public final class WriteAcceptance {
 
   private Wait findWait(SessionState session, WriteSubmission submission) {
     WriteRequest request = submission.request();
-    if (!order.isSettled(session, request)) {
+    if (!waitedForRebase && !order.isSettled(session, request)) {
       return Wait.REBASE;
     }
     if (waited) {
@@ -227,7 +224,7 @@ public final class WriteAcceptance {
   private void acceptWrite(SessionState session, WriteSubmission submission) {
     long sequence = submission.request().sequence();
     boolean hasSeenVerdict = sequence <= context.token().getVerdictSequence(session.getKey());
-    if ((hasSeenVerdict || sequence <= session.getLastSequence())
+    if ((hasSeenVerdict || SessionOrder.isOvertaken(session, submission.request()))
         && handleRetry(session, submission, hasSeenVerdict)) {
       return;
     }
@@ -260,13 +257,14 @@ public final class WriteAcceptance {
       boolean isUndecided = refusal.code() == ErrorCode.NOT_FOUND;
       known =
           hasSeenVerdict && !isUndecided
-              ? new Refusal(ErrorCode.OUTCOME_UNKNOWN, refusal.message())
+              ? Refusal.createVerdictUnreachable(
+                  refusal.message(), context.token().getVerdictSequence(session.getKey()))
               : null;
       if (isUndecided) {
         reply.delayReadsUntilCommit();
       }
     }
-    known = known != null ? known : support.lookup().findWrite(session, id.sequence());
+    known = known != null ? known : support.lookup().findFirstCopy(session, id.sequence());
     if (known != null) {
       reply.addRetry(session.getKey(), submission, known);
     }
@@ -295,9 +293,14 @@ public final class WriteAcceptance {
     WriteRequest request = submission.request();
     Write write = validateWrite(request, order.getAwaitedCsn(session, request));
     // Below a later sequence, the view might show the write twice or out of order.
-    boolean isOvertaken = request.sequence() <= session.getLastSequence();
+    boolean isOvertaken = SessionOrder.isOvertaken(session, request);
     Execution execution =
         acceptor.predictWrite(isOvertaken ? write.withPrediction(Execution.DEFERRED) : write);
+    boolean followsInsertion = order.followsInsertion(session, request);
+    if (followsInsertion) {
+      // The view lacks a predecessor, so that execution only gave the write's cost.
+      execution = Execution.DEFERRED;
+    }
     byte[] reason = execution.getReason();
     if (reason != null && execution.isForbidden()) {
       String message = String.valueOf(Values.toJavaMap(reason).get("message"));
@@ -320,7 +323,7 @@ public final class WriteAcceptance {
         execution = acceptor.predictWrite(write);
       }
     }
-    entryFull = queue.appendWrite(session, write, execution);
+    entryFull = queue.appendWrite(session, write, execution, followsInsertion);
     reply.addResult(
         session.getKey(),
         submission,

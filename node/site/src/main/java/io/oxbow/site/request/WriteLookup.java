@@ -13,6 +13,9 @@ import io.oxbow.service.WriteStatus;
 import io.oxbow.site.peer.Durability;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.SessionState;
+import io.oxbow.engine.Execution;
+import io.oxbow.site.replica.CommittedPrefix;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a write's verdict or prediction in the published view. Owned by the main loop. */
@@ -27,17 +30,54 @@ public final class WriteLookup {
 
   /** Returns whether the view or {@code token} counts the write as decided, without its verdict. */
   boolean isVerdictRemote(SessionState session, long sequence, SessionToken token) {
-    return sequence > session.getVerdictSequence()
+    CommittedPrefix prefix = findDecidingPrefix(session, sequence);
+    return prefix == null
         ? sequence <= token.getVerdictSequence(session.getKey())
-        : published.getPrefix().getSetReader().findRun(session.getKey(), sequence) == null;
+        : prefix.getSetReader().findRun(session.getKey(), sequence) == null;
+  }
+
+  /** Returns what a retry of the write is answered with. It includes the running rebase. */
+  @Nullable WriteResult findFirstCopy(SessionState session, long sequence) {
+    CommittedPrefix prefix = findDecidingPrefix(session, sequence);
+    if (prefix != null) {
+      return findVerdict(prefix, session, sequence);
+    }
+    Stamp stamp = session.findStamp(sequence);
+    return stamp == null
+        ? null
+        : createStatus(
+            session,
+            sequence,
+            stamp,
+            Objects.requireNonNullElse(
+                published.findPrediction(stamp), Prediction.of(Execution.DEFERRED)));
   }
 
   /** Returns the write's status, a refusal if its verdict expired, or null if neither is here. */
   @Nullable WriteResult findWrite(SessionState session, long sequence) {
-    if (sequence > session.getVerdictSequence()) {
-      return findPrediction(session, sequence);
+    return sequence > session.getVerdictSequence()
+        ? findPrediction(session, sequence)
+        : findVerdict(published.getPrefix(), session, sequence);
+  }
+
+  @Nullable WriteStatus findPrediction(SessionState session, long sequence) {
+    Stamp stamp = session.findStamp(sequence);
+    Prediction prediction = stamp == null ? null : published.findPrediction(stamp);
+    return stamp == null || prediction == null
+        ? null
+        : createStatus(session, sequence, stamp, prediction);
+  }
+
+  private @Nullable CommittedPrefix findDecidingPrefix(SessionState session, long sequence) {
+    if (sequence <= session.getVerdictSequence()) {
+      return published.getPrefix();
     }
-    VerdictRun run = published.getPrefix().getSetReader().findRun(session.getKey(), sequence);
+    return session.isDecidedInRebase(sequence) ? published.getTargetPrefix() : null;
+  }
+
+  private static @Nullable WriteResult findVerdict(
+      CommittedPrefix prefix, SessionState session, long sequence) {
+    VerdictRun run = prefix.getSetReader().findRun(session.getKey(), sequence);
     if (run == null) {
       return null;
     }
@@ -47,12 +87,8 @@ public final class WriteLookup {
         : WriteStatus.fromVerdict(session.getKey().getSession(), verdict);
   }
 
-  @Nullable WriteStatus findPrediction(SessionState session, long sequence) {
-    Stamp stamp = session.findStamp(sequence);
-    Prediction prediction = stamp == null ? null : published.findPrediction(stamp);
-    if (stamp == null || prediction == null) {
-      return null;
-    }
+  private WriteStatus createStatus(
+      SessionState session, long sequence, Stamp stamp, Prediction prediction) {
     Write write = published.readWrite(stamp);
     return new WriteStatus(
         session.getKey().getSession(),
@@ -63,6 +99,6 @@ public final class WriteLookup {
         write.getContentHash(),
         durability.getEntryLevel(stamp.originId(), stamp.timestamp())
             != Durability.Level.REPLICATED,
-        published.hasSiteScope(write));
+        prediction.outcome() != Outcome.DEFERRED && published.hasSiteScope(write));
   }
 }

@@ -1,0 +1,113 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.site.node.SiteNode;
+import io.oxbow.site.replica.ViewInputs;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A rebase that outlasts {@code site.rebase_wait_millis} must not delay acknowledgements. */
+final class LongRebaseTest extends SessionTestBase {
+  private static final int COSTLY_WRITE_COUNT = 20;
+
+  /** Takes 1,200,000 steps, after which a node pauses for 2 ms. Any receipt of A replays it. */
+  private static final String REGISTRATION =
+      """
+      {"definition": {"name": "costly",
+        "let": {"days": "utc_days('2027-01-01T00:00:00Z', '2028-10-01T00:00:00Z')",
+          "stock": "read('%s', 'stock/A')"},
+        "check": "days.all(a, days.all(b, b != ''))"}}
+      """
+          .formatted(PARTITION);
+
+  @BeforeEach
+  void startFleet() {
+    cluster =
+        ScriptedScanner.startCluster(
+            SettingsRecords.replaceComponents(
+                SiteSettings.DEFAULTS, Map.of("siteRebaseWaitMillis", 0L)),
+            CommitSettings.DEFAULTS);
+    scanner = new ScriptedScanner(cluster);
+    scanner.decideWrite(
+        COMMIT_NODE,
+        WriteRequest.createCall("setup", 1, "register_procedure", Values.fromJson(REGISTRATION)));
+  }
+
+  @Test
+  void sessionWhoseWritesAreBeingInsertedGetsDeferredAcknowledgements() {
+    isolateNodes(SITE_NODES);
+    isolateNodes(List.of(NODE_B));
+    scanner.logWrite(NODE_B, createReceipt("s", 1, 1));
+    logCostlyWrites();
+    cluster.getSimulation().getNetwork().healAll();
+    cluster.getSimulation().getNetwork().isolate(SITE_NODES);
+    waitUntilReplaying();
+
+    List<WriteStatus> statuses =
+        List.of(
+            scanner.logWrite(NODE_A, createReceipt("s", 1, 1)),
+            scanner.logWrite(NODE_A, createReceipt("s", 2, 10)));
+    assertThat(readView().view().isRebasing()).isTrue();
+    assertThat(statuses).extracting(WriteStatus::outcome).containsOnly(Outcome.DEFERRED);
+
+    // The site is still cut off.
+    cluster.getSimulation().runFor(1000);
+    SITE_NODES.forEach(node -> assertThat(readStock(node)).isEqualTo(11L));
+    assertThat(scanner.logWrite(NODE_A, createReceipt("s", 3, 100)).outcome())
+        .isEqualTo(Outcome.APPLIED);
+    healNetwork();
+    assertThat(readStock(COMMIT_NODE)).isEqualTo(111L);
+    assertThat(scanner.listExceptions(NODE_A)).isEmpty();
+  }
+
+  @Test
+  void writeThatOnlyTheRunningRebaseHasGetsItsVerdictAndASuccessor() {
+    isolateNodes(List.of(NODE_A));
+    long csn = scanner.decideWrite(NODE_B, createReceipt("s", 1, 1)).csn();
+    logCostlyWrites();
+    cluster.getSimulation().getNetwork().healAll();
+    cluster.getSimulation().getNetwork().isolate(SITE_NODES);
+    waitUntilReplaying();
+
+    scanner.token = SessionToken.EMPTY;
+    assertThat(scanner.logWrite(NODE_A, createReceipt("s", 1, 1)).csn()).isEqualTo(csn);
+    assertThat(readView().view().isRebasing()).isTrue();
+    scanner.logWrite(NODE_A, createReceipt("s", 2, 10));
+    cluster.getSimulation().runFor(1000);
+    assertThat(readStock(NODE_A)).isEqualTo(11L);
+  }
+
+  private void logCostlyWrites() {
+    new ScriptedScanner(cluster)
+        .submitWrites(
+            NODE_A,
+            0,
+            LongStream.rangeClosed(1, COSTLY_WRITE_COUNT)
+                .mapToObj(sequence -> WriteRequest.createCall("batch", sequence, "costly", Map.of()))
+                .toArray(WriteRequest[]::new));
+  }
+
+  private void waitUntilReplaying() {
+    long replayCount = readView().view().getCounters().replayCount();
+    cluster
+        .getSimulation()
+        .runUntil(
+            () -> readView().view().getCounters().replayCount() > replayCount,
+            ScriptedScanner.TIMEOUT_MILLIS);
+  }
+
+  private ViewInputs readView() {
+    return ((SiteNode) cluster.findService(NODE_A)).readPublishedView();
+  }
+}

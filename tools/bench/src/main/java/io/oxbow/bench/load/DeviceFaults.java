@@ -37,8 +37,6 @@ public final class DeviceFaults {
   private static final double FAULT_RATIO = 0.05;
   private static final double ANY_SITE_RATIO = 0.1;
   private static final long DRAIN_TIMEOUT_MICROS = 120_000_000;
-  private static final long LOOKUP_TIMEOUT_MILLIS = 10_000;
-  private static final int MAX_LOOKUP_ATTEMPTS = 10;
 
   private enum Fault {
     RESTART_DEVICE,
@@ -55,7 +53,7 @@ public final class DeviceFaults {
   private final Map<List<String>, SiteContext> contexts = new HashMap<>();
   private final List<FaultyDevice> devices = new ArrayList<>();
   private final Map<String, FaultyDevice.Disk> backups = new HashMap<>();
-  private final Map<WriteReference, FaultyDevice.OpenWrite> openWrites = new LinkedHashMap<>();
+  private final OpenWrites openWrites = new OpenWrites();
   private final Map<String, Long> faultCounts = new TreeMap<>();
   private boolean isStopped;
 
@@ -106,34 +104,7 @@ public final class DeviceFaults {
    * tail.
    */
   public void auditOpenWrites() {
-    Map<WriteReference, FaultyDevice.OpenWrite> writes =
-        worker.callTask(() -> Map.copyOf(openWrites));
-    ParallelTasks.runAll(
-        writes.entrySet().stream()
-            .collect(Collectors.groupingBy(entry -> entry.getKey().sequence() % DEVICE_COUNT))
-            .values(),
-        group -> group.forEach(entry -> auditWrite(entry.getKey(), entry.getValue())));
-  }
-
-  private void auditWrite(WriteReference id, FaultyDevice.OpenWrite write) {
-    String session = Objects.requireNonNull(id.session());
-    String path = HttpCodec.encodeRequest(new Request.GetWrite(session, id.sequence())).target();
-    HttpEndpoint endpoint = write.site().endpoints().getFirst();
-    HttpReply reply = endpoint.fetchPath(path, LOOKUP_TIMEOUT_MILLIS);
-    for (int attempt = 1; !reply.hasResponse() && attempt < MAX_LOOKUP_ATTEMPTS; attempt++) {
-      reply = endpoint.fetchPath(path, LOOKUP_TIMEOUT_MILLIS);
-    }
-    WriteReply status = reply.toResponse(WriteReply.class).value();
-    if (status != null && status.hasVerdict()) {
-      driver.recordEvent(ApiMessages.toVerdict(status, /* isRetryResponse= */ false));
-    } else if (write.wasReplicated() || reply.status() != 404) {
-      driver.recordEvent(
-          new HistoryEvent.MissingVerdict(
-              write.site().nodes().getFirst().name(),
-              session,
-              id.sequence(),
-              reply.describeOutcome()));
-    }
+    openWrites.auditWrites(driver);
   }
 
   private void runStep() {

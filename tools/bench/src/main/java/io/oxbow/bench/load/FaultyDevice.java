@@ -43,18 +43,15 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
     }
   }
 
-  /** A write without a known verdict, and where its principal can look it up. */
-  record OpenWrite(SiteContext site, boolean wasReplicated) {}
-
   final String name;
 
-  private final Map<WriteReference, OpenWrite> openWrites;
+  private final OpenWrites openWrites;
   private final SiteContext site;
   private final Disk disk;
   private final SessionCore core;
 
   /** Opens {@code disk} with the principal and at the site of {@code site}. */
-  FaultyDevice(String name, SiteContext site, Disk disk, Map<WriteReference, OpenWrite> openWrites)
+  FaultyDevice(String name, SiteContext site, Disk disk, OpenWrites openWrites)
       throws IOException {
     this.name = name;
     this.site = site;
@@ -124,7 +121,7 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
           new HistoryEvent.Requirement(write.session(), sequence, requiredSession, required));
     }
     recordLink(write);
-    openWrites.put(write.toReference(), new OpenWrite(site, false));
+    openWrites.addWrite(write.toReference(), site);
     site.worker().incrementCount(LoadCounter.DEVICE_WRITES);
   }
 
@@ -132,10 +129,7 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
   public void recordAcceptance(StoredWrite write, WriteReply reply) {
     // A skip may have changed the link.
     recordLink(write);
-    // The only other copy of a single_disk write is in an outbox that may be lost.
-    if (reply.durability() != WriteReply.Durability.SINGLE_DISK) {
-      openWrites.replace(write.toReference(), new OpenWrite(site, true));
-    }
+    openWrites.recordAcceptance(write.toReference(), site, reply);
   }
 
   @Override
@@ -163,7 +157,7 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
     }
     // The checker compares what the application is told with what the nodes sent.
     site.recordIfVerdict(verdict, /* isRetryResponse= */ false);
-    openWrites.remove(write.toReference());
+    openWrites.removeWrite(write.toReference());
     disk.acknowledgedIds().remove(write.toReference());
     core.confirmDelivery(write);
   }

@@ -1,5 +1,6 @@
 package io.oxbow.bench.torture;
 
+import io.oxbow.api.WriteReply;
 import io.oxbow.bench.load.ProgressLog;
 import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.report.BenchmarkReport;
@@ -59,10 +60,16 @@ final class ProgressProbe {
 
   private boolean awaitVerdict() {
     try {
-      return client
-          .sendWrite(ProcedureCall.of("noop", Map.of()), Duration.ofSeconds(10))
-          .hasVerdict();
-    } catch (OxbowException _) {
+      long startMicros = WallClock.getMicros();
+      WriteReply reply =
+          client.sendWrite(ProcedureCall.of("noop", Map.of()), Duration.ofSeconds(10));
+      long latencyMicros = WallClock.getMicros() - startMicros;
+      if (latencyMicros > MAX_VERDICT_GAP_MICROS / 2) {
+        ProgressLog.printMessage("probe waited " + latencyMicros / 1000 + " ms for " + reply);
+      }
+      return reply.hasVerdict();
+    } catch (OxbowException e) {
+      ProgressLog.printMessage("probe failed: " + e.getMessage());
       return false;
     }
   }

@@ -4,6 +4,7 @@ import io.oxbow.bench.load.BacklogSampler;
 import io.oxbow.bench.load.ClientKind;
 import io.oxbow.bench.load.DeviceFaults;
 import io.oxbow.bench.load.FinalAudit;
+import io.oxbow.bench.load.HoldingRaces;
 import io.oxbow.bench.load.LoadDriver;
 import io.oxbow.bench.load.LoadException;
 import io.oxbow.bench.load.ParallelTasks;
@@ -78,6 +79,8 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
 
     DeviceFaults devices = new DeviceFaults(driver, run.getCluster().getSiteNames());
     devices.start();
+    HoldingRaces races = new HoldingRaces(driver, run.getCluster().getSiteNames());
+    races.start();
     run.beginMeasurement();
     CoverageSampler coverage = new CoverageSampler(driver.getObserver());
     Map<String, Long> faultCounts;
@@ -88,9 +91,11 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     Map<String, Long> deviceFaultCounts = devices.stop();
     Measurements measurements = run.endMeasurement();
     driver.getClients().forEach(SiteClient::stopForeground);
+    races.stop();
     devices.drainOutboxes();
     new FinalAudit(driver).awaitEmptyTails();
     devices.auditOpenWrites();
+    races.auditOpenWrites();
 
     BenchmarkReport report = run.getReport();
     report.putField("faults", faultCounts);

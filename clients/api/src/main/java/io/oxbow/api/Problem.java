@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param code the {@link ErrorCode#getCode code}
  * @param field the offending field, such as {@code args.quantity}
- * @param expectedSequence for {@code sequence_gap}, the first sequence to resend; with {@code outcome_unknown}, all earlier sequences are decided
+ * @param expectedSequence for {@code sequence_gap}, the first sequence to resend; with {@code
+ *     outcome_unknown}, all earlier sequences are decided
  * @param forkCsn for {@code history_forked}, the last CSN that the restore kept
  */
 public record Problem(

@@ -237,7 +237,8 @@ final class ScopedPass {
     } else if (isInserted
         || isInSuffix
         || (writes.hasFlag(writeNode, UNEXECUTED) && view.isAppendedDuringRebase(visit.stamp))
-        || hasChangedInput(visit) || phantoms.hasPhantom(visit)) {
+        || hasChangedInput(visit)
+        || phantoms.hasPhantom(visit)) {
       Execution execution = view.runWrite(writes.loadWrite(writeNode), visit, !isInserted);
       if (writes.updatePrediction(writeNode, Prediction.of(execution))) {
         writes.addModified(writeNode);

@@ -261,7 +261,9 @@ final class RandomHistory implements AutoCloseable {
     actualNotifications.clear();
     expectedNotifications.clear();
     if (replayedSuffixStart != null) {
-      tail.tailMap(replayedSuffixStart).values().forEach(write -> readsBySequence.remove(write.getSequence()));
+      tail.tailMap(replayedSuffixStart)
+          .values()
+          .forEach(write -> readsBySequence.remove(write.getSequence()));
       replayedSuffixStart = null;
     }
     assertThat(oracle.stepRebase(Integer.MAX_VALUE)).isTrue();
@@ -307,7 +309,9 @@ final class RandomHistory implements AutoCloseable {
     }
     inserted.forEach(this::addToTail);
     return inserted.entrySet().stream()
-        .map(entry -> new Rebase.Insertion(entry.getKey(), entry.getValue(), random.nextInt(40) == 0))
+        .map(
+            entry ->
+                new Rebase.Insertion(entry.getKey(), entry.getValue(), random.nextInt(40) == 0))
         .toList();
   }
 

@@ -155,6 +155,8 @@ final class RestoreScenario implements Participant {
     for (String name : MEMBERS) {
       simulation.getNode(name).kill();
       simulation.getNode(name).getDisk().wipe();
+      // A crash that is still armed would hit the restore, which runs outside the node.
+      simulation.getNode(name).getDisk().clearFaults();
     }
     PendingRestore restore =
         CommitNode.restoreGroup(

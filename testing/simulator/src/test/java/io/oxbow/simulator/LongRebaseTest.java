@@ -94,7 +94,8 @@ final class LongRebaseTest extends SessionTestBase {
             NODE_A,
             0,
             LongStream.rangeClosed(1, COSTLY_WRITE_COUNT)
-                .mapToObj(sequence -> WriteRequest.createCall("batch", sequence, "costly", Map.of()))
+                .mapToObj(
+                    sequence -> WriteRequest.createCall("batch", sequence, "costly", Map.of()))
                 .toArray(WriteRequest[]::new));
   }
 

@@ -54,7 +54,9 @@ class DeliveryTest {
     site.unreachableSequence = 0;
     site.commitLog();
     site.runMillis(5000);
-    assertThat(device.events).hasSize(decidedCount + 1).allMatch(event -> event.endsWith("COMMITTED"));
+    assertThat(device.events)
+        .hasSize(decidedCount + 1)
+        .allMatch(event -> event.endsWith("COMMITTED"));
   }
 
   @Test

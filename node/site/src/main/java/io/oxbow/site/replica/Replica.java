@@ -69,8 +69,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   /**
    * Whether the last rebase left its insertions to one of their own. A session gets no predictions
-   * while a rebase inserts its writes. Commits can keep a rebase of a long tail, and its cleanup, running
-   * for seconds, while insertions are usually near the tail's end.
+   * while a rebase inserts its writes. Commits can keep a rebase of a long tail, and its cleanup,
+   * running for seconds, while insertions are usually near the tail's end.
    */
   private boolean insertionsDeferred;
 
@@ -261,7 +261,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   }
 
   @Override
-  public int acceptWrite(SessionState session, Write write, Execution execution, boolean followsInsertion) {
+  public int acceptWrite(
+      SessionState session, Write write, Execution execution, boolean followsInsertion) {
     long timestamp = Math.max(tail.getLastTimestamp(), lastCommittedTimestamp) + 1;
     lastStamp = new Stamp(timestamp, originId, openWrites.size());
     Write accepted = write.withPrediction(execution);
@@ -508,7 +509,9 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         }
         session.markInserting();
         session.putStamp(write.getSequence(), stamp);
-        insertions.add(new Rebase.Insertion(stamp, write, /* replaysLaterWrites= */ write.getAwaitedCsn() > targetCsn));
+        insertions.add(
+            new Rebase.Insertion(
+                stamp, write, /* replaysLaterWrites= */ write.getAwaitedCsn() > targetCsn));
       }
       cursor = cursor.advance(entry.originId(), entry.timestamp());
       insertedVector = insertedVector.advance(entry.originId(), entry.timestamp());

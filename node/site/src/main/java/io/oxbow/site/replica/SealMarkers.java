@@ -54,7 +54,8 @@ public final class SealMarkers {
           seal.createMarker(sessionKey.getSession(), sequence, identity.nodeName())
               .withCsns(prefix.getCsn(), 0);
       Write marker = Write.create(request, caller, site.name(), clock.getWallClockMillis());
-      replica.acceptWrite(session, marker, replica.predictWrite(marker), /* followsInsertion= */ false);
+      replica.acceptWrite(
+          session, marker, replica.predictWrite(marker), /* followsInsertion= */ false);
       replica.closeEntry();
     }
   }

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TentativeRunner implements WriteRunner {
   /**
-   * The awaited CSN of a write that was accepted without a prediction and waits for no commit. Every
-   * view has reached it. The write runs wherever its predecessor does.
+   * The awaited CSN of a write that was accepted without a prediction and waits for no commit.
+   * Every view has reached it. The write runs wherever its predecessor does.
    */
   public static final long INITIAL_CSN = 1;
 
@@ -131,13 +131,14 @@ public final class TentativeRunner implements WriteRunner {
 
   /**
    * A write's accepting node may have run a predecessor of which this view has a copy that waits.
-   * The records are read only while some write waits, so inserting such a write replays all
-   * later ones.
+   * The records are read only while some write waits, so inserting such a write replays all later
+   * ones.
    */
   private boolean followsAwaitingWrite(Write write, RecordReader reader) {
     // The accepting node exempts a write by naming a CSN that it has already reached.
     if (awaitedCsns.isEmpty()
-        || (write.getAwaitedCsn() > INITIAL_CSN && write.getAwaitedCsn() <= write.getAcceptedCsn())) {
+        || (write.getAwaitedCsn() > INITIAL_CSN
+            && write.getAwaitedCsn() <= write.getAcceptedCsn())) {
       return false;
     }
     SessionKey session = write.getSessionKey();

@@ -78,7 +78,8 @@ public final class AcceptanceQueue {
   }
 
   /** Appends the write that was just predicted. Returns whether it filled and closed the entry. */
-  boolean appendWrite(SessionState session, Write write, Execution execution, boolean followsInsertion) {
+  boolean appendWrite(
+      SessionState session, Write write, Execution execution, boolean followsInsertion) {
     entryBytes += write.getLength();
     recentAppends.addWrite(execution);
     boolean isFull =

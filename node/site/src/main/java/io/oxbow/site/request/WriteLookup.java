@@ -1,5 +1,6 @@
 package io.oxbow.site.request;
 
+import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
@@ -11,10 +12,9 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.peer.Durability;
+import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.SessionState;
-import io.oxbow.engine.Execution;
-import io.oxbow.site.replica.CommittedPrefix;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,29 +1,20 @@
 package io.oxbow.bench.load;
 
-import io.oxbow.api.WriteReference;
-import io.oxbow.api.WriteReply;
-import io.oxbow.bench.http.HttpEndpoint;
-import io.oxbow.bench.http.HttpReply;
 import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.workload.WorkloadShape;
-import io.oxbow.checker.history.HistoryEvent;
-import io.oxbow.client.core.Request;
 import io.oxbow.client.core.SessionCore;
 import io.oxbow.client.core.StoredWrite;
-import io.oxbow.client.http.HttpCodec;
 import io.oxbow.engine.Caller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * Runs scanners whose outboxes are restored from copies, cloned, reset, opened by another principal

@@ -51,8 +51,7 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
   private final SessionCore core;
 
   /** Opens {@code disk} with the principal and at the site of {@code site}. */
-  FaultyDevice(String name, SiteContext site, Disk disk, OpenWrites openWrites)
-      throws IOException {
+  FaultyDevice(String name, SiteContext site, Disk disk, OpenWrites openWrites) throws IOException {
     this.name = name;
     this.site = site;
     this.disk = disk;

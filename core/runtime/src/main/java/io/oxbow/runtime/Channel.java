@@ -17,7 +17,9 @@ public enum Channel {
   /** Between commit nodes: the hints of prepared blocks. */
   HINTS(7),
   /** To the commit leader: a site node's report after a restore. */
-  RECOVERY(8);
+  RECOVERY(8),
+  /** Between the nodes of one site: reads whose token the sender does not cover. */
+  PEER_READS(9);
 
   private final int wireId;
 

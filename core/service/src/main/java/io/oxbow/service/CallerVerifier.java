@@ -1,5 +1,6 @@
 package io.oxbow.service;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Role;
 import java.util.function.Consumer;
@@ -10,6 +11,12 @@ public interface CallerVerifier {
   CallerVerifier TRUSTING =
       (claim, onVerified, _) ->
           onVerified.accept(new Caller(claim.principal(), "", Role.SCANNER, Caller.ANY_SITE));
+
+  /** For a server that answers no queries about sessions. */
+  CallerVerifier REFUSING =
+      (_, _, onRefusal) ->
+          onRefusal.accept(
+              new Refusal(ErrorCode.FORBIDDEN, "the node answers only queries about records"));
 
   /**
    * Calls exactly one of the two callbacks on the main loop, now or later.

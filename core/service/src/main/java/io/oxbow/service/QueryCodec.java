@@ -38,13 +38,15 @@ final class QueryCodec {
     return input.readByte() != 0;
   }
 
-  /** Writes the view of a query: the commit group has no tentative one. */
   static void writeView(ByteWriter output, ReadView view) {
     writeFlag(output, view == ReadView.LATEST);
+    writeFlag(output, view == ReadView.TENTATIVE);
   }
 
   static ReadView readView(ByteReader input) {
-    return readFlag(input) ? ReadView.LATEST : ReadView.COMMITTED;
+    boolean isLatest = readFlag(input);
+    ReadView localView = readFlag(input) ? ReadView.TENTATIVE : ReadView.COMMITTED;
+    return isLatest ? ReadView.LATEST : localView;
   }
 
   static <T> void writeOptional(
@@ -76,6 +78,7 @@ final class QueryCodec {
     output.writeBytes(record.key().getEncoded());
     writeOptional(output, record.value(), ByteWriter::writeBytes);
     output.writeVarint(record.version());
+    writeFlag(output, record.tentative());
     output.writeVarint(record.csn());
   }
 
@@ -84,7 +87,7 @@ final class QueryCodec {
         RecordKey.wrap(input.readBytes()),
         readOptional(input, ByteReader::readBytes),
         input.readVarint(),
-        false,
+        readFlag(input),
         input.readVarint());
   }
 

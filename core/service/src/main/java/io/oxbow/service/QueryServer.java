@@ -11,10 +11,9 @@ import io.oxbow.runtime.MalformedDataException;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/**
- * Answers the queries of {@link QueryClient} from a commit node's own service, on its main loop.
- */
+/** Answers the queries of {@link QueryClient} from a node's own service, on its main loop. */
 public final class QueryServer {
   private static final int MAX_LIMIT = 10_000;
   private static final int MAX_WAIT_MILLIS = 60_000;
@@ -23,8 +22,16 @@ public final class QueryServer {
 
   private final NodeService service;
   private final CallerVerifier callerVerifier;
+  private final Predicate<SessionToken> admitsToken;
 
   public QueryServer(NodeService service, CallerVerifier callerVerifier) {
+    this(service, callerVerifier, _ -> true);
+  }
+
+  /** A query whose token fails {@code admitsToken} is refused with {@code session_ahead}. */
+  public QueryServer(
+      NodeService service, CallerVerifier callerVerifier, Predicate<SessionToken> admitsToken) {
+    this.admitsToken = admitsToken;
     this.callerVerifier = callerVerifier;
     this.service = service;
   }
@@ -47,6 +54,10 @@ public final class QueryServer {
               new Refusal(
                   ErrorCode.COMMIT_UNREACHABLE,
                   "the site has not followed the commit group's restore yet"));
+      return;
+    }
+    if (!admitsToken.test(context.token())) {
+      onReply.accept(encodeRefusal(Refusal.createSessionAhead()));
       return;
     }
     switch (kind) {

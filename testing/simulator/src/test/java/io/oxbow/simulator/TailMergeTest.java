@@ -3,10 +3,16 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.service.ReadView;
+import io.oxbow.service.RecordResult;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -14,19 +20,13 @@ import org.junit.jupiter.api.Test;
 final class TailMergeTest extends SessionTestBase {
   private static final int SIDE_WRITE_COUNT = 40_000;
   private static final int BATCH_WRITE_COUNT = 1_000;
+  private static final long SLOW_BYTES_PER_SECOND = 1_000_000;
 
   private int answeredBatchCount;
 
   @Test
   void mergeReplaysEachWriteAtMostOnce() {
-    startCluster(CommitSettings.DEFAULTS);
-    isolateNodes(SITE_NODES);
-    isolateNodes(List.of(NODE_C));
-    acceptTail(NODE_A);
-    acceptTail(NODE_C);
-
-    cluster.getSimulation().getNetwork().healAll();
-    cluster.getSimulation().getNetwork().isolate(SITE_NODES);
+    acceptTailsAndRejoin(SIDE_WRITE_COUNT);
     cluster.getSimulation().runFor(30_000);
 
     for (String node : SITE_NODES) {
@@ -38,8 +38,52 @@ final class TailMergeTest extends SessionTestBase {
     }
   }
 
-  private void acceptTail(String node) {
-    for (long first = 1; first <= SIDE_WRITE_COUNT; first += BATCH_WRITE_COUNT) {
+  /** Execution takes no simulated time, so a slow link prolongs the merge. */
+  @Test
+  void nodesThatNeverSplitReadEachOthersWritesDuringTheMerge() {
+    acceptTailsAndRejoin(SIDE_WRITE_COUNT / 2);
+    for (String node : List.of(NODE_A, NODE_B)) {
+      cluster.getSimulation().getNetwork().setBandwidth(NODE_C, node, SLOW_BYTES_PER_SECOND);
+    }
+
+    for (long sequence = 1; sequence <= 40; sequence++) {
+      scanner.logWrite(
+          NODE_A,
+          WriteRequest.createCall(
+              "live",
+              sequence,
+              "receive_stock",
+              Map.of("partition", PARTITION, "sku", "B", "quantity", 1)));
+      RecordResult record =
+          scanner.requestValue(
+              NODE_B,
+              (service, responder) ->
+                  service.getRecord(
+                      scanner.getContext(),
+                      RecordKey.of(PARTITION, "stock/B"),
+                      ReadView.TENTATIVE,
+                      responder));
+      assertThat(Values.toJavaMap(record.value())).containsEntry("available", sequence);
+      assertThat(record.tentative()).isTrue();
+      cluster.getSimulation().runFor(100);
+    }
+
+    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_reads")).isGreaterThan(5);
+  }
+
+  private void acceptTailsAndRejoin(int sideWriteCount) {
+    startCluster(CommitSettings.DEFAULTS);
+    isolateNodes(SITE_NODES);
+    isolateNodes(List.of(NODE_C));
+    acceptTail(NODE_A, sideWriteCount);
+    acceptTail(NODE_C, sideWriteCount);
+
+    cluster.getSimulation().getNetwork().healAll();
+    cluster.getSimulation().getNetwork().isolate(SITE_NODES);
+  }
+
+  private void acceptTail(String node, int writeCount) {
+    for (long first = 1; first <= writeCount; first += BATCH_WRITE_COUNT) {
       List<WriteSubmission> batch =
           LongStream.range(first, first + BATCH_WRITE_COUNT)
               .mapToObj(sequence -> new WriteSubmission(createReceipt(node, sequence, 1)))

@@ -7,10 +7,13 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.ChangePage;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.testkit.SimulatedNetwork;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +85,55 @@ final class UplinkProgressTest {
     fleet.simulation.getNode(NODE_A).setDiskBlocked(false);
     fleet.waitUntil(() -> fleet.cluster.isReady(NODE_A));
     fleet.commitWrite(NODE_A, createReceipt("s", 2, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void writeThatWaitsAtABlockedNodeGetsItsVerdict(boolean isLeaderBlocked) {
+    fleet.simulation.getNode(NODE_A).setDiskBlocked(true);
+    for (String member : SimulatedCluster.COMMIT_NODES) {
+      fleet
+          .simulation
+          .getNode(member)
+          .setDiskBlocked(isLeaderBlocked && fleet.getStatus(member).leader());
+    }
+
+    WriteStatus status = fleet.submitWrite(NODE_A, createReceipt("s", 1, 5), 10_000);
+
+    assertThat(status.isTentative()).isFalse();
+    assertThat(fleet.readStock(NODE_B, ReadView.LATEST)).isEqualTo(5);
+  }
+
+  @Test
+  void longPollsLeaveANodeWhoseDiskBlocks() {
+    fleet.simulation.getNode(NODE_A).setDiskBlocked(true);
+    fleet.submitWrite(NODE_B, createReceipt("s", 1, 5), 0);
+    long csn = fleet.getStatus(NODE_A).csn();
+    List<SimulatedCluster.Answer<?>> answers = new ArrayList<>();
+    long waitMillis = 30_000;
+
+    fleet.cluster.<WriteStatus>sendRequest(
+        NODE_A,
+        2 * waitMillis,
+        (service, responder) -> service.getWrite(NodePair.CONTEXT, "s", 1, waitMillis, responder),
+        answers::add);
+    fleet.cluster.<List<WriteStatus>>sendRequest(
+        NODE_A,
+        2 * waitMillis,
+        (service, responder) ->
+            service.listVerdicts(NodePair.CONTEXT, "s", 0, 10, waitMillis, responder),
+        answers::add);
+    fleet.cluster.<ChangePage>sendRequest(
+        NODE_A,
+        2 * waitMillis,
+        (service, responder) ->
+            service.listChanges(NodePair.CONTEXT, "global", csn, 10, waitMillis, responder),
+        answers::add);
+    fleet.simulation.runFor(4000);
+
+    assertThat(answers)
+        .hasSize(3)
+        .allMatch(answer -> answer.refusal().code() == ErrorCode.NOT_READY);
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PageCheckpoints;
 import io.oxbow.replication.digest.DigestAuditor;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -19,7 +20,9 @@ import io.oxbow.site.peer.Durability;
 import io.oxbow.site.peer.FanOut;
 import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.PeerLinks;
+import io.oxbow.site.peer.PeerReads;
 import io.oxbow.site.peer.PeerState;
+import io.oxbow.site.peer.QueryLink;
 import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.recovery.CatchUp;
 import io.oxbow.site.recovery.DirectoryOwnership;
@@ -34,10 +37,10 @@ import io.oxbow.site.replica.SessionTable;
 import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.site.replica.TentativeRunner;
 import io.oxbow.site.replica.ViewCheckpointer;
+import io.oxbow.site.request.LongPolls;
 import io.oxbow.site.request.PredictionWatchers;
 import io.oxbow.site.request.RequestWaiters;
 import io.oxbow.site.trace.SiteTracer;
-import io.oxbow.site.uplink.CommitQueries;
 import io.oxbow.site.uplink.Uplink;
 import io.oxbow.storage.Disk;
 import java.util.LinkedHashMap;
@@ -58,7 +61,9 @@ final class Components implements AutoCloseable {
   final PeerLinks peerLinks;
   final FanOut fanOut;
   final Uplink uplink;
-  final CommitQueries queries;
+  final QueryLink queries;
+  final PeerReads peerReads;
+  final LongPolls longPolls = new LongPolls();
   final TailSalvage salvage;
   final CatchUp catchUp;
   final DiskWatchdog watchdog;
@@ -166,7 +171,14 @@ final class Components implements AutoCloseable {
             new Uplink.Parts(membership, peerLinks, replica, handoff, watchdog, tracer),
             settings,
             requestRound);
-    queries = new CommitQueries(environment, identity, uplink::isSiteConnected);
+    queries =
+        new QueryLink(
+            environment,
+            Channel.FEED,
+            identity.commitNodeNames(),
+            identity.nodeName().hashCode(),
+            uplink::isSiteConnected);
+    peerReads = new PeerReads(environment, membership.getSitePeers());
     readiness = new SiteReadiness(clock, membership, catchUp, watchdog);
     demand = new DemandMonitor(readiness, waiters, peerLinks, handoff);
     salvage =

@@ -143,7 +143,11 @@ final class Reconciler implements SnapshotHandoff.Listener {
     parts.peerLinks.handleTick(tickMillis);
     parts.uplink.handleTick(tickMillis);
     parts.queries.handleTick(tickMillis);
-    if (parts.readiness.isReady() && parts.salvage.getPendingLogCount() == 0) {
+    parts.peerReads.handleTick(tickMillis);
+    String notReadyReason = parts.readiness.findNotReadyReason();
+    if (notReadyReason != null) {
+      parts.longPolls.handleNotReady(notReadyReason);
+    } else if (parts.salvage.getPendingLogCount() == 0) {
       parts.markers.logMarkerIfNeeded();
     }
     millisSinceMaintenance += tickMillis;

@@ -12,12 +12,14 @@ import io.oxbow.engine.WriteValidator;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Metrics;
+import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ChangeWindow;
 import io.oxbow.service.DryRun;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.QueryClient;
+import io.oxbow.service.QueryServer;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
@@ -102,7 +104,9 @@ public final class SiteNode implements NodeService {
             new SessionGuarantees(view),
             new WriteLookup(view, parts.durability),
             parts.queries,
-            new QueryClient(parts.queries));
+            new QueryClient(parts.queries),
+            parts.peerReads,
+            parts.longPolls);
     acceptanceQueue = new AcceptanceQueue(replica, support, this::handleEntry);
     exceptionReads = new ExceptionReads(support);
     deviceBlockReads = new DeviceBlockReads(view, identity.siteName());
@@ -112,6 +116,9 @@ public final class SiteNode implements NodeService {
     sessionReads = new SessionReads(support);
     writeCounters = new WriteReplyCollector.Counters(environment.getMetrics());
     registerGauges(environment.getMetrics());
+    // A covered token makes the read answer at once, so that it is never forwarded again.
+    parts.peerReads.listen(
+        new QueryServer(this, CallerVerifier.REFUSING, recordReads::isCoveredTentatively));
   }
 
   /** Runs {@code override-peer-wait}, the only operator's command of a site node. */
@@ -176,7 +183,8 @@ public final class SiteNode implements NodeService {
   public void watchRecords(
       RequestContext context, WatchRequest request, Responder<WatchPage> responder) {
     if (admitViewRequest(responder)) {
-      watchReads.watchRecords(context, request, responder);
+      watchReads.watchRecords(
+          context, request, parts.longPolls.registerRead(request.waitMillis(), responder));
     }
   }
 
@@ -195,7 +203,12 @@ public final class SiteNode implements NodeService {
       long waitMillis,
       Responder<WriteStatus> responder) {
     if (admitRequest(responder)) {
-      sessionReads.getWrite(context, createKey(context, session), sequence, waitMillis, responder);
+      sessionReads.getWrite(
+          context,
+          createKey(context, session),
+          sequence,
+          waitMillis,
+          parts.longPolls.registerRead(waitMillis, responder));
     }
   }
 
@@ -217,7 +230,12 @@ public final class SiteNode implements NodeService {
       Responder<List<WriteStatus>> responder) {
     if (admitRequest(responder)) {
       sessionReads.listVerdicts(
-          context, createKey(context, session), afterSequence, limit, waitMillis, responder);
+          context,
+          createKey(context, session),
+          afterSequence,
+          limit,
+          waitMillis,
+          parts.longPolls.registerRead(waitMillis, responder));
     }
   }
 
@@ -269,7 +287,14 @@ public final class SiteNode implements NodeService {
       long waitMillis,
       Responder<ChangePage> responder) {
     if (admitRequest(responder)) {
-      new ChangeFeed(support, context, partition, afterCsn, limit, responder).start(waitMillis);
+      new ChangeFeed(
+              support,
+              context,
+              partition,
+              afterCsn,
+              limit,
+              parts.longPolls.registerRead(waitMillis, responder))
+          .start(waitMillis);
     }
   }
 

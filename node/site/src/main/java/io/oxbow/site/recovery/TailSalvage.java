@@ -15,9 +15,9 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
 import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.peer.QueryLink;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.site.replica.SiteStorage;
-import io.oxbow.site.uplink.CommitQueries;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LogPrefixReader;
@@ -61,7 +61,7 @@ public final class TailSalvage {
 
   /** What an import needs from the node. */
   public record Parts(
-      Replica replica, CommitQueries queries, BooleanSupplier isReady, Runnable requestRound) {}
+      Replica replica, QueryLink queries, BooleanSupplier isReady, Runnable requestRound) {}
 
   public TailSalvage(
       Environment environment, Disk disk, EventLoop storeLoop, Parts parts, int stepBytes) {

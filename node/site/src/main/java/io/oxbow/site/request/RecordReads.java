@@ -8,8 +8,10 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.DryRun;
+import io.oxbow.service.ReadService;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
@@ -21,6 +23,7 @@ import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.site.replica.PublishedView;
 import java.util.Iterator;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -31,12 +34,27 @@ public final class RecordReads {
   /** With an uplink, what the token names is bound to arrive, so a longer wait pays. */
   private static final int CONNECTED_WAIT_FACTOR = 8;
 
+  /** A peer's write normally arrives well within this fraction of the wait. */
+  private static final int FORWARDING_DELAY_DIVISOR = 10;
+
   private final RequestSupport support;
+  private final Metrics.Counter forwardedReads;
   private final PublishedView published;
 
   public RecordReads(RequestSupport support) {
     this.support = support;
     this.published = support.published();
+    forwardedReads =
+        support
+            .environment()
+            .getMetrics()
+            .getCounter(
+                "site_forwarded_reads",
+                "Reads that a peer answered, because only it covered the token");
+  }
+
+  public boolean isCoveredTentatively(SessionToken token) {
+    return support.guarantees().isCovered(token, /* tentative= */ true);
   }
 
   public void getRecord(
@@ -49,6 +67,7 @@ public final class RecordReads {
         () -> null,
         () -> readRecord(key, view),
         () -> support.commitGroup().getRecord(context, key, view, responder),
+        (peer, peerResponder) -> peer.getRecord(context, key, view, peerResponder),
         responder);
   }
 
@@ -62,6 +81,7 @@ public final class RecordReads {
         () -> checkScan(request),
         () -> scanLocally(request),
         () -> support.commitGroup().scanRecords(context, request, responder),
+        (peer, peerResponder) -> peer.scanRecords(context, request, peerResponder),
         responder);
   }
 
@@ -120,6 +140,7 @@ public final class RecordReads {
         () -> null,
         read,
         () -> responder.refuse(ChangeFeed.createPartitionNotHeld(partition)),
+        /* readAtPeer= */ null,
         responder);
   }
 
@@ -143,6 +164,7 @@ public final class RecordReads {
       Supplier<@Nullable Refusal> checkLocally,
       Supplier<T> readLocally,
       Runnable readRemotely,
+      @Nullable BiConsumer<ReadService, Responder<T>> readAtPeer,
       Responder<T> responder) {
     String site = support.identity().siteName();
     if (!CommittedReads.canRead(published.getPrefix().getCatalog(), site, partition)) {
@@ -150,8 +172,12 @@ public final class RecordReads {
     } else if (view == ReadView.LATEST || !published.getPrefix().holdsPartition(partition)) {
       readRemotely.run();
     } else {
-      new GuardedRead<>(context, key, view == ReadView.TENTATIVE, responder, readLocally)
-          .start(() -> published.getPrefix().holdsPartition(partition), checkLocally, readRemotely);
+      GuardedRead<T> read =
+          new GuardedRead<>(context, key, view == ReadView.TENTATIVE, responder, readLocally);
+      read.start(() -> published.getPrefix().holdsPartition(partition), checkLocally, readRemotely);
+      if (readAtPeer != null && view == ReadView.TENTATIVE) {
+        read.scheduleForwarding(readAtPeer);
+      }
     }
   }
 
@@ -248,6 +274,9 @@ public final class RecordReads {
           .awaitView(
               connected ? CONNECTED_WAIT_FACTOR * waitMillis : waitMillis,
               () -> {
+                if (answered) {
+                  return true;
+                }
                 answered = support.guarantees().isCovered(token, tentative);
                 if (answered && isHeld.getAsBoolean()) {
                   readAndRespond(check.get());
@@ -263,6 +292,30 @@ public final class RecordReads {
       if (!answered && connected) {
         EventLoop loop = support.environment().getMainLoop();
         loop.schedule(waitMillis / 2, this::resolveRemotely);
+      }
+    }
+
+    /** Asks the site's other nodes if the view does not cover the token soon. */
+    void scheduleForwarding(BiConsumer<ReadService, Responder<T>> readAtPeer) {
+      if (!answered) {
+        long delayMillis = support.settings().siteSessionWaitMillis() / FORWARDING_DELAY_DIVISOR;
+        support.environment().getMainLoop().schedule(delayMillis, () -> forwardRead(readAtPeer));
+      }
+    }
+
+    private void forwardRead(BiConsumer<ReadService, Responder<T>> readAtPeer) {
+      if (!answered) {
+        for (ReadService peer : support.peerReads().listServices()) {
+          readAtPeer.accept(peer, Responders.create(this::respondFromPeer, _ -> {}));
+        }
+      }
+    }
+
+    private void respondFromPeer(T value, SessionToken issued) {
+      if (!answered) {
+        answered = true;
+        forwardedReads.increment();
+        responder.respond(value, issued);
       }
     }
 

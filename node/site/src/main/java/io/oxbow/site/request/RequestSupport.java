@@ -9,9 +9,10 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.peer.Durability;
+import io.oxbow.site.peer.PeerReads;
+import io.oxbow.site.peer.QueryLink;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.trace.SiteTracer;
-import io.oxbow.site.uplink.CommitQueries;
 
 /**
  * What the request handlers of a site node share.
@@ -29,8 +30,10 @@ public record RequestSupport(
     RecentAppends recentAppends,
     SessionGuarantees guarantees,
     WriteLookup lookup,
-    CommitQueries queries,
-    ReadService commitGroup) {
+    QueryLink queries,
+    ReadService commitGroup,
+    PeerReads peerReads,
+    LongPolls longPolls) {
 
   /** Responds with what was just read from the published view, once that may be exposed. */
   <T> void respondWhenDurable(

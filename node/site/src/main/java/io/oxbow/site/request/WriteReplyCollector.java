@@ -19,8 +19,10 @@ import io.oxbow.site.replica.SessionState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +42,14 @@ public final class WriteReplyCollector {
     }
   }
 
+  /** The site may be disconnected while a peer takes over this node's uplink. */
+  private static final long FETCH_RETRY_MILLIS = 250;
+
   private final RequestSupport support;
   private final Counters counters;
   private final long startNanos;
   private final long deadlineMillis;
-  private final Responder<List<WriteResult>> responder;
+  private final RequestContext context;
   // One element of each for a write. An object for each would lengthen young collections.
   private final List<SessionKey> sessions = new ArrayList<>();
   private final List<WriteSubmission> submissions = new ArrayList<>();
@@ -54,8 +59,10 @@ public final class WriteReplyCollector {
   /** The last sequence that each session was given a status for. */
   private final Map<SessionKey, Long> writtenSequences = new LinkedHashMap<>();
 
+  private Responder<List<WriteResult>> responder;
   private SessionToken token;
   private boolean delaysReadsUntilCommit;
+  private boolean hasLocalResponse;
 
   public WriteReplyCollector(
       RequestSupport support,
@@ -67,6 +74,7 @@ public final class WriteReplyCollector {
     this.counters = counters;
     this.startNanos = support.tracer().getNowNanos();
     this.deadlineMillis = waitMillis == 0 ? Long.MIN_VALUE : getNowMillis() + waitMillis;
+    this.context = context;
     this.responder = responder;
     this.token = context.token();
   }
@@ -105,7 +113,7 @@ public final class WriteReplyCollector {
   void addRetry(SessionKey session, WriteSubmission submission, WriteResult known) {
     counters.retries().increment();
     if (known instanceof WriteStatus status && !status.isTentative()) {
-      token = token.advanceCsn(status.csn()).withMark(new Mark(session, 0, status.sequence()));
+      coverVerdict(session, status);
     }
     addResult(session, submission, checkContent(submission, known));
   }
@@ -155,8 +163,50 @@ public final class WriteReplyCollector {
     if (deadlineMillis == Long.MIN_VALUE) {
       responder.respond(results, token);
     } else {
+      responder = support.longPolls().registerPoll(responder, (_, _) -> fetchVerdicts());
       awaitVerdicts(listLastTentativeWrites());
     }
+  }
+
+  /** Also waits at the commit group. A refusal would withhold the writes' acknowledgements. */
+  private void fetchVerdicts() {
+    if (hasLocalResponse) {
+      return;
+    }
+    Map<Integer, WriteId> idsByIndex = new LinkedHashMap<>();
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index) instanceof WriteStatus status && status.isTentative()) {
+        idsByIndex.put(index, submissions.get(index).request().getId());
+      }
+    }
+    RemoteVerdicts remote = new RemoteVerdicts(support, context);
+    remote.fetchResults(
+        new LinkedHashSet<>(idsByIndex.values()),
+        Math.max(0, deadlineMillis - getNowMillis()),
+        () -> {
+          if (idsByIndex.values().stream()
+              .allMatch(id -> remote.findResult(id) instanceof WriteStatus)) {
+            respondWithFetchedVerdicts(idsByIndex, remote);
+          } else if (getNowMillis() + FETCH_RETRY_MILLIS < deadlineMillis) {
+            support.environment().getMainLoop().schedule(FETCH_RETRY_MILLIS, this::fetchVerdicts);
+          }
+        });
+  }
+
+  /** Leaves {@link #results} alone, since the local wait may have passed them on already. */
+  private void respondWithFetchedVerdicts(Map<Integer, WriteId> idsByIndex, RemoteVerdicts remote) {
+    List<WriteResult> decided = new ArrayList<>(results);
+    idsByIndex.forEach(
+        (index, id) -> {
+          WriteStatus verdict = (WriteStatus) Objects.requireNonNull(remote.findResult(id));
+          coverVerdict(sessions.get(index), verdict);
+          decided.set(index, checkContent(submissions.get(index), verdict));
+        });
+    responder.respond(decided, token);
+  }
+
+  private void coverVerdict(SessionKey session, WriteStatus verdict) {
+    token = token.advanceCsn(verdict.csn()).withMark(new Mark(session, 0, verdict.sequence()));
   }
 
   /** A verdict that was fetched from the commit group may never reach this site's view. */
@@ -199,6 +249,7 @@ public final class WriteReplyCollector {
   }
 
   private void respondWithVerdicts() {
+    hasLocalResponse = true;
     for (int index = 0; index < results.size(); index++) {
       WriteSubmission submission = submissions.get(index);
       long sequence = submission.request().sequence();

@@ -1,4 +1,4 @@
-package io.oxbow.site.uplink;
+package io.oxbow.site.peer;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.api.ErrorCode;
@@ -11,18 +11,19 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.QueryClient;
 import io.oxbow.service.Refusal;
-import io.oxbow.site.SiteIdentity;
-import io.oxbow.site.peer.ReconnectingLink;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
- * Carries queries to the commit group, on a link of their own that is open only while it is used.
- * Queries have no effect, so they are simply sent again on a new link. Owned by the main loop.
+ * Carries queries to the commit group or to a peer, on a link of their own that is open only while
+ * it is used. Queries have no effect, so they are simply sent again on a new link. Owned by the
+ * main loop.
  */
-public final class CommitQueries implements QueryClient.Transport, MessageLink.Handler {
+public final class QueryLink implements QueryClient.Transport, MessageLink.Handler {
   private static final long REPLY_TIMEOUT_MILLIS = 3000;
   private static final long PROGRESS_CHECK_MILLIS = 500;
   private static final long IDLE_TIMEOUT_MILLIS = 120_000;
@@ -35,29 +36,29 @@ public final class CommitQueries implements QueryClient.Transport, MessageLink.H
       EventLoop.Timer timer) {}
 
   private final EventLoop loop;
-  private final BooleanSupplier isSiteConnected;
+  private final BooleanSupplier isReachable;
   private final ReconnectingLink connection;
   private final Map<Long, Pending> pendingQueries = new LinkedHashMap<>();
   private long lastQueryId;
   private long highestAnsweredQueryId;
   private long idleMillis;
 
-  public CommitQueries(
-      Environment environment, SiteIdentity identity, BooleanSupplier isSiteConnected) {
+  /** {@code firstCandidateIndex} spreads the nodes' links over the candidates. */
+  public QueryLink(
+      Environment environment,
+      Channel channel,
+      Supplier<List<String>> candidateNames,
+      int firstCandidateIndex,
+      BooleanSupplier isReachable) {
     this.loop = environment.getMainLoop();
-    this.isSiteConnected = isSiteConnected;
+    this.isReachable = isReachable;
     connection =
-        new ReconnectingLink(
-            environment,
-            Channel.FEED,
-            identity.commitNodeNames(),
-            identity.nodeName().hashCode(),
-            this);
+        new ReconnectingLink(environment, channel, candidateNames, firstCandidateIndex, this);
   }
 
   /** Returns whether a query has a chance of an answer. */
   public boolean isAvailable() {
-    return connection.getOpenLink() != null || isSiteConnected.getAsBoolean();
+    return connection.getOpenLink() != null || isReachable.getAsBoolean();
   }
 
   public void handleTick(long elapsedMillis) {

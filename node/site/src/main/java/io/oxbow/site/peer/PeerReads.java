@@ -1,0 +1,112 @@
+package io.oxbow.site.peer;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.QueryReply;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.service.QueryClient;
+import io.oxbow.service.QueryServer;
+import io.oxbow.service.ReadService;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Lets the nodes of a site answer each other's tentative reads. During a long rebase, a node cannot
+ * publish its peers' new writes, but the peer that issued a token covers it. The reads have links
+ * of their own, so that no page delays an acknowledgement. Owned by the main loop.
+ */
+public final class PeerReads {
+  private final Environment environment;
+  private final List<PeerState> sitePeers;
+  private final Map<String, QueryLink> linksByPeer = new LinkedHashMap<>();
+
+  public PeerReads(Environment environment, List<PeerState> sitePeers) {
+    this.environment = environment;
+    this.sitePeers = sitePeers;
+  }
+
+  /** Returns the site's other nodes that are ready. Each refuses a token that it does not cover. */
+  public List<ReadService> listServices() {
+    return sitePeers.stream()
+        .filter(PeerState::isServing)
+        .<ReadService>map(peer -> new QueryClient(getLink(peer.getIdentity().name())))
+        .toList();
+  }
+
+  /** Answers the peers' queries with {@code server}. */
+  public void listen(QueryServer server) {
+    MessageLink.listen(
+        environment,
+        environment.getMainLoop(),
+        MessageLink.Timeouts.DEFAULT,
+        Channel.PEER_READS,
+        _ -> new QueryHandler(server));
+  }
+
+  public void handleTick(long elapsedMillis) {
+    linksByPeer.values().forEach(link -> link.handleTick(elapsedMillis));
+  }
+
+  private QueryLink getLink(String peerName) {
+    return linksByPeer.computeIfAbsent(
+        peerName,
+        _ ->
+            new QueryLink(
+                environment,
+                Channel.PEER_READS,
+                () -> List.of(peerName),
+                0,
+                () -> isServing(peerName)));
+  }
+
+  private boolean isServing(String peerName) {
+    return sitePeers.stream()
+        .anyMatch(peer -> peer.getIdentity().name().equals(peerName) && peer.isServing());
+  }
+
+  private boolean isFromSitePeer(MessageLink link) {
+    return sitePeers.stream()
+        .map(PeerState::getIdentity)
+        .anyMatch(
+            peer ->
+                peer.name().equals(link.getPeerName()) && peer.site().equals(link.getPeerSite()));
+  }
+
+  private final class QueryHandler implements MessageLink.Handler {
+    private final QueryServer server;
+
+    QueryHandler(QueryServer server) {
+      this.server = server;
+    }
+
+    @Override
+    public void onOpen(MessageLink link) {}
+
+    @Override
+    public void onMessage(MessageLink link, Envelope message) {
+      if (!message.hasQuery() || !isFromSitePeer(link)) {
+        throw new MalformedDataException(
+            message.getBodyCase() + " from " + link.getPeerName() + " is not a site peer's query");
+      }
+      server.answerQuery(
+          link.getPeerSite(),
+          message.getQuery().getPayload().toByteArray(),
+          payload -> {
+            byte[] limited = QueryServer.limitReply(payload, link.getQueuedBytes());
+            link.send(
+                Envelope.newBuilder()
+                    .setQueryReply(
+                        QueryReply.newBuilder()
+                            .setQueryId(message.getQuery().getQueryId())
+                            .setPayload(UnsafeByteOperations.unsafeWrap(limited))));
+          });
+    }
+
+    @Override
+    public void onClose(MessageLink link) {}
+  }
+}

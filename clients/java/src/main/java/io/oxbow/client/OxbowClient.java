@@ -20,11 +20,9 @@ import io.oxbow.api.StatusReply;
 import io.oxbow.api.WatchReply;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
-import io.oxbow.client.core.Cancellable;
 import io.oxbow.client.core.Json;
 import io.oxbow.client.core.NodePool;
 import io.oxbow.client.core.Request;
-import io.oxbow.client.core.Result;
 import io.oxbow.client.http.HttpCall;
 import io.oxbow.client.http.HttpCodec;
 import java.io.IOException;
@@ -36,13 +34,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.UUID;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -223,15 +218,19 @@ public final class OxbowClient {
    * @param afterCsn the previous page's {@code next}, or 0 for the oldest retained write
    */
   public LogReply getLog(long afterCsn, LogFilter filter, int limit, Duration wait) {
-    return fetchReply(
-        HttpCall.create(LogReply.class, "GET", "/v1/log")
-            .withParameter("after", afterCsn)
-            .withParameter("limit", limit)
-            .withParameter("partition", filter.partition())
-            .withParameter("site", filter.site())
-            .withParameter("principal", filter.principal())
-            .withServiceTime(LOG_SERVICE_TIME)
-            .withWait(wait));
+    return requestLogPage(afterCsn, Long.MAX_VALUE, filter, limit, wait).awaitReply();
+  }
+
+  /**
+   * Returns a reader of consecutive pages of up to {@code pageSize} writes. It reads ahead, and so
+   * catches up several times faster than calls of {@link #getLog} do.
+   *
+   * @param afterCsn the {@code next} of the last page that was handled, or 0 for the oldest write
+   */
+  public LogReader openLog(long afterCsn, LogFilter filter, int pageSize) {
+    return new LogReader(
+        (fromCsn, throughCsn, wait) -> requestLogPage(fromCsn, throughCsn, filter, pageSize, wait),
+        afterCsn);
   }
 
   /**
@@ -438,23 +437,23 @@ public final class OxbowClient {
   }
 
   private <T> T fetchReply(Request<T> request) {
-    BlockingQueue<Result<T>> results = new ArrayBlockingQueue<>(1);
-    Cancellable exchange;
-    synchronized (lock) {
-      exchange = pool.sendRequest(request, results::add);
-    }
-    try {
-      Result<T> result = results.take();
-      if (result.failure() != null) {
-        throw OxbowException.fromFailure(result.failure());
-      }
-      return Objects.requireNonNull(result.value());
-    } catch (InterruptedException e) {
-      synchronized (lock) {
-        exchange.cancel();
-      }
-      throw UnavailableException.fromInterrupt();
-    }
+    return new PendingReply<>(pool, lock, request).awaitReply();
+  }
+
+  private PendingReply<LogReply> requestLogPage(
+      long afterCsn, long throughCsn, LogFilter filter, int limit, Duration wait) {
+    return new PendingReply<>(
+        pool,
+        lock,
+        HttpCall.create(LogReply.class, "GET", "/v1/log")
+            .withParameter("after", afterCsn)
+            .withParameter("through", throughCsn == Long.MAX_VALUE ? null : throughCsn)
+            .withParameter("limit", limit)
+            .withParameter("partition", filter.partition())
+            .withParameter("site", filter.site())
+            .withParameter("principal", filter.principal())
+            .withServiceTime(LOG_SERVICE_TIME)
+            .withWait(wait));
   }
 
   private <T> Optional<T> findReply(Request<T> request) {

@@ -66,6 +66,28 @@ final class LogReadsTest {
   }
 
   @Test
+  void rangesEndAtTheirLastCsnWithoutWaiting() {
+    TestGroup group = new TestGroup(1, settings);
+    ScriptedSite site = group.addSite("site-1");
+    addReceipts(group, site, 1, 60);
+    group.waitUntilReady();
+    long endCsn = site.listVerdicts("s").getLast().csn();
+    long startMillis = group.simulation.getNowMillis();
+
+    List<Verdict> verdicts = new ArrayList<>();
+    for (long csn = 0; csn < endCsn; csn += 3) {
+      long throughCsn = Math.min(endCsn, csn + 3);
+      LogPage page =
+          readLog(group, "hq-2", new LogRequest(csn, throughCsn, 100, 30_000, SITE_FILTER)).value();
+      assertThat(page.toCsn()).isEqualTo(throughCsn);
+      page.writes().forEach(logged -> verdicts.add(logged.verdict()));
+    }
+
+    assertThat(verdicts).usingRecursiveComparison().isEqualTo(site.listVerdicts("s"));
+    assertThat(group.simulation.getNowMillis() - startMillis).isLessThan(30_000);
+  }
+
+  @Test
   void waitEndsWithTheFirstMatchingWrite() {
     TestGroup group = new TestGroup(2, settings);
     ScriptedSite site = group.addSite("site-1");

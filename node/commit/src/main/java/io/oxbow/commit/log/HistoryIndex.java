@@ -20,6 +20,9 @@ public final class HistoryIndex {
   /** A posting's word, and a distance of up to 16,383 CSNs. */
   private static final int LEAF_POSTING_BYTES = 9;
 
+  /** Each posting goes to a random page, so the ends of all pages must fit in the L1 cache. */
+  private static final int MAX_LEAF_PAGE_COUNT = 256;
+
   private HistoryIndex() {}
 
   /**
@@ -50,7 +53,8 @@ public final class HistoryIndex {
   /** Appends the leaf of the batch that starts after {@code fromCsn} and has {@code postings}. */
   static HashPages appendLeaf(IndexedLog log, long fromCsn, List<Postings> postings) {
     long count = postings.stream().mapToLong(Postings::getMaxCount).sum();
-    Postings.Builder[] pages = new Postings.Builder[HashPages.computePageCount(count)];
+    Postings.Builder[] pages =
+        new Postings.Builder[Math.min(MAX_LEAF_PAGE_COUNT, HashPages.computePageCount(count))];
     // A quarter more than the mean, so that few pages grow.
     int pageBytes = Math.toIntExact(count * LEAF_POSTING_BYTES * 5 / 4 / pages.length);
     Arrays.setAll(pages, _ -> new Postings.Builder(fromCsn, pageBytes));

@@ -40,7 +40,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogReads {
   private static final long POLL_MILLIS = 20;
-  private static final int THREAD_COUNT = 2;
+
+  /** Each encodes about 300,000 writes/s. */
+  private static final int THREAD_COUNT = 3;
+
   private static final int MAX_WAITING_SEARCH_COUNT = 300;
 
   /** All searches for site changes take turns as one principal, since sites only claim theirs. */

@@ -45,7 +45,9 @@ final class LogScan {
   }
 
   boolean isFull() {
-    return writes.size() == request.limit() || examinedBytes >= CommittedReads.MAX_PAGE_BYTES;
+    return writes.size() == request.limit()
+        || csn >= request.throughCsn()
+        || examinedBytes >= CommittedReads.MAX_PAGE_BYTES;
   }
 
   /** Returns to the position before the first matching write. */
@@ -100,6 +102,9 @@ final class LogScan {
       if (isFull()) {
         return;
       }
+      if (verdict.csn() > request.throughCsn()) {
+        break;
+      }
       csn = verdict.csn();
       examinedBytes += logged.write().getLength() + Verdict.estimateBytes(verdict.detail());
       if (matchesFilter(logged)) {
@@ -107,7 +112,7 @@ final class LogScan {
       }
     }
     examinedBytes += SECTION_OVERHEAD_BYTES;
-    csn = section.getToCsn();
+    csn = Math.max(csn, Math.min(section.getToCsn(), request.throughCsn()));
   }
 
   private boolean matchesFilter(LoggedWrite logged) {

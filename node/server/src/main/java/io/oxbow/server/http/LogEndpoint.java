@@ -12,7 +12,6 @@ import io.oxbow.api.LogFilter;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.Write;
@@ -51,6 +50,9 @@ final class LogEndpoint {
     Role role = exchange.getCaller().role();
     LogFilter filter = parseFilter(exchange);
     if (EventStream.isRequested(exchange)) {
+      if (query.getText("through") != null) {
+        throw ProblemException.createInvalid("through", "an event stream has no last CSN");
+      }
       // The first page does not wait, so that a refusal is an ordinary HTTP error.
       streamPage(
           exchange,
@@ -59,8 +61,10 @@ final class LogEndpoint {
               EventStream.getResumeId(exchange, Long.MAX_VALUE - 1), query.getLimit(), 0, filter));
       return;
     }
+    long throughCsn = query.getLong("through", Long.MAX_VALUE, query.getAfter(), Long.MAX_VALUE);
     LogRequest request =
-        new LogRequest(query.getAfter(), query.getLimit(), query.getWaitMillis(), filter);
+        new LogRequest(
+            query.getAfter(), throughCsn, query.getLimit(), query.getWaitMillis(), filter);
     exchange.getForkGuard().requireCursor(request.afterCsn());
     exchange.<ByteBuf>callService(
         responder ->
@@ -206,7 +210,6 @@ final class LogEndpoint {
     Write write = logged.write();
     boolean isReadable = isReadable(logged, role);
     Verdict verdict = isReadable ? logged.verdict() : logged.verdict().withholdDetail();
-    boolean isRejected = verdict.outcome() == Outcome.CONFLICT;
     json.writeStartObject();
     ResponseJson.writeOriginFields(json, verdict.csn(), write);
     if (!write.isInline()) {
@@ -215,8 +218,7 @@ final class LogEndpoint {
     json.writeNumberField("version", write.getProcedureVersion());
     ResponseJson.writeValueField(
         json, "args", isReadable ? getValidArgs(write) : Verdict.encodeWithheld());
-    json.writeStringField("status", isRejected ? "rejected" : "committed");
-    ResponseJson.writeOutcomeFields(json, verdict.outcome(), verdict.detail());
+    ResponseJson.writeVerdictFields(json, verdict.outcome(), verdict.detail());
     json.writeEndObject();
   }
 

@@ -42,6 +42,8 @@ final class ResponseJson {
   private static final SerializableString DEFERRED = new SerializedString("deferred");
   private static final SerializableString RESULT = new SerializedString("result");
   private static final SerializableString REASON = new SerializedString("reason");
+  private static final SerializableString PRINCIPAL = new SerializedString("principal");
+  private static final SerializableString ACCEPTED_AT = new SerializedString("accepted_at");
 
   private ResponseJson() {}
 
@@ -89,13 +91,26 @@ final class ResponseJson {
   /** Writes the id of the write that ran at {@code csn}, and where and when it was accepted. */
   static void writeOriginFields(JsonGenerator json, long csn, Write write) throws IOException {
     SessionKey session = write.getSessionKey();
-    json.writeNumberField("csn", csn);
-    json.writeStringField("principal", session.getPrincipal());
-    json.writeStringField("session", session.getSession());
-    json.writeNumberField("sequence", write.getSequence());
-    json.writeStringField("site", write.getSite());
-    json.writeStringField(
-        "accepted_at", Instant.ofEpochMilli(write.getAcceptTimeMillis()).toString());
+    json.writeFieldName(CSN);
+    json.writeNumber(csn);
+    json.writeFieldName(PRINCIPAL);
+    json.writeString(session.getPrincipal());
+    json.writeFieldName(SESSION);
+    json.writeString(session.getSession());
+    json.writeFieldName(SEQUENCE);
+    json.writeNumber(write.getSequence());
+    json.writeFieldName(SITE);
+    json.writeString(write.getSite());
+    json.writeFieldName(ACCEPTED_AT);
+    json.writeString(Instant.ofEpochMilli(write.getAcceptTimeMillis()).toString());
+  }
+
+  /** Writes the status that a verdict's {@code outcome} means, the outcome and its detail. */
+  static void writeVerdictFields(JsonGenerator json, Outcome outcome, byte @Nullable [] detail)
+      throws IOException {
+    json.writeFieldName(STATUS);
+    json.writeString(outcome == Outcome.CONFLICT ? REJECTED : COMMITTED);
+    writeOutcomeFields(json, outcome, detail);
   }
 
   static void writeOutcomeFields(JsonGenerator json, Outcome outcome, byte @Nullable [] detail)

@@ -22,7 +22,16 @@ enum Route {
   LIST_VERDICTS("GET", "/v1/sessions/{session}/verdicts", Role.READER, "after", "limit", "wait_ms"),
   LIST_CHANGES("GET", "/v1/changes", Role.READER, "partition", "after", "limit", "wait_ms"),
   READ_LOG(
-      "GET", "/v1/log", Role.READER, "after", "limit", "wait_ms", "partition", "site", "principal"),
+      "GET",
+      "/v1/log",
+      Role.READER,
+      "after",
+      "through",
+      "limit",
+      "wait_ms",
+      "partition",
+      "site",
+      "principal"),
   READ_HISTORY("GET", "/v1/history/{partition}/{key}", Role.READER, "before", "limit"),
   LIST_EXCEPTIONS(
       "GET", "/v1/exceptions", Role.READER, addExceptionFilters("state", "after", "limit")),

@@ -295,10 +295,14 @@ public final class CommitBenchmark {
       DrainTimeline timeline =
           new DrainTimeline(timelineFile, fleet::findHighestCsn, liveLatencyMicros);
       double seconds;
-      try (timeline) {
+      try (timeline;
+          LogConsumers consumers = new LogConsumers(group, plan.logConsumerCount())) {
         backlogSites.forEach(site -> site.setConnected(true));
         fleet.waitUntil(backlogSites, site -> site.countTentativeEntries() == 0);
         seconds = (System.nanoTime() - startNanos) / 1e9;
+        if (plan.logConsumerCount() > 0) {
+          report.putField("log_consumed_writes_per_second", consumers.getWriteCount() / seconds);
+        }
       }
       ProgressLog.printMessage(
           String.format(

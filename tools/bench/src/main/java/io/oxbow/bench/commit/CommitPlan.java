@@ -17,6 +17,7 @@ import java.time.Duration;
  * @param outage how long the live load runs between building the backlogs and draining them
  * @param isTruncated whether the outage then goes on until the sites are behind every member's log
  * @param readsLog whether reads of the write log are measured after the drain
+ * @param logConsumerCount the clients that follow the write log during the drain
  */
 public record CommitPlan(
     Workload workload,
@@ -31,7 +32,8 @@ public record CommitPlan(
     UplinkShape uplink,
     Duration outage,
     boolean isTruncated,
-    boolean readsLog) {
+    boolean readsLog,
+    int logConsumerCount) {
   private static final int MAX_SKU_BYTES = 128;
 
   /** What the backlogs consist of. */
@@ -61,6 +63,10 @@ public record CommitPlan(
     if (skuBytes < 0 || skuBytes > MAX_SKU_BYTES) {
       throw new IllegalArgumentException(
           "skuBytes is %d, expected 0 to %d".formatted(skuBytes, MAX_SKU_BYTES));
+    }
+    if (logConsumerCount < 0) {
+      throw new IllegalArgumentException(
+          "logConsumerCount %d must not be negative".formatted(logConsumerCount));
     }
     if (liveSiteCount < 0 || liveWritesPerSecond < 1) {
       throw new IllegalArgumentException(

@@ -7,31 +7,27 @@ import io.oxbow.api.Protocol;
 import io.oxbow.bench.load.ProgressLog;
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.client.ClientOptions;
+import io.oxbow.client.LogReader;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 import org.HdrHistogram.Histogram;
 
 /**
- * Reads the write log of an idle group from one member, with the Java client: first with several
- * pages in flight, then page by page, and then the histories of records that it has seen change.
+ * Reads the write log of an idle group from one member, with the Java client: first with a {@link
+ * LogReader}, then with one request at a time, and then the histories of records that it has seen
+ * change.
  */
 final class LogReadBenchmark {
-  private static final int PAGES_IN_FLIGHT = 4;
-  private static final int SEQUENTIAL_WRITE_COUNT = 5_000_000;
+  private static final int UNPIPELINED_WRITE_COUNT = 2_000_000;
   private static final int HISTORY_COUNT = 500;
   private static final int HISTORY_PAGE_SIZE = 100;
 
@@ -47,13 +43,20 @@ final class LogReadBenchmark {
     this.group = group;
     this.report = report;
     member = group.topology().listCommitNodes().getFirst();
+    client = createClient(group, 0);
+  }
+
+  /** Returns a client of one member alone. {@code memberIndex} wraps around. */
+  static OxbowClient createClient(CommitGroup group, int memberIndex) throws IOException {
+    List<Topology.Node> members = group.topology().listCommitNodes();
+    Topology.Node member = members.get(memberIndex % members.size());
     ClientOptions options =
         new ClientOptions(
             List.of(URI.create(member.formatUrl(group.keys() != null))), group.adminToken());
     if (group.keys() != null) {
       options.setCaCertificate(group.keys().getCaCertificateFile());
     }
-    client = new OxbowClient(options);
+    return new OxbowClient(options);
   }
 
   /** The log must still start at CSN 0, and end at {@code finalCsn} or later. */
@@ -63,10 +66,10 @@ final class LogReadBenchmark {
         Objects.requireNonNull(
             MemberCounters.fetchCounters(group).valuesByMember().get(member.name()));
     long startNanos = System.nanoTime();
-    long writeCount = readPipelined(finalCsn);
+    long writeCount = readWholeLog(finalCsn);
     report.putField("log_writes", writeCount);
     report.putField(
-        "log_pipelined_writes_per_second", writeCount * 1e9 / (System.nanoTime() - startNanos));
+        "log_reader_writes_per_second", writeCount * 1e9 / (System.nanoTime() - startNanos));
     report.putField(
         "log_bytes_per_write", metrics.getOrDefault("commit_write_log_bytes", 0.0) / writeCount);
     if (writeCount != metrics.getOrDefault("commit_verdicts", 0.0)) {
@@ -75,50 +78,29 @@ final class LogReadBenchmark {
               .formatted(writeCount, member.name(), metrics.get("commit_verdicts")));
     }
     startNanos = System.nanoTime();
-    int sequentialCount = 0;
-    for (long csn = 0; csn < finalCsn && sequentialCount < SEQUENTIAL_WRITE_COUNT; ) {
+    int unpipelinedCount = 0;
+    for (long csn = 0; csn < finalCsn && unpipelinedCount < UNPIPELINED_WRITE_COUNT; ) {
       LogReply page = client.getLog(csn, LogFilter.ALL, Protocol.MAX_PAGE_SIZE, Duration.ZERO);
-      sequentialCount += page.writes().size();
+      unpipelinedCount += page.writes().size();
       csn = page.next();
     }
     report.putField(
-        "log_sequential_writes_per_second",
-        sequentialCount * 1e9 / (System.nanoTime() - startNanos));
+        "log_unpipelined_writes_per_second",
+        unpipelinedCount * 1e9 / (System.nanoTime() - startNanos));
     measureHistories();
   }
 
-  /**
-   * A range of n CSNs holds at most n writes, so later pages can be requested before earlier ones
-   * arrive.
-   */
-  private long readPipelined(long finalCsn) {
+  private long readWholeLog(long finalCsn) {
     long writeCount = 0;
-    try (ExecutorService threads = Executors.newFixedThreadPool(PAGES_IN_FLIGHT)) {
-      Queue<CompletableFuture<List<LogReply.Entry>>> pages = new ArrayDeque<>();
-      for (long csn = 0; csn < finalCsn || !pages.isEmpty(); ) {
-        for (; csn < finalCsn && pages.size() < PAGES_IN_FLIGHT; csn += Protocol.MAX_PAGE_SIZE) {
-          long fromCsn = csn;
-          pages.add(
-              CompletableFuture.supplyAsync(
-                  () -> readRange(fromCsn, Math.min(finalCsn, fromCsn + Protocol.MAX_PAGE_SIZE)),
-                  threads));
-        }
-        List<LogReply.Entry> writes = pages.remove().join();
-        writes.forEach(this::sampleWrite);
-        writeCount += writes.size();
+    try (LogReader reader = client.openLog(0, LogFilter.ALL, Protocol.MAX_PAGE_SIZE)) {
+      for (long csn = 0; csn < finalCsn; ) {
+        LogReply page = reader.readPage(Duration.ofSeconds(1));
+        page.writes().forEach(this::sampleWrite);
+        writeCount += page.writes().size();
+        csn = page.next();
       }
     }
     return writeCount;
-  }
-
-  private List<LogReply.Entry> readRange(long fromCsn, long toCsn) {
-    List<LogReply.Entry> writes = new ArrayList<>();
-    for (long csn = fromCsn; csn < toCsn; ) {
-      LogReply page = client.getLog(csn, LogFilter.ALL, (int) (toCsn - csn), Duration.ofSeconds(1));
-      page.writes().stream().filter(write -> write.csn() <= toCsn).forEach(writes::add);
-      csn = page.next();
-    }
-    return writes;
   }
 
   /**

@@ -108,6 +108,13 @@ final class CommitCommand extends ReportCommand {
       description = "Afterwards reads the whole write log, and the histories of 500 records.")
   boolean readsLog;
 
+  @Option(
+      names = "--log-consumers",
+      paramLabel = "N",
+      description =
+          "Clients that follow the write log during the drain, each at the next member. Default: 0.")
+  int logConsumerCount;
+
   @Mixin UplinkOptions uplinkOptions = new UplinkOptions();
 
   @Mixin LocalOptions localOptions = new LocalOptions();
@@ -163,7 +170,8 @@ final class CommitCommand extends ReportCommand {
               new UplinkShape(uplinkOptions.roundTrip, uplinkOptions.getBitsPerSecond()),
               outage,
               isTruncated,
-              readsLog);
+              readsLog,
+              logConsumerCount);
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     }

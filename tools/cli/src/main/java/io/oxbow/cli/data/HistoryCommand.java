@@ -4,7 +4,6 @@ import io.oxbow.api.HistoryReply;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
-import java.io.PrintWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -31,14 +30,13 @@ public final class HistoryCommand implements Runnable {
   public void run() {
     long remaining = limit.getCount();
     OxbowClient client = connection.createClient();
-    PrintWriter writer = output.getWriter();
     Long beforeCsn = null;
     do {
       HistoryReply page =
           client.getHistory(partition, key, beforeCsn, (int) Math.min(remaining, PAGE_SIZE));
-      page.writes().forEach(entry -> LogCommand.printWrite(output, writer, entry));
+      LogCommand.printWrites(output, page.writes());
       remaining -= page.writes().size();
       beforeCsn = page.next();
-    } while (!writer.checkError() && remaining > 0 && beforeCsn != null);
+    } while (!output.getWriter().checkError() && remaining > 0 && beforeCsn != null);
   }
 }

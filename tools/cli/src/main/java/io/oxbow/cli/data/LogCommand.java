@@ -1,14 +1,18 @@
 package io.oxbow.cli.data;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.LogFilter;
 import io.oxbow.api.LogReply;
 import io.oxbow.api.Protocol;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
+import io.oxbow.client.LogReader;
 import io.oxbow.client.OxbowClient;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -58,43 +62,54 @@ public final class LogCommand implements Runnable {
     OxbowClient client = connection.createClient();
     LogFilter filter = new LogFilter(partition, site, principal);
     PrintWriter writer = output.getWriter();
-    long csn = afterCsn;
-    long endCsn = Long.MAX_VALUE;
-    // checkError flushes, and is true once the reader of a pipe has ended.
-    while (!writer.checkError() && remaining > 0 && csn < endCsn) {
-      int pageSize = (int) Math.min(remaining, Protocol.MAX_PAGE_SIZE);
-      LogReply page = client.getLog(csn, filter, pageSize, follow ? FOLLOW_WAIT : Duration.ZERO);
-      for (LogReply.Entry entry : page.writes()) {
-        printWrite(output, writer, entry);
-      }
-      remaining -= page.writes().size();
-      csn = page.next();
-      if (!follow) {
-        endCsn = Math.min(endCsn, page.csn());
+    int pageSize = (int) Math.min(remaining, Protocol.MAX_PAGE_SIZE);
+    try (LogReader reader = client.openLog(afterCsn, filter, pageSize)) {
+      long csn = afterCsn;
+      long endCsn = Long.MAX_VALUE;
+      // checkError flushes, and is true once the reader of a pipe has ended.
+      while (!writer.checkError() && remaining > 0 && csn < endCsn) {
+        LogReply page = reader.readPage(follow ? FOLLOW_WAIT : Duration.ZERO);
+        int printedCount = (int) Math.min(remaining, page.writes().size());
+        printWrites(output, page.writes().subList(0, printedCount));
+        remaining -= printedCount;
+        csn = page.next();
+        if (!follow) {
+          endCsn = Math.min(endCsn, page.csn());
+        }
       }
     }
   }
 
-  static void printWrite(Output output, PrintWriter writer, LogReply.Entry entry) {
-    writer.print(
-        (output.isJson() ? ApiJson.MAPPER.valueToTree(entry).toString() : describeWrite(entry))
-            + "\n");
+  /** Formats on all processors, since one thread would be slower than the log is read. */
+  static void printWrites(Output output, List<LogReply.Entry> writes) {
+    writes.parallelStream()
+        .map(entry -> (output.isJson() ? formatJson(entry) : describeWrite(entry)) + "\n")
+        .toList()
+        .forEach(output.getWriter()::print);
+  }
+
+  private static String formatJson(@Nullable Object value) {
+    try {
+      return ApiJson.MAPPER.writeValueAsString(value);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static String describeWrite(LogReply.Entry entry) {
     String verdict =
         entry.reason() != null
-            ? "rejected " + ApiJson.MAPPER.valueToTree(entry.reason())
+            ? "rejected " + formatJson(entry.reason())
             : WriteText.formatName(entry.outcome())
                 + (entry.result() == null ? "" : " " + entry.result());
-    return "%d %s %s %s %s %s %s"
-        .formatted(
-            entry.csn(),
-            entry.acceptedAt(),
-            entry.site(),
-            entry.principal(),
-            Objects.requireNonNullElse(entry.procedure(), "inline"),
-            entry.args(),
-            verdict);
+    return String.join(
+        " ",
+        Long.toString(entry.csn()),
+        entry.acceptedAt(),
+        entry.site(),
+        entry.principal(),
+        Objects.requireNonNullElse(entry.procedure(), "inline"),
+        formatJson(entry.args()),
+        verdict);
   }
 }

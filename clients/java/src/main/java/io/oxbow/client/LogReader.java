@@ -1,0 +1,82 @@
+package io.oxbow.client;
+
+import io.oxbow.api.LogReply;
+import io.oxbow.api.Protocol;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Reads a commit node's write log page by page. While it is behind the node, it requests the next
+ * ranges of CSNs in advance, so that the node encodes and the client parses them while the caller
+ * handles a page. Not thread-safe.
+ */
+public final class LogReader implements AutoCloseable {
+  private static final int MAX_PENDING_PAGES = 4;
+
+  /** A range has at most one write for each CSN, so it usually fits in one page. */
+  private static final int RANGE_CSNS = Protocol.MAX_PAGE_SIZE;
+
+  /** Requests the first page of the CSNs ({@code afterCsn}, {@code throughCsn}]. */
+  interface PageSource {
+    PendingReply<LogReply> requestPage(long afterCsn, long throughCsn, Duration wait);
+  }
+
+  private record Range(long throughCsn, PendingReply<LogReply> reply) {}
+
+  private final PageSource source;
+
+  /** Adjacent, and the first starts at {@link #csn}. */
+  private final Deque<Range> ranges = new ArrayDeque<>();
+
+  private long csn;
+
+  LogReader(PageSource source, long afterCsn) {
+    this.source = source;
+    this.csn = afterCsn;
+  }
+
+  /**
+   * Returns the page that follows the previous one, and at the end of the log waits up to {@code
+   * wait} for its first write. A page may be empty before the end. After an {@link OxbowException},
+   * the next call requests the same page again.
+   */
+  public LogReply readPage(Duration wait) {
+    Range range = ranges.isEmpty() ? requestRange(csn, Long.MAX_VALUE, wait) : ranges.removeFirst();
+    LogReply page;
+    try {
+      page = range.reply().awaitReply();
+    } catch (OxbowException e) {
+      cancelRanges();
+      throw e;
+    }
+    csn = page.next();
+    if (csn > range.throughCsn()) {
+      // A restore has skipped CSNs, among them those of the pending ranges.
+      cancelRanges();
+    } else if (csn < range.throughCsn() && !ranges.isEmpty()) {
+      ranges.addFirst(requestRange(csn, range.throughCsn(), wait));
+    }
+    long endCsn = ranges.isEmpty() ? csn : ranges.getLast().throughCsn();
+    while (ranges.size() < MAX_PENDING_PAGES && endCsn < page.csn()) {
+      ranges.addLast(requestRange(endCsn, Math.min(endCsn + RANGE_CSNS, page.csn()), wait));
+      endCsn = ranges.getLast().throughCsn();
+    }
+    return page;
+  }
+
+  /** Cancels the requests in flight. */
+  @Override
+  public void close() {
+    cancelRanges();
+  }
+
+  private Range requestRange(long afterCsn, long throughCsn, Duration wait) {
+    return new Range(throughCsn, source.requestPage(afterCsn, throughCsn, wait));
+  }
+
+  private void cancelRanges() {
+    ranges.forEach(range -> range.reply().cancel());
+    ranges.clear();
+  }
+}

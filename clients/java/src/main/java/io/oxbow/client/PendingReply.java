@@ -1,0 +1,43 @@
+package io.oxbow.client;
+
+import io.oxbow.client.core.Cancellable;
+import io.oxbow.client.core.NodePool;
+import io.oxbow.client.core.Request;
+import io.oxbow.client.core.Result;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+
+/** A request that has been sent, and whose reply one thread takes once. */
+final class PendingReply<T> {
+  private final BlockingQueue<Result<T>> results = new ArrayBlockingQueue<>(1);
+  private final CoreLock lock;
+  private final Cancellable exchange;
+
+  PendingReply(NodePool pool, CoreLock lock, Request<T> request) {
+    this.lock = lock;
+    synchronized (lock) {
+      exchange = pool.sendRequest(request, results::add);
+    }
+  }
+
+  /** Blocks until the request ends. Throws {@link OxbowException} if it has failed. */
+  T awaitReply() {
+    try {
+      Result<T> result = results.take();
+      if (result.failure() != null) {
+        throw OxbowException.fromFailure(result.failure());
+      }
+      return Objects.requireNonNull(result.value());
+    } catch (InterruptedException e) {
+      cancel();
+      throw UnavailableException.fromInterrupt();
+    }
+  }
+
+  void cancel() {
+    synchronized (lock) {
+      exchange.cancel();
+    }
+  }
+}

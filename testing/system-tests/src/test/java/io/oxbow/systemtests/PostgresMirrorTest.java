@@ -3,6 +3,7 @@ package io.oxbow.systemtests;
 import static io.oxbow.systemtests.Commands.runForJson;
 import static io.oxbow.systemtests.Commands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.oxbow.api.WriteBody;
 import io.oxbow.client.Freight;
@@ -52,6 +53,7 @@ class PostgresMirrorTest {
 
   @Test
   void mirrorHasEachWriteOnce(@TempDir Path postgresDirectory) throws Exception {
+    assumeTrue(PostgresServer.isInstalled(), "PostgreSQL is not installed");
     Path archive = Files.createDirectory(directory.resolve("archive"));
     Path data = directory.resolve("cluster");
     cluster =

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
  * directory}.
  */
 final class PostgresServer implements AutoCloseable {
+  private static final Path VERSIONS_DIRECTORY = Path.of("/usr/lib/postgresql");
+
   private final Path directory;
   private final int port = PortRanges.findFreeRange(1);
 
@@ -36,6 +39,10 @@ final class PostgresServer implements AutoCloseable {
     runProgram(
         "initdb", "--no-sync", "--auth=trust", "--username=oxbow", "--encoding=UTF8", "--locale=C");
     runProgram("pg_ctl", "start", "--log=server.log", "--options=-h 127.0.0.1 -k '' -p " + port);
+  }
+
+  static boolean isInstalled() throws IOException {
+    return findProgram("initdb").isPresent();
   }
 
   String getUrl() {
@@ -69,19 +76,23 @@ final class PostgresServer implements AutoCloseable {
     return System.getProperty("user.name").equals("root");
   }
 
+  private static Optional<Path> findProgram(String name) throws IOException {
+    if (!Files.isDirectory(VERSIONS_DIRECTORY)) {
+      return Optional.empty();
+    }
+    try (Stream<Path> versions = Files.list(VERSIONS_DIRECTORY)) {
+      return versions
+          .map(version -> version.resolve("bin/" + name))
+          .filter(Files::exists)
+          .max(Comparator.naturalOrder());
+    }
+  }
+
   private void runProgram(String name, String... arguments)
       throws IOException, InterruptedException {
     List<String> command =
         new ArrayList<>(isRoot() ? List.of("/sbin/runuser", "-u", "postgres", "--") : List.of());
-    try (Stream<Path> versions = Files.list(Path.of("/usr/lib/postgresql"))) {
-      command.add(
-          versions
-              .map(version -> version.resolve("bin/" + name))
-              .filter(Files::exists)
-              .max(Comparator.naturalOrder())
-              .orElseThrow()
-              .toString());
-    }
+    command.add(findProgram(name).orElseThrow().toString());
     command.add("--pgdata=data");
     command.addAll(List.of(arguments));
     Commands.Result result =

@@ -41,6 +41,8 @@
          Several test JVMs run at once, and each would otherwise take a quarter of the machine's memory.
          Tests that measure the heap need a full collection that leaves no dead space. -->
     <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx3g -XX:MarkSweepDeadRatio=0</test.jvm.options>
+    <!-- Modules whose tests run in virtual time set this, to run four test classes at once. -->
+    <test.parallel>false</test.parallel>
     <!-- For every JVM of the system tests; see ClassArchive. It must match the nodes' object headers. -->
     <test.process.options>-XX:SharedArchiveFile=target/processes.jsa -XX:+UseCompactObjectHeaders -Xlog:cds=off,aot=off</test.process.options>
     <!-- These override the nodes' own options. Short-lived JVMs then compile less, and touch less memory. -->
@@ -210,6 +212,10 @@
               <configurationParameters>
                 jqwik.database=
                 jqwik.reporting.onlyfailures=true
+                junit.jupiter.execution.parallel.enabled=${test.parallel}
+                junit.jupiter.execution.parallel.mode.classes.default=concurrent
+                junit.jupiter.execution.parallel.config.strategy=fixed
+                junit.jupiter.execution.parallel.config.fixed.parallelism=4
               </configurationParameters>
             </properties>
           </configuration>

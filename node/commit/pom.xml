@@ -10,6 +10,9 @@
   </parent>
   <artifactId>oxbow-commit</artifactId>
   <description>The commit role: admits, orders and executes writes, and serves the commit feed.</description>
+  <properties>
+    <test.parallel>true</test.parallel>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.oxbow</groupId>

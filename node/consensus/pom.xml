@@ -10,6 +10,9 @@
   </parent>
   <artifactId>oxbow-consensus</artifactId>
   <description>The replicated log of the commit group: Raft and the restart rule.</description>
+  <properties>
+    <test.parallel>true</test.parallel>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.oxbow</groupId>

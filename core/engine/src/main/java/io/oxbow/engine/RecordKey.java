@@ -16,6 +16,8 @@ public final class RecordKey implements Comparable<RecordKey> {
   /** The longest key that a write may use, without its partition. */
   public static final int MAX_KEY_BYTES = 512;
 
+  static final byte INTERNAL_PREFIX = '_';
+
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
   private final byte[] encoded;
@@ -27,10 +29,18 @@ public final class RecordKey implements Comparable<RecordKey> {
   private RecordKey(byte[] encoded, int partitionLength) {
     this.encoded = encoded;
     this.partitionLength = partitionLength;
-    int lastIndex = encoded.length - 1;
-    long wideHash = ByteHashing.computeHash(encoded, 0, lastIndex) + encoded[lastIndex];
+    long wideHash = computeWideHash(encoded, 0, encoded.length);
     this.localityHash = (int) wideHash;
-    this.hash = (int) ((wideHash * GOLDEN_RATIO) >>> Integer.SIZE);
+    this.hash = mixHash(wideHash);
+  }
+
+  static long computeWideHash(byte[] buffer, int offset, int length) {
+    int lastIndex = offset + length - 1;
+    return ByteHashing.computeHash(buffer, offset, lastIndex) + buffer[lastIndex];
+  }
+
+  static int mixHash(long wideHash) {
+    return (int) ((wideHash * GOLDEN_RATIO) >>> Integer.SIZE);
   }
 
   public static RecordKey of(String partition, String key) {
@@ -59,12 +69,20 @@ public final class RecordKey implements Comparable<RecordKey> {
 
   /** Takes ownership of the result of {@link #getEncoded}. */
   public static RecordKey wrap(byte[] encoded) {
-    for (int index = 0; index < encoded.length; index++) {
-      if (encoded[index] == 0) {
-        return new RecordKey(encoded, index);
+    return new RecordKey(encoded, findPartitionLength(encoded, 0, encoded.length));
+  }
+
+  static int findPartitionLength(byte[] buffer, int offset, int length) {
+    for (int index = 0; index < length; index++) {
+      if (buffer[offset + index] == 0) {
+        return index;
       }
     }
-    throw new MalformedDataException("record key of " + encoded.length + " bytes has no separator");
+    throw new MalformedDataException("record key of " + length + " bytes has no separator");
+  }
+
+  public KeySlice toSlice() {
+    return new KeySlice(encoded, 0, encoded.length, partitionLength, localityHash, hash);
   }
 
   public byte[] getEncoded() {
@@ -90,7 +108,7 @@ public final class RecordKey implements Comparable<RecordKey> {
 
   /** Returns whether the partition starts with an underscore. */
   public boolean isInternal() {
-    return encoded[0] == '_';
+    return encoded[0] == INTERNAL_PREFIX;
   }
 
   public boolean hasSamePartition(RecordKey other) {

@@ -1,5 +1,6 @@
 package io.oxbow.commit.cache;
 
+import io.oxbow.engine.KeySlice;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectSink;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * value.
  */
 public final class CacheWindow {
+  /** The value length of a deletion. */
+  public static final int NO_VALUE = EffectSink.DELETION;
+
   static final int OFFSET_BITS = 22;
   static final int MAX_SEGMENT_BYTES = 1 << OFFSET_BITS;
   static final int HEADER_BYTES = 24;
@@ -104,10 +108,34 @@ public final class CacheWindow {
   }
 
   public boolean hasKey(long address, byte[] encodedKey) {
+    return compareKey(address, encodedKey) == 0;
+  }
+
+  public boolean hasKey(long address, KeySlice key) {
     byte[] segment = getSegment(address);
     int offset = getKeyOffset(address);
+    int endOffset = offset + getKeyLength(segment, address);
     return Arrays.equals(
-        segment, offset, offset + getKeyLength(segment, address), encodedKey, 0, encodedKey.length);
+        segment, offset, endOffset, key.buffer(), key.offset(), key.offset() + key.length());
+  }
+
+  /** Compares the entry's value with a range of {@code buffer}, or with {@link #NO_VALUE}. */
+  public boolean hasValue(long address, byte[] buffer, int offset, int length) {
+    byte[] segment = getSegment(address);
+    int ownOffset = getKeyOffset(address) + getKeyLength(segment, address);
+    return length == getValueLength(segment, address)
+        && (length == NO_VALUE
+            || Arrays.equals(
+                segment, ownOffset, ownOffset + length, buffer, offset, offset + length));
+  }
+
+  public boolean isDeletion(long address) {
+    return getValueLength(getSegment(address), address) == NO_VALUE;
+  }
+
+  /** Returns the space that an entry takes. */
+  public static int getEntryBytes(int keyLength, int valueLength) {
+    return (HEADER_BYTES + keyLength + Math.max(0, valueLength) + Long.BYTES - 1) & -Long.BYTES;
   }
 
   /** Compares the entry's key with {@code encodedKey}, as unsigned bytes. */
@@ -138,15 +166,22 @@ public final class CacheWindow {
   }
 
   static void writeEntry(
-      byte[] segment, int offset, long link, long version, byte[] key, byte @Nullable [] value) {
+      byte[] segment,
+      int offset,
+      long link,
+      long version,
+      KeySlice key,
+      byte[] valueBuffer,
+      int valueOffset,
+      int valueLength) {
     LONG.set(segment, offset, link);
     LONG.set(segment, offset + VERSION_OFFSET, version);
-    INT.set(
-        segment, offset + VALUE_LENGTH_OFFSET, value == null ? EffectSink.DELETION : value.length);
-    INT.set(segment, offset + KEY_LENGTH_OFFSET, key.length);
-    System.arraycopy(key, 0, segment, offset + HEADER_BYTES, key.length);
-    if (value != null) {
-      System.arraycopy(value, 0, segment, offset + HEADER_BYTES + key.length, value.length);
+    INT.set(segment, offset + VALUE_LENGTH_OFFSET, valueLength);
+    INT.set(segment, offset + KEY_LENGTH_OFFSET, key.length());
+    int keyOffset = offset + HEADER_BYTES;
+    System.arraycopy(key.buffer(), key.offset(), segment, keyOffset, key.length());
+    if (valueLength > 0) {
+      System.arraycopy(valueBuffer, valueOffset, segment, keyOffset + key.length(), valueLength);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.oxbow.commit.cache;
 
+import io.oxbow.engine.KeySlice;
 import io.oxbow.engine.RecordKey;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,6 +55,10 @@ public final class Generation {
 
   /** Records that the cache entry at {@code address} is a change that the store lacks. */
   public void addChange(RecordKey key, long address, int entryBytes) {
+    addChange(key.toSlice(), address, entryBytes);
+  }
+
+  public void addChange(KeySlice key, long address, int entryBytes) {
     PartitionChanges changes = getOrCreatePartition(key);
     epochPartitions.recordChange(changes);
     changes.addAddress(address, entryBytes);
@@ -73,20 +78,18 @@ public final class Generation {
     return epochPartitions;
   }
 
-  private PartitionChanges getOrCreatePartition(RecordKey key) {
-    byte[] encoded = key.getEncoded();
-    int length = key.getPartitionLength();
-    if (lastPartition != null && lastPartition.hasPartition(encoded, length)) {
+  private PartitionChanges getOrCreatePartition(KeySlice key) {
+    if (lastPartition != null && lastPartition.hasPartition(key)) {
       return lastPartition;
     }
     int hash = 0;
-    for (int index = 0; index < length; index++) {
-      hash = 31 * hash + encoded[index];
+    for (int index = 0; index < key.partitionLength(); index++) {
+      hash = 31 * hash + key.buffer()[key.offset() + index];
     }
     int slot = hash & (RECENT_PARTITION_SLOTS - 1);
     PartitionChanges changes = recentPartitions[slot];
-    if (changes == null || !changes.hasPartition(encoded, length)) {
-      changes = partitions.computeIfAbsent(key.getPartition(), PartitionChanges::new);
+    if (changes == null || !changes.hasPartition(key)) {
+      changes = partitions.computeIfAbsent(key.copyKey().getPartition(), PartitionChanges::new);
       recentPartitions[slot] = changes;
     }
     lastPartition = changes;

@@ -1,5 +1,6 @@
 package io.oxbow.commit.cache;
 
+import io.oxbow.engine.KeySlice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
@@ -45,9 +46,10 @@ public final class PartitionChanges {
         current, findFirstIndex(current, fromAddress), findFirstIndex(current, toAddress));
   }
 
-  boolean hasPartition(byte[] encodedKey, int partitionLength) {
+  boolean hasPartition(KeySlice key) {
+    int endOffset = key.offset() + key.partitionLength();
     return Arrays.equals(
-        encodedPartition, 0, encodedPartition.length, encodedKey, 0, partitionLength);
+        encodedPartition, 0, encodedPartition.length, key.buffer(), key.offset(), endOffset);
   }
 
   long getLastAddress() {

@@ -1,5 +1,6 @@
 package io.oxbow.commit.cache;
 
+import io.oxbow.engine.KeySlice;
 import io.oxbow.engine.LiveKeyCache;
 import io.oxbow.engine.RecordKey;
 import java.lang.invoke.MethodHandles;
@@ -125,8 +126,12 @@ public final class RecordCache {
    * {@code minAddress} or evicted from {@code readWindow}, or {@link #STALE_WINDOW}.
    */
   public long find(CacheWindow readWindow, RecordKey key, long minAddress) {
-    int hash = key.hashCode();
-    int bucketIndex = key.getLocalityHash() & (buckets.length - 1);
+    return find(readWindow, key.toSlice(), minAddress);
+  }
+
+  public long find(CacheWindow readWindow, KeySlice key, long minAddress) {
+    int hash = key.hash();
+    int bucketIndex = key.localityHash() & (buckets.length - 1);
     long floorAddress = Math.max(minAddress, readWindow.getStartAddress());
     while (true) {
       long bucket = (long) BUCKET.getAcquire(buckets, bucketIndex);
@@ -137,7 +142,7 @@ public final class RecordCache {
       if (address >= readWindow.getEndAddress()) {
         return STALE_WINDOW;
       }
-      while (address >= floorAddress && !readWindow.hasKey(address, key.getEncoded())) {
+      while (address >= floorAddress && !readWindow.hasKey(address, key)) {
         address = readWindow.getLink(address);
       }
       // A concurrent put may have unlinked the key's previous entry after this walk passed the new
@@ -189,35 +194,41 @@ public final class RecordCache {
    * @param mayBeCached false if the caller knows that the cache has no entry of {@code key}
    */
   public long put(RecordKey key, long version, byte @Nullable [] value, boolean mayBeCached) {
-    if (!liveKeys.isEmpty() && value != null) {
-      liveKeys.addKey(key);
+    return value == null
+        ? put(key.toSlice(), version, key.getEncoded(), 0, CacheWindow.NO_VALUE, mayBeCached)
+        : put(key.toSlice(), version, value, 0, value.length, mayBeCached);
+  }
+
+  /** Like the other {@link #put}, for a value in {@code buffer} or {@link CacheWindow#NO_VALUE}. */
+  public long put(
+      KeySlice key, long version, byte[] buffer, int offset, int length, boolean mayBeCached) {
+    if (!liveKeys.isEmpty() && length != CacheWindow.NO_VALUE) {
+      liveKeys.addKey(key.copyKey());
     }
-    byte[] encodedKey = key.getEncoded();
-    int entryBytes = getEntryBytes(key, value);
+    int entryBytes = CacheWindow.getEntryBytes(key.length(), length);
     if (entryBytes > tailSegment.length - tailOffset) {
       startSegment(entryBytes);
     }
     CacheWindow current = window;
-    int hash = key.hashCode();
-    int bucketIndex = key.getLocalityHash() & (buckets.length - 1);
+    int hash = key.hash();
+    int bucketIndex = key.localityHash() & (buckets.length - 1);
     long bucket = buckets[bucketIndex];
     long head = bucket >>> FILTER_BITS;
     long filter = head < current.getStartAddress() ? 0 : bucket & FILTER_MASK;
     long address = tailSegmentAddress + tailOffset;
-    CacheWindow.writeEntry(tailSegment, tailOffset, head, version, encodedKey, value);
+    CacheWindow.writeEntry(tailSegment, tailOffset, head, version, key, buffer, offset, length);
     tailOffset += entryBytes;
     maxVersion = Math.max(maxVersion, version);
     BUCKET.setRelease(buckets, bucketIndex, address << FILTER_BITS | filter | getFilterBit(hash));
     if (mayBeCached && (filter & getFilterBit(hash)) != 0 && address - head < UNLINK_DISTANCE) {
-      unlinkOlderEntry(current, address, encodedKey);
+      unlinkOlderEntry(current, address, key);
     }
     return address;
   }
 
   /** Returns the cache space that one version of a record takes. */
   public static int getEntryBytes(RecordKey key, byte @Nullable [] value) {
-    int length = CacheWindow.HEADER_BYTES + key.getEncoded().length;
-    return (length + (value == null ? 0 : value.length) + Long.BYTES - 1) & -Long.BYTES;
+    return CacheWindow.getEntryBytes(key.getEncoded().length, value == null ? 0 : value.length);
   }
 
   /** Returns the address below which an entry is in the quarter of the cache to be evicted next. */
@@ -229,12 +240,12 @@ public final class RecordCache {
   }
 
   /** Keeps a hot key's versions from lengthening the chain that other keys share. */
-  private static void unlinkOlderEntry(CacheWindow current, long newAddress, byte[] encodedKey) {
+  private static void unlinkOlderEntry(CacheWindow current, long newAddress, KeySlice key) {
     long previous = newAddress;
     for (long address = current.getLink(previous);
         address >= current.getStartAddress();
         previous = address, address = current.getLink(address)) {
-      if (current.hasKey(address, encodedKey)) {
+      if (current.hasKey(address, key)) {
         VarHandle.releaseFence();
         current.setLink(previous, current.getLink(address));
         return;

@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import java.util.Set;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
@@ -30,6 +31,7 @@ final class CommandJob {
   /** For sizing only. */
   private static final int COMPRESSED_BYTES_PER_WRITE = 24;
 
+  private static final int HINTED_WRITES_PER_EXECUTION = 8;
   private static final int KEYS_PER_WRITE = 2;
   private static final int MAX_EXPECTED_WRITES = 8192;
 
@@ -66,8 +68,7 @@ final class CommandJob {
     this.state = state;
     this.timeMillis = command.timeMillis();
     this.formatVersion = command.formatVersion();
-    int payloadBytes = command.sections().stream().mapToInt(each -> each.payload().length).sum();
-    int expectedWrites = Math.min(MAX_EXPECTED_WRITES, payloadBytes / COMPRESSED_BYTES_PER_WRITE);
+    int expectedWrites = estimateExecutedWrites(command, hints.keySet());
     records = new WorkingSet(state, predecessors, budget, KEYS_PER_WRITE * expectedWrites);
     runner = new CommandWriteRunner(records, executor, expectedWrites);
     sessions = new CommandSessions(state, records, formatVersion);
@@ -80,6 +81,18 @@ final class CommandJob {
               entries -> hint == null ? null : openHint(hint, entries)));
     }
     sessions.loadCachedRecords();
+  }
+
+  private static int estimateExecutedWrites(Command command, Set<Integer> hintedSectionIndexes) {
+    long bytes = 0;
+    for (int index = 0; index < command.sections().size(); index++) {
+      int payloadBytes = command.sections().get(index).payload().length;
+      bytes +=
+          hintedSectionIndexes.contains(index)
+              ? payloadBytes / HINTED_WRITES_PER_EXECUTION
+              : payloadBytes;
+    }
+    return (int) Math.min(MAX_EXPECTED_WRITES, bytes / COMPRESSED_BYTES_PER_WRITE);
   }
 
   /** Runs the command against a recent state. {@code onSpeculated} may run on another thread. */

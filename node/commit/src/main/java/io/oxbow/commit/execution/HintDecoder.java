@@ -1,5 +1,7 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.engine.KeySlice;
+import io.oxbow.commit.execution.HintedKey.ValueRange;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
@@ -42,9 +44,9 @@ final class HintDecoder {
     for (int index = 0; index < shapes.length; index++) {
       shapes[index] = readShape();
     }
-    HintedBlock.Key[] keys = new HintedBlock.Key[input.readLength()];
+    HintedKey[] keys = new HintedKey[input.readLength()];
     for (int index = 0; index < keys.length; index++) {
-      keys[index] = readKey(records);
+      keys[index] = readKey();
     }
     block =
         new HintedBlock(
@@ -86,17 +88,23 @@ final class HintDecoder {
         outcome, flags, partitionCount < 0 ? null : List.copyOf(partitions));
   }
 
-  private HintedBlock.Key readKey(WorkingSet records) {
-    Slot slot = records.getSlot(RecordKey.wrap(input.readBytes()));
+  private HintedKey readKey() {
+    int length = input.readLength();
+    KeySlice slice = KeySlice.of(input.getBuffer(), input.skip(length), length);
     int component = (int) input.readVarint();
     int flags = input.readByte();
     boolean isSpeculated = (flags & HintFormat.KEY_IS_SPECULATED) != 0;
     long baseVersion = isSpeculated ? 0 : input.readVarint();
-    byte[] baseValue = isSpeculated ? readValue() : null;
+    ValueRange baseValue = isSpeculated ? skipValue() : ValueRange.ABSENT;
     int lastWriterIndex = (int) input.readVarint() - 1;
-    byte[] lastValue = lastWriterIndex < 0 ? null : readValue();
-    return new HintedBlock.Key(
-        slot, component, flags, baseVersion, baseValue, lastWriterIndex, lastValue);
+    ValueRange lastValue = lastWriterIndex < 0 ? ValueRange.ABSENT : skipValue();
+    return new HintedKey(
+        slice, component, flags, baseVersion, baseValue, lastWriterIndex, lastValue);
+  }
+
+  private ValueRange skipValue() {
+    int length = (int) input.readVarint() - 1;
+    return length < 0 ? ValueRange.ABSENT : new ValueRange(input.skip(length), length);
   }
 
   private HintedWrite readWrite(int component) {

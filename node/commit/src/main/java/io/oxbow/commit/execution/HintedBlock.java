@@ -19,25 +19,6 @@ import org.jspecify.annotations.Nullable;
  * begun. It has the owner of its command.
  */
 final class HintedBlock {
-  /**
-   * One key that the hinted writes access.
-   *
-   * @param flags those of {@link HintFormat}
-   * @param lastWriterIndex in {@link #writes}, or -1 if the key is only read
-   */
-  record Key(
-      Slot slot,
-      int component,
-      int flags,
-      long baseVersion,
-      byte @Nullable [] baseValue,
-      int lastWriterIndex,
-      byte @Nullable [] lastValue) {
-    boolean hasFlag(int flag) {
-      return (flags & flag) != 0;
-    }
-  }
-
   final Catalog catalog;
   final byte[] payload;
   final List<HintedWrite> writes = new ArrayList<>();
@@ -46,7 +27,8 @@ final class HintedBlock {
   private final WorkingSet records;
   private final long baseCsn;
   private final long maxChargeBytes;
-  private final Key[] keys;
+  private final HintedKeys keySet;
+  private final HintedKey[] keys;
   private final int[] effectKeyIndexes;
 
   /** For the history index, whose thread then visits no key. An internal key has 0. */
@@ -63,7 +45,7 @@ final class HintedBlock {
       byte[] payload,
       long maxChargeBytes,
       int componentCount,
-      Key[] keys,
+      HintedKey[] keys,
       int[] effectKeyIndexes) {
     this.catalog = hint.catalog();
     this.baseCsn = hint.baseCsn();
@@ -76,13 +58,20 @@ final class HintedBlock {
     keyHashes = new long[keys.length];
     Arrays.setAll(
         keyHashes,
-        index -> keys[index].slot.key.isInternal() ? 0 : keys[index].slot.key.computeStableHash());
+        index -> keys[index].slice.isInternal() ? 0 : keys[index].slice.computeStableHash());
+    keySet = new HintedKeys(keys);
+    records.addHintedKeys(keySet);
+    for (HintedKey key : keys) {
+      if (audit != null || key.hasFlag(HintFormat.KEY_IS_SHARED)) {
+        var _ = records.getSlot(key);
+      }
+    }
     isDiscarded = new boolean[componentCount];
     hasBegun = new boolean[componentCount];
   }
 
   RecordKey getEffectKey(int effectIndex) {
-    return keys[effectKeyIndexes[effectIndex]].slot.key;
+    return keys[effectKeyIndexes[effectIndex]].slice.copyKey();
   }
 
   /** Returns the key's stable hash, or 0 if it must be taken from {@link #getEffectKey}. */
@@ -98,9 +87,6 @@ final class HintedBlock {
   /** Loads what another processor decoded into this one's cache, overlapping the misses. */
   void prefetchResults() {
     long sum = 0;
-    for (Key key : keys) {
-      sum += Prefetching.loadBytes(key.baseValue) + Prefetching.loadBytes(key.lastValue);
-    }
     for (HintedWrite write : writes) {
       sum += write.sequence + write.csn + Prefetching.loadBytes(write.detail);
     }
@@ -124,15 +110,13 @@ final class HintedBlock {
     }
     long changeAddress = records.findChangeAddress(baseCsn);
     boolean isCacheComplete = records.isCacheCompleteAfter(baseCsn);
-    for (int index = 0; index < keys.length; index++) {
-      Key key = keys[index];
-      key.slot.hintIndex = index;
+    for (HintedKey key : keys) {
       if (isDiscarded[key.component] || !key.hasFlag(HintFormat.KEY_IS_READ)) {
         continue;
       }
       if (!isFinalPass && !isCacheComplete) {
         // Only the store can tell, and the executor loop must not wait for it.
-        var _ = records.read(key.slot);
+        var _ = records.read(records.getSlot(key));
       } else if ((isFinalPass || key.hasFlag(HintFormat.KEY_IS_SHARED))
           && !hasExpectedBase(key, changeAddress)) {
         isDiscarded[key.component] = true;
@@ -153,9 +137,9 @@ final class HintedBlock {
 
   /** Takes note that an executed write of this block has read or written {@code slot}. */
   void recordAccess(Slot slot) {
-    int index = slot.hintIndex;
-    if (isFinalPass && index >= 0 && index < keys.length && keys[index].slot.equals(slot)) {
-      discardComponent(keys[index].component);
+    HintedKey key = isFinalPass ? keySet.findKey(slot.key.toSlice()) : null;
+    if (key != null) {
+      discardComponent(key.component);
     }
   }
 
@@ -197,20 +181,24 @@ final class HintedBlock {
       }
       records.getBudget().chargeBytes(maxChargeBytes);
     }
-    for (Key key : keys) {
+    for (HintedKey key : keys) {
       if (key.lastWriterIndex >= 0 && !isDiscarded[key.component]) {
-        records.write(key.slot, writes.get(key.lastWriterIndex).csn, key.lastValue);
+        records.writeHintedValue(key, writes.get(key.lastWriterIndex).csn);
       }
     }
   }
 
-  private boolean hasExpectedBase(Key key, long changeAddress) {
-    if (key.hasFlag(HintFormat.KEY_IS_SPECULATED)) {
-      return Arrays.equals(records.read(key.slot), key.baseValue);
+  private boolean hasExpectedBase(HintedKey key, long changeAddress) {
+    if (key.slot == null && records.isHintedBaseCached(key, baseCsn, changeAddress)) {
+      return true;
     }
-    boolean isExpected = records.hasVersion(key.slot, key.baseVersion, baseCsn, changeAddress);
+    Slot slot = records.getSlot(key);
+    if (key.hasFlag(HintFormat.KEY_IS_SPECULATED)) {
+      return Arrays.equals(records.read(slot), key.copyValue(key.baseValue));
+    }
+    boolean isExpected = records.hasVersion(slot, key.baseVersion, baseCsn, changeAddress);
     if (!isExpected && audit != null) {
-      audit.checkChangedKey(records, key.slot, baseCsn);
+      audit.checkChangedKey(records, slot, baseCsn);
     }
     return isExpected;
   }

@@ -46,7 +46,7 @@ final class Slot {
 
   byte @Nullable [] speculatedValue;
 
-  /** The key's index in the hint that was last encoded or validated. */
+  /** The key's index in the hint that was encoded from this slot's command. */
   int hintIndex = NOT_IN_HINT;
 
   Slot(RecordKey key) {

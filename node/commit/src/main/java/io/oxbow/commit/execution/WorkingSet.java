@@ -40,6 +40,9 @@ final class WorkingSet implements Predecessor {
   private final List<Slot> slots;
   private final List<Slot> assumedSlots = new ArrayList<>();
 
+  /** Those of the command's hints. A key that is in two of them, or in a slot too, has its slot. */
+  private final List<HintedKeys> hintedKeySets = new ArrayList<>(0);
+
   /** A change that the base values may lack has at least this cache address. */
   private final long startAddress;
 
@@ -141,11 +144,86 @@ final class WorkingSet implements Predecessor {
   @Override
   public boolean supplyBase(Slot slot) {
     Slot own = speculatedTable[findIndex(speculatedTable, slot.key)];
-    if (own == null || !own.speculativelyWritten) {
-      return false;
+    if (own != null) {
+      if (own.speculativelyWritten) {
+        slot.baseValue = own.speculatedValue;
+      }
+      return own.speculativelyWritten;
     }
-    slot.baseValue = own.speculatedValue;
-    return true;
+    for (int index = 0; index < hintedKeySets.size(); index++) {
+      HintedKey key = hintedKeySets.get(index).findKey(slot.key.toSlice());
+      if (key != null && key.isSpeculativelyWritten) {
+        slot.baseValue = key.copyValue(key.lastValue);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Adds the keys of a hint, before the first pass. */
+  void addHintedKeys(HintedKeys added) {
+    List<HintedKeys> earlierSets = List.copyOf(hintedKeySets);
+    hintedKeySets.add(added);
+    slots.forEach(slot -> linkHintedKey(added, slot));
+    for (HintedKeys earlier : earlierSets) {
+      for (HintedKey key : added.keys) {
+        if (earlier.findKey(key.slice) != null) {
+          var _ = getSlot(key);
+        }
+      }
+    }
+    added.addToFilter(keyFilter);
+  }
+
+  Slot getSlot(HintedKey key) {
+    return key.slot != null ? key.slot : getSlot(key.slice.copyKey());
+  }
+
+  /** Gives {@code key} the last value that its hint has for it. */
+  void writeHintedValue(HintedKey key, long version) {
+    if (key.slot != null) {
+      write(key.slot, version, key.copyValue(key.lastValue));
+    } else {
+      key.writtenPass = pass;
+      key.writtenVersion = version;
+    }
+  }
+
+  /**
+   * Returns true if the cache alone shows that a key without a slot has the base that its hint
+   * expects. See {@link #hasVersion}. Only the final pass may call this.
+   */
+  boolean isHintedBaseCached(HintedKey key, long csn, long changeAddress) {
+    CacheWindow window = cache.getWindow();
+    if (key.hasFlag(HintFormat.KEY_IS_SPECULATED)) {
+      long address = cache.find(window, key.slice, 0);
+      return address != RecordCache.NOT_FOUND
+          && window.hasValue(
+              address, key.slice.buffer(), key.baseValue.offset(), key.baseValue.length());
+    }
+    long address = cache.find(window, key.slice, changeAddress);
+    if (address != RecordCache.NOT_FOUND) {
+      return window.isDeletion(address)
+          ? key.baseVersion == 0
+          : key.baseVersion != 0 && key.baseVersion == window.getVersion(address);
+    }
+    boolean isUnchanged = isCacheCompleteAfter(csn);
+    hintedReadCount += isUnchanged && key.baseVersion != 0 ? 1 : 0;
+    return isUnchanged;
+  }
+
+  private void createHintedSlots() {
+    hintedKeySets.forEach(keys -> Arrays.stream(keys.keys).forEach(this::getSlot));
+  }
+
+  private void linkHintedKey(HintedKeys keys, Slot slot) {
+    HintedKey key = keys.findKey(slot.key.toSlice());
+    if (key != null) {
+      key.slot = slot;
+      if (key.writtenPass == pass) {
+        writeHintedValue(key, key.writtenVersion);
+      }
+    }
   }
 
   List<Slot> listSpeculatedSlots() {
@@ -172,6 +250,9 @@ final class WorkingSet implements Predecessor {
     slots.add(added);
     if (2 * slots.size() > table.length) {
       growTable();
+    }
+    for (int setIndex = 0; setIndex < hintedKeySets.size(); setIndex++) {
+      linkHintedKey(hintedKeySets.get(setIndex), added);
     }
     return added;
   }
@@ -250,6 +331,7 @@ final class WorkingSet implements Predecessor {
 
   /** Returns what the latest pass has written. */
   Map<RecordKey, Effect> copyEffects() {
+    createHintedSlots();
     Map<RecordKey, Effect> effects = new HashMap<>();
     for (Slot slot : slots) {
       if (slot.writtenPass == pass) {
@@ -285,6 +367,7 @@ final class WorkingSet implements Predecessor {
   /** Lists the keys that have a row now. Only the final pass may call this. */
   List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
     if (ranges == null) {
+      createHintedSlots();
       ranges = new FinalPassRanges(state, this);
       slots.stream().filter(slot -> slot.writtenPass == pass).forEach(ranges::addWrittenSlot);
     }
@@ -340,6 +423,11 @@ final class WorkingSet implements Predecessor {
         slot.speculatedValue = slot.writtenValue;
       }
     }
+    for (HintedKeys keys : hintedKeySets) {
+      for (HintedKey key : keys.keys) {
+        key.isSpeculativelyWritten = key.writtenPass == pass;
+      }
+    }
     speculatedTable = table.clone();
     predecessors = List.of();
   }
@@ -350,6 +438,7 @@ final class WorkingSet implements Predecessor {
     defersStoreReads = false;
     budget.endSpeculation();
     prefetchSlots();
+    hintedKeySets.forEach(keys -> keys.prefetchPuts(cache));
     inheritedSlots.forEach(slot -> slot.source = Source.UNREAD);
     CacheWindow window = cache.getWindow();
     if (window.getStartAddress() > startAddress) {
@@ -378,6 +467,7 @@ final class WorkingSet implements Predecessor {
     int[] finalPassHashes = listLocalityHashes(slots.subList(localityHashes.length, slots.size()));
     keyFilter.prefetchWords(finalPassHashes);
     cache.prefetchPuts(finalPassHashes);
+    hintedKeySets.forEach(keys -> keys.install(pass, cache, generation));
     long agingAddress = cache.getAgingAddress();
     for (Slot slot : slots) {
       boolean mayBeCached = slot.source != Source.STORE;

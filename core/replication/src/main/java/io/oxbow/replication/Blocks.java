@@ -1,5 +1,8 @@
 package io.oxbow.replication;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
 import com.github.luben.zstd.ZstdException;
 import io.oxbow.replication.compression.ZstdCodec;
 import io.oxbow.replication.wire.Block;
@@ -47,6 +50,22 @@ public final class Blocks {
           "block holds " + writeCount + " writes but declares " + block.getWriteCount());
     }
     return entries;
+  }
+
+  /** Returns the write count that a serialized block declares, or 0 if it is malformed. */
+  public static long peekWriteCount(byte[] serialized) {
+    CodedInputStream input = CodedInputStream.newInstance(serialized);
+    try {
+      for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+        if (WireFormat.getTagFieldNumber(tag) == Block.WRITE_COUNT_FIELD_NUMBER) {
+          return Integer.toUnsignedLong(input.readUInt32());
+        }
+        var _ = input.skipField(tag);
+      }
+      return 0;
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   private static byte[] decompressPayload(Block block) {

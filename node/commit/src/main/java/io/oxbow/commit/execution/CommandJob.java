@@ -1,5 +1,7 @@
 package io.oxbow.commit.execution;
 
+import java.util.OptionalLong;
+import io.oxbow.engine.Catalog;
 import java.util.Set;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.log.Command;
@@ -44,6 +46,8 @@ final class CommandJob {
   private final List<PendingWrite> allWrites = new ArrayList<>();
   private final CommandSessions sessions;
   private final List<HintedBlock> hintedBlocks = new ArrayList<>(0);
+  private OptionalLong expectedStartCsn = OptionalLong.empty();
+  private @Nullable ProvisionalPass provisional;
   private int speculativePassCount;
   private int speculativeExecutionCount;
   private int restartCount;
@@ -95,19 +99,16 @@ final class CommandJob {
     return (int) Math.min(MAX_EXPECTED_WRITES, bytes / COMPRESSED_BYTES_PER_WRITE);
   }
 
+  /** Makes the speculation a {@link ProvisionalPass} that follows {@code csn}. */
+  void expectStartCsn(long csn) {
+    if (hintedBlocks.stream().allMatch(block -> block.audit == null)) {
+      expectedStartCsn = OptionalLong.of(csn);
+    }
+  }
+
   /** Runs the command against a recent state. {@code onSpeculated} may run on another thread. */
   void speculate(StoreFetcher fetcher, Runnable onSpeculated) {
-    AppliedState applied = state.getApplied();
-    hintedBlocks.forEach(block -> block.startPass(/* isFinal= */ false));
-    new CommandPass(
-            records,
-            runner,
-            new StepBudget(/* isEnforced= */ formatVersion > 1),
-            sessions,
-            null,
-            applied.catalog(),
-            applied.csn())
-        .run(sections);
+    runSpeculativePass();
     records.loadAssumedSlots(
         fetcher,
         isPassUseful -> {
@@ -119,6 +120,35 @@ final class CommandJob {
             onSpeculated.run();
           }
         });
+  }
+
+  private void runSpeculativePass() {
+    if (speculativePassCount > 0) {
+      clearVerdicts();
+    }
+    AppliedState applied = state.getApplied();
+    long startCsn = expectedStartCsn.orElse(applied.csn());
+    long remainingBytes = records.getBudget().getRemainingBytes();
+    hintedBlocks.forEach(block -> block.startPass(/* isFinal= */ false));
+    CommandPass pass =
+        createPass(/* hasVerdicts= */ expectedStartCsn.isPresent(), applied.catalog(), startCsn);
+    pass.run(sections);
+    long chargedBytes = remainingBytes - records.getBudget().getRemainingBytes();
+    provisional =
+        pass.hasVerdicts()
+            ? new ProvisionalPass(pass, applied.catalog(), startCsn, chargedBytes)
+            : null;
+  }
+
+  private CommandPass createPass(boolean hasVerdicts, Catalog catalog, long startCsn) {
+    return new CommandPass(
+        records,
+        runner,
+        new StepBudget(/* isEnforced= */ formatVersion > 1),
+        sessions,
+        hasVerdicts ? new VerdictWriter(state, records, timeMillis, formatVersion) : null,
+        catalog,
+        startCsn);
   }
 
   WorkingSet getRecords() {
@@ -145,12 +175,23 @@ final class CommandJob {
     return commitThrough(Long.MAX_VALUE, generation, metrics);
   }
 
-  /** Like {@link #commit}, but leaves out what would get a CSN above {@code maxCsn}. */
+  /** Like {@link #commit}, but a final pass leaves out what would get a CSN above {@code maxCsn}. */
   CommandOutcome commitThrough(long maxCsn, Generation generation, ExecutionMetrics metrics) {
     records.endSpeculation();
-    runner.prefetchExecutions(allWrites);
-    hintedBlocks.forEach(HintedBlock::prefetchResults);
-    CommandPass pass = runFinalPasses(maxCsn);
+    if (provisional == null || records.hasChangedBase()) {
+      runner.prefetchExecutions(allWrites);
+    }
+    CommandPass pass;
+    if (provisional != null
+        && provisional.confirm(state.getApplied(), records, runner, hintedBlocks)) {
+      pass = provisional.pass();
+      metrics.confirmedPasses().increment();
+    } else {
+      hintedBlocks.forEach(HintedBlock::prefetchResults);
+      resetFinalPass();
+      pass = runFinalPasses(maxCsn);
+      metrics.finalPasses().increment();
+    }
     metrics.installedWrites().add(countInstalledWrites());
     Optional<HintAudit> audit =
         hintedBlocks.stream().map(block -> block.audit).filter(Objects::nonNull).findFirst();
@@ -177,15 +218,7 @@ final class CommandJob {
   private CommandPass runFinalPasses(long maxCsn) {
     AppliedState applied = state.getApplied();
     while (true) {
-      CommandPass pass =
-          new CommandPass(
-              records,
-              runner,
-              new StepBudget(/* isEnforced= */ formatVersion > 1),
-              sessions,
-              new VerdictWriter(state, records, timeMillis, formatVersion),
-              applied.catalog(),
-              applied.csn());
+      CommandPass pass = createPass(/* hasVerdicts= */ true, applied.catalog(), applied.csn());
       pass.limitCsn(maxCsn);
       hintedBlocks.forEach(block -> block.startPass(/* isFinal= */ true));
       boolean isBudgetUncertain;
@@ -207,8 +240,12 @@ final class CommandJob {
   }
 
   private void resetFinalPass() {
-    sessions.resetFinalPass();
     records.getBudget().endSpeculation();
+    clearVerdicts();
+  }
+
+  private void clearVerdicts() {
+    sessions.resetFinalPass();
     allWrites.forEach(pending -> pending.verdict = null);
     hintedBlocks.forEach(block -> block.writes.forEach(HintedWrite::clearVerdicts));
   }

@@ -37,9 +37,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One sequential run of a command: the rules of the commit order. A speculative pass only discovers
- * keys and executions for later passes; the final pass also writes the verdicts.
+ * keys and executions for later passes; the final pass also writes the verdicts, as does a {@link
+ * ProvisionalPass} until it meets something that only the final pass can decide.
  */
 final class CommandPass {
+  record ExecutedWrite(PendingWrite pending, String replicaSet, long csn) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(CommandPass.class);
   private static final ExceptionCause LATE_WRITE =
       ExceptionCause.create(
@@ -50,8 +53,10 @@ final class CommandPass {
   private final StepBudget steps;
   private final CommandSessions sessions;
 
-  /** Null in a speculative pass. */
-  private final @Nullable VerdictWriter verdicts;
+  /** Null in a speculative pass that is not, or no longer, provisional. */
+  private @Nullable VerdictWriter verdicts;
+
+  private final List<ExecutedWrite> executedWrites = new ArrayList<>();
 
   private final List<SectionResult> sectionResults = new ArrayList<>();
   private final List<DirectResult> directResults = new ArrayList<>();
@@ -89,6 +94,15 @@ final class CommandPass {
     maxCsn = limit;
   }
 
+  boolean hasVerdicts() {
+    return verdicts != null;
+  }
+
+  /** Returns the writes that a provisional pass has run, in order. */
+  List<ExecutedWrite> getExecutedWrites() {
+    return executedWrites;
+  }
+
   CommandOutcome createOutcome() {
     return new CommandOutcome(
         csn,
@@ -106,6 +120,9 @@ final class CommandPass {
     decodedSections = sections;
     records.startPass();
     for (DecodedSection section : sections) {
+      if (!(section instanceof DecodedSection.Upload || section instanceof DecodedSection.Direct)) {
+        requireFinalPass();
+      }
       sectionResults.add(
           switch (section) {
             case DecodedSection.Upload upload ->
@@ -128,16 +145,30 @@ final class CommandPass {
             }
           });
     }
-    sessions.finishPass(/* isFinal= */ verdicts != null);
+    if (records.getBudget().isExhausted()) {
+      requireFinalPass();
+    }
+    sessions.finishPass(hasVerdicts());
     if (verdicts != null) {
       derivableRuns = verdicts.finishRuns();
+    }
+    if (records.hasRuleKeyInExecution()) {
+      requireFinalPass();
+    }
+  }
+
+  /** Makes a provisional pass continue as a merely speculative one. */
+  private void requireFinalPass() {
+    if (records.isSpeculating()) {
+      verdicts = null;
     }
   }
 
   private SectionResult measureSection(Source source, Supplier<Status> section) {
     long startSteps = steps.getExcessSteps(source.replicaSet());
     Status status = section.get();
-    if (status == Status.INTERRUPTED && verdicts == null) {
+    if (status == Status.INTERRUPTED && records.isSpeculating()) {
+      requireFinalPass();
       records.markInterrupted(source.replicaSet());
     }
     return new SectionResult(status, steps.getExcessSteps(source.replicaSet()) - startSteps);
@@ -149,7 +180,10 @@ final class CommandPass {
     for (int index = 0; index < base.size(); index++) {
       boolean lacksPredecessor =
           readTimestamp(source, base.getOriginIdAt(index)) < base.getTimestampAt(index);
-      // A speculative pass may run before the command that holds the predecessor is applied.
+      if (lacksPredecessor) {
+        // A speculative pass may run before the command that holds the predecessor is applied.
+        requireFinalPass();
+      }
       if (lacksPredecessor && verdicts != null) {
         // A predecessor was lost or interrupted; these writes must not commit ahead of it.
         return Status.SKIPPED;
@@ -172,12 +206,14 @@ final class CommandPass {
           committed.computeIfAbsent(entry.originId(), origin -> readTimestamp(source, origin));
       if (entry.timestamp() <= timestamp) {
         hasCoveredEntry = true;
+        requireFinalPass();
         continue;
       }
       SiteRecord foreignSite = findForeignSite(source, entry);
       if (foreignSite != null) {
         // A rejection would use up the ids of writes that their own replica set has yet to upload.
         status = Status.SKIPPED;
+        requireFinalPass();
         logMalformed(
             new DecodedSection.Malformed(
                 source, "it holds an entry of site " + foreignSite.name()));
@@ -249,6 +285,7 @@ final class CommandPass {
       return false;
     }
     if (!catalog.equals(block.catalog)) {
+      requireFinalPass();
       block.discardAllComponents();
       return false;
     }
@@ -256,8 +293,11 @@ final class CommandPass {
     if (verdicts != null
         && (write.sequence <= record.getHighWaterMark()
             || sessions.checkOwnDependencies(write) != null)) {
-      block.discardComponent(write.component);
-      return false;
+      requireFinalPass();
+      if (verdicts != null) {
+        block.discardComponent(write.component);
+        return false;
+      }
     }
     verdictCount++;
     block.recordInstallation(write, ++csn);
@@ -265,7 +305,6 @@ final class CommandPass {
       sessions.recordOutcome(write, write.shape.outcome(), csn);
     }
     if (verdicts == null) {
-      write.session.expectedVerdictBytes += Verdict.estimateBytes(write.detail);
       return true;
     }
     if (write.shape.hasFlag(HintFormat.WRITE_NEEDS_MARKS)) {
@@ -283,6 +322,7 @@ final class CommandPass {
     }
     csn++;
     duplicateCount++;
+    requireFinalPass();
     if (verdicts != null) {
       verdicts.addDuplicate(catalog, source, pending, record, csn);
     }
@@ -319,6 +359,9 @@ final class CommandPass {
     }
     SessionRecord record = sessions.getRecord(pending.session);
     Verdict verdict = null;
+    if (record.isDecided(pending.sequence)) {
+      requireFinalPass();
+    }
     if (!record.isDecided(pending.sequence)) {
       WriteRefusedException closedVersion =
           WriteValidator.findClosedVersion(catalog, pending.write);
@@ -407,12 +450,18 @@ final class CommandPass {
       if (!execution.equals(pending.ordinaryExecution)) {
         updateMarksAndCatalog(source, pending, execution);
       }
+      if (execution.getOutcome() == Outcome.DEFERRED
+          || pending.hasRangeRead
+          || pending.changesCatalog) {
+        requireFinalPass();
+      } else if (verdicts != null && records.isSpeculating()) {
+        executedWrites.add(new ExecutedWrite(pending, source.replicaSet(), csn));
+      }
     } else {
       mispredicted = CommandWriteRunner.isMispredicted(pending.write, execution);
     }
     sessions.recordVerdict(pending, execution, csn);
     if (verdicts == null) {
-      pending.session.expectedVerdictBytes += Verdict.estimateBytes(execution.getDetail());
       return null;
     }
     if (execution.getOutcome() == Outcome.DEFERRED) {
@@ -489,13 +538,13 @@ final class CommandPass {
   }
 
   private long readTimestamp(Source source, long originId) {
-    byte[] value = records.readNow(records.getSlot(source.setRecords().createOriginKey(originId)));
+    byte[] value = records.readNow(records.getRuleSlot(source.setRecords().createOriginKey(originId)));
     return value == null ? 0 : SetRecords.decodeTimestamp(value);
   }
 
   private void writeTimestamp(Source source, long originId, long timestamp) {
     byte[] value = SetRecords.encodeTimestamp(timestamp);
-    records.write(records.getSlot(source.setRecords().createOriginKey(originId)), csn, value);
-    records.write(records.getSlot(SessionRecord.createOriginKey(originId)), csn, value);
+    records.write(records.getRuleSlot(source.setRecords().createOriginKey(originId)), csn, value);
+    records.write(records.getRuleSlot(SessionRecord.createOriginKey(originId)), csn, value);
   }
 }

@@ -42,7 +42,7 @@ final class CommandSessions {
   SessionProgress getSession(SessionKey key) {
     SessionProgress session = sessions.get(key);
     if (session == null) {
-      session = new SessionProgress(key, records.getSlot(SessionRecord.createKey(key)));
+      session = new SessionProgress(key, records.getRuleSlot(SessionRecord.createKey(key)));
       sessions.put(key, session);
     }
     return session;
@@ -163,15 +163,15 @@ final class CommandSessions {
     SessionRecord record = getRecord(getSession(key));
     if (record.getLastDecidedSequence() == SetRecords.getKeyNumber(runKey)) {
       for (String partition : record.getMarkedPartitions()) {
-        records.write(records.getSlot(SessionMarks.createKey(partition, key)), csn, null);
+        records.write(records.getRuleSlot(SessionMarks.createKey(partition, key)), csn, null);
       }
     }
   }
 
-  /** Writes the changed records and marks if the pass is final, and prepares for the next pass. */
-  void finishPass(boolean isFinal) {
+  /** Writes the changed records and marks if the pass has verdicts, and prepares for the next pass. */
+  void finishPass(boolean hasVerdicts) {
     for (SessionProgress session : readSessions) {
-      if (isFinal && session.lastCsn != 0) {
+      if (hasVerdicts && session.lastCsn != 0) {
         writeSession(session, getRecord(session));
       }
       session.record = null;
@@ -181,9 +181,9 @@ final class CommandSessions {
     readSessions.clear();
   }
 
-  /** Forgets what a final pass has done, whether or not it finished. */
+  /** Forgets what a pass with verdicts has done, whether or not it finished. */
   void resetFinalPass() {
-    finishPass(/* isFinal= */ false);
+    finishPass(/* hasVerdicts= */ false);
     for (SessionProgress session : sessions.values()) {
       session.runs.clear();
       session.storedRun = null;
@@ -198,7 +198,7 @@ final class CommandSessions {
       String partition = changedKey.getPartition();
       record.addMarkedPartition(partition);
       records.write(
-          records.getSlot(SessionMarks.createKey(partition, session.key)),
+          records.getRuleSlot(SessionMarks.createKey(partition, session.key)),
           session.lastCsn,
           SessionMarks.encodeSequence(record.getLastDecidedSequence()));
     }

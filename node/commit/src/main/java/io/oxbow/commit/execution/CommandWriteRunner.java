@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import java.util.Objects;
 import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.engine.ArgumentPartitions;
 import io.oxbow.engine.Catalog;
@@ -76,7 +77,6 @@ final class CommandWriteRunner implements RecordReader {
   void prefetchExecutions(List<PendingWrite> writes) {
     long sum = 0;
     for (PendingWrite pending : writes) {
-      sum += pending.session.runs.size();
       Execution execution = pending.execution;
       if (execution != null) {
         sum += execution.getEffectCount() + Prefetching.loadBytes(execution.getDetail());
@@ -108,6 +108,15 @@ final class CommandWriteRunner implements RecordReader {
     }
     records.getBudget().chargeAccess(execution.getDetail());
     return execution;
+  }
+
+  /** Returns the keys of the write's execution to their bases, so that the pass can repeat it. */
+  void revertWrite(PendingWrite pending) {
+    int effectCount = Objects.requireNonNull(pending.execution).getEffectCount();
+    int endIndex = pending.accessIndex + pending.readCount + effectCount;
+    for (int index = pending.accessIndex; index < endIndex; index++) {
+      records.revertSlot(accessedSlots[index]);
+    }
   }
 
   /** Returns the write's execution, if the latest pass applied it. */
@@ -251,6 +260,7 @@ final class CommandWriteRunner implements RecordReader {
       accessedSlots = Arrays.copyOf(accessedSlots, 2 * accessCount);
       accessedValues = Arrays.copyOf(accessedValues, 2 * accessCount);
     }
+    records.markExecutionKey(slot);
     accessedSlots[accessCount] = slot;
     accessedValues[accessCount++] = value;
   }

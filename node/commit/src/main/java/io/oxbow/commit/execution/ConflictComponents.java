@@ -1,5 +1,7 @@
 package io.oxbow.commit.execution;
 
+import java.util.function.Predicate;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
@@ -17,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class ConflictComponents {
   static final int NONE = -1;
 
+  /**
+   * Shared keys change until the block's turn, and one wrong component costs a member a final pass
+   * over the whole block. Executing their writes is cheaper while they are at most this rare.
+   */
+  private static final int MIN_KEYS_PER_EXCLUDED_SHARED_KEY = 4;
+
   /** One key's first and last values in the block. */
   static final class KeyHistory {
     final Slot slot;
@@ -28,6 +36,7 @@ final class ConflictComponents {
     final byte @Nullable [] firstValue;
     byte @Nullable [] lastValue;
     int lastWriterIndex = NONE;
+    boolean isShared;
 
     private KeyHistory(Slot slot, int writeIndex, boolean isRead, byte @Nullable [] value) {
       this.slot = slot;
@@ -48,7 +57,7 @@ final class ConflictComponents {
   private final int[] components;
   private int componentCount;
 
-  ConflictComponents(CommandWriteRunner runner, List<PendingWrite> writes, Catalog catalog) {
+  ConflictComponents(CommandWriteRunner runner, List<PendingWrite> writes, Catalog catalog, Predicate<RecordKey> isShared) {
     keys = new ArrayList<>(2 * writes.size());
     parents = new int[writes.size()];
     isExcluded = new boolean[writes.size()];
@@ -64,6 +73,7 @@ final class ConflictComponents {
         addAccesses(runner, pending, execution, index);
       }
     }
+    excludeRareSharedKeys(isShared);
     components = new int[parents.length];
     for (int index = 0; index < parents.length; index++) {
       int root = findRoot(index);
@@ -79,6 +89,19 @@ final class ConflictComponents {
   /** Returns the component of a write, or {@link #NONE} if every member must execute it. */
   int getComponent(int writeIndex) {
     return components[writeIndex];
+  }
+
+  private void excludeRareSharedKeys(Predicate<RecordKey> isShared) {
+    List<KeyHistory> sharedKeys = new ArrayList<>();
+    for (KeyHistory key : keys) {
+      key.isShared = isShared.test(key.slot.key);
+      if (key.isShared) {
+        sharedKeys.add(key);
+      }
+    }
+    if (sharedKeys.size() * MIN_KEYS_PER_EXCLUDED_SHARED_KEY <= keys.size()) {
+      sharedKeys.forEach(key -> isExcluded[findRoot(key.firstWriteIndex)] = true);
+    }
   }
 
   private static boolean isSelfContained(

@@ -12,6 +12,8 @@ record ExecutionMetrics(
     Counter storeReads,
     Counter hintedReads,
     Counter installedWrites,
+    Counter confirmedPasses,
+    Counter finalPasses,
     Counter restartedPasses,
     Counter skippedBlocks,
     Counter interruptedSections,
@@ -26,6 +28,8 @@ record ExecutionMetrics(
         metrics.getCounter("commit_store_reads", "Reads that missed the write-back cache"),
         metrics.getCounter("commit_hinted_reads", "Reads of a record that a hint has saved"),
         metrics.getCounter("commit_installed_writes", "Writes whose results came from a hint"),
+        metrics.getCounter("commit_confirmed_passes", "Commands whose worker wrote the verdicts"),
+        metrics.getCounter("commit_final_passes", "Commands that the executor loop ran in full"),
         metrics.getCounter("commit_restarted_passes", "Final passes that had trusted a wrong hint"),
         metrics.getCounter("commit_skipped_blocks", "Blocks that were out of order or malformed"),
         metrics.getCounter(

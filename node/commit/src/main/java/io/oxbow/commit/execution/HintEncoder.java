@@ -54,7 +54,7 @@ final class HintEncoder {
       Predicate<RecordKey> isShared) {
     this.runner = runner;
     writeCount = writes.size();
-    components = new ConflictComponents(runner, writes, catalog);
+    components = new ConflictComponents(runner, writes, catalog, isShared);
     keys = new ByteWriter(KEY_BYTES_PER_WRITE * writeCount);
     results = new ByteWriter(RESULT_BYTES_PER_WRITE * writeCount);
     hintedWriteIndexes = new int[writeCount];
@@ -66,7 +66,7 @@ final class HintEncoder {
     for (KeyHistory key : components.keys) {
       if (components.getComponent(key.firstWriteIndex) != ConflictComponents.NONE) {
         hintedKeyIndexes[key.slot.hintIndex] = keyCount++;
-        writeKey(key, isShared.test(key.slot.key));
+        writeKey(key);
       }
     }
     for (int index = 0; index < writeCount; index++) {
@@ -100,7 +100,7 @@ final class HintEncoder {
     return body;
   }
 
-  private void writeKey(KeyHistory key, boolean isShared) {
+  private void writeKey(KeyHistory key) {
     Slot slot = key.slot;
     // The base may have been loaded only after the pass assumed its absence.
     boolean isCommitted =
@@ -114,7 +114,7 @@ final class HintEncoder {
     keys.writeByte(
         (key.isRead ? HintFormat.KEY_IS_READ : 0)
             | (isSpeculated ? HintFormat.KEY_IS_SPECULATED : 0)
-            | (isShared ? HintFormat.KEY_IS_SHARED : 0));
+            | (key.isShared ? HintFormat.KEY_IS_SHARED : 0));
     if (isSpeculated) {
       writeValue(keys, key.firstValue);
     } else {

@@ -61,13 +61,12 @@ final class HintedBlock {
         index -> keys[index].slice.isInternal() ? 0 : keys[index].slice.computeStableHash());
     keySet = new HintedKeys(keys);
     records.addHintedKeys(keySet);
-    for (HintedKey key : keys) {
-      if (audit != null || key.hasFlag(HintFormat.KEY_IS_SHARED)) {
-        var _ = records.getSlot(key);
-      }
-    }
+
     isDiscarded = new boolean[componentCount];
     hasBegun = new boolean[componentCount];
+    if (audit != null) {
+      records.createHintedSlots();
+    }
   }
 
   RecordKey getEffectKey(int effectIndex) {
@@ -117,11 +116,30 @@ final class HintedBlock {
       if (!isFinalPass && !isCacheComplete) {
         // Only the store can tell, and the executor loop must not wait for it.
         var _ = records.read(records.getSlot(key));
-      } else if ((isFinalPass || key.hasFlag(HintFormat.KEY_IS_SHARED))
-          && !hasExpectedBase(key, changeAddress)) {
-        isDiscarded[key.component] = true;
+      } else if (isFinalPass || key.hasFlag(HintFormat.KEY_IS_SHARED)) {
+        isDiscarded[key.component] = !hasExpectedBase(key, changeAddress);
       }
     }
+  }
+
+  /**
+   * Returns whether a final pass would install what a provisional pass has: the keys of those
+   * components have their expected bases, and nothing else in the command has accessed them.
+   */
+  boolean confirmInstallation() {
+    long changeAddress = records.findChangeAddress(baseCsn);
+    for (HintedKey key : keys) {
+      if (isDiscarded[key.component]) {
+        continue;
+      }
+      if ((key.slot != null && (key.slot.isExecutionKey || key.slot.isRuleKey))
+          || (key.hasFlag(HintFormat.KEY_IS_READ)
+              && !records.isHintedBaseCached(key, baseCsn, changeAddress))) {
+        return false;
+      }
+    }
+    records.getBudget().chargeBytes(maxChargeBytes);
+    return true;
   }
 
   /** An audit executes every write in speculation, so that its second final pass need not. */
@@ -189,7 +207,7 @@ final class HintedBlock {
   }
 
   private boolean hasExpectedBase(HintedKey key, long changeAddress) {
-    if (key.slot == null && records.isHintedBaseCached(key, baseCsn, changeAddress)) {
+    if (isFinalPass && key.slot == null && records.isHintedBaseCached(key, baseCsn, changeAddress)) {
       return true;
     }
     Slot slot = records.getSlot(key);

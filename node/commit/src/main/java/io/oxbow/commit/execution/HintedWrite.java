@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.replication.Verdict;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Write;
 import io.oxbow.runtime.ByteReader;
@@ -47,6 +48,7 @@ final class HintedWrite extends CommandWrite {
     this.component = component;
     this.shape = shape;
     this.detail = detail;
+    session.expectedVerdictBytes += Verdict.estimateBytes(detail);
   }
 
   /** Skips the write's bytes in {@code entry}, a reader of the block's payload. */

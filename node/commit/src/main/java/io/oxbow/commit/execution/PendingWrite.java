@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.replication.Verdict;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
@@ -73,6 +74,7 @@ final class PendingWrite extends CommandWrite {
     this.link = write.getLink();
     this.predictedResult = write.getPredictedResult();
     this.predictedOutcome = write.getPredictedOutcome();
+    session.expectedVerdictBytes += Verdict.estimateBytes(predictedResult);
   }
 
   @Override

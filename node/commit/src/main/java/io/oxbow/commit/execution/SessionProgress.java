@@ -22,7 +22,7 @@ final class SessionProgress {
   /** One changed key of each partition that needs a mark after the current pass. */
   final List<RecordKey> changedPartitionKeys = new ArrayList<>();
 
-  /** What speculation expects the session's verdicts to take. */
+  /** What the session's verdicts take if they equal their predictions or hints. */
   long expectedVerdictBytes;
 
   /** The runs that the final pass has started, oldest first. */

@@ -29,6 +29,12 @@ final class Slot {
   /** The cache entry that {@code baseValue} was copied from. */
   long baseAddress;
 
+  /** Whether a rule of the order, such as that of sessions, has accessed the key. */
+  boolean isRuleKey;
+
+  /** Whether an execution has accessed the key, or more than one hint has it. */
+  boolean isExecutionKey;
+
   /** Whether the command has added the key to the key filter. */
   boolean addedToFilter;
 

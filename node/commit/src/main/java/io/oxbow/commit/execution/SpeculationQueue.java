@@ -64,6 +64,9 @@ final class SpeculationQueue {
   private final Deque<WriteExecutor> idleExecutors = new ArrayDeque<>();
   private int startedWeight;
 
+  /** The sum of {@link Command#estimateCsnCount} over all commands that were added. */
+  private long estimatedCsnTotal;
+
   /** A log entry, and its job from when a worker has prepared it until it is applied. */
   static final class QueuedCommand {
     final long index;
@@ -78,6 +81,8 @@ final class SpeculationQueue {
 
     private final List<QueuedCommand> successors = new ArrayList<>();
     private int unpreparedPredecessorCount;
+    private long earlierCsnTotal;
+    private long expectedStartCsn;
     private @Nullable WriteExecutor executor;
     private List<Predecessor> predecessorRecords = List.of();
     @Nullable CommandJob job;
@@ -126,6 +131,8 @@ final class SpeculationQueue {
   void add(CommittedEntry entry) {
     QueuedCommand queued = new QueuedCommand(entry, smallSectionBytes);
     commands.add(queued);
+    queued.earlierCsnTotal = estimatedCsnTotal;
+    estimatedCsnTotal += queued.command.estimateCsnCount();
     for (String replicaSet : queued.replicaSets) {
       QueuedCommand previous = lastCommandBySet.put(replicaSet, queued);
       if (previous != null) {
@@ -170,6 +177,8 @@ final class SpeculationQueue {
       queued.executor =
           idleExecutors.isEmpty() ? WriteExecutor.createForCommitGroup() : idleExecutors.pop();
       queued.predecessorRecords = listPredecessorRecords(queued);
+      queued.expectedStartCsn =
+          state.getApplied().csn() + queued.earlierCsnTotal - commands.element().earlierCsnTotal;
       awaitingWorker.add(queued);
       workers.execute(this::prepareEarliestCommand);
     }
@@ -194,6 +203,7 @@ final class SpeculationQueue {
   private void prepareEarliestCommand() {
     QueuedCommand queued = awaitingWorker.remove();
     CommandJob job = decodeCommand(queued);
+    job.expectStartCsn(queued.expectedStartCsn);
     job.speculate(fetcher, () -> loop.execute(() -> finishPreparation(queued, job)));
   }
 

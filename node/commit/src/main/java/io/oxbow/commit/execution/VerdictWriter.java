@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the verdict runs and exceptions of a command's final pass, on the executor loop. */
+/** Writes the verdict runs and exceptions of a final or provisional pass. */
 final class VerdictWriter {
   /** Bounds what a look-up of one verdict decodes. */
   private static final int MAX_RUN_VERDICTS = 256;
@@ -221,7 +221,7 @@ final class VerdictWriter {
   }
 
   private boolean hasRecord(RecordKey key) {
-    return records.readNow(records.getSlot(key)) != null;
+    return records.readNow(records.getRuleSlot(key)) != null;
   }
 
   /** Returns the verdict of the write that first used the sequence, or null if it has expired. */
@@ -323,6 +323,6 @@ final class VerdictWriter {
   }
 
   private void writeRecord(RecordKey key, long version, byte[] value) {
-    records.write(records.getSlot(key), version, value);
+    records.write(records.getRuleSlot(key), version, value);
   }
 }

@@ -78,6 +78,12 @@ final class WorkingSet implements Predecessor {
   /** Null until the final pass reads a range. */
   private @Nullable FinalPassRanges ranges;
 
+  /** Whether the latest speculative pass took a key for absent that may have a value. */
+  private boolean hasWrongAssumption;
+
+  private boolean hasChangedBase;
+  private boolean hasChangedRuleBase;
+  private boolean hasRuleKeyInExecution;
   private int storeReadCount;
   private int hintedReadCount;
 
@@ -104,6 +110,34 @@ final class WorkingSet implements Predecessor {
   /** Returns how many reads hints have saved. */
   int getHintedReadCount() {
     return hintedReadCount;
+  }
+
+  /** Returns whether {@link #endSpeculation} found a base that the last pass did not see. */
+  boolean hasChangedBase() {
+    return hasChangedBase;
+  }
+
+  /** Like {@link #hasChangedBase}, for the keys of {@link #getRuleSlot}. */
+  boolean hasChangedRuleBase() {
+    return hasChangedRuleBase || hasWrongAssumption;
+  }
+
+  /** Returns whether an execution has accessed a key of {@link #getRuleSlot}. */
+  boolean hasRuleKeyInExecution() {
+    return hasRuleKeyInExecution;
+  }
+
+  /** Returns the slot of a key that a rule of the order accesses, as opposed to an execution. */
+  Slot getRuleSlot(RecordKey key) {
+    Slot slot = getSlot(key);
+    slot.isRuleKey = true;
+    hasRuleKeyInExecution |= slot.isExecutionKey;
+    return slot;
+  }
+
+  void markExecutionKey(Slot slot) {
+    slot.isExecutionKey = true;
+    hasRuleKeyInExecution |= slot.isRuleKey;
   }
 
   MemoryBudget getBudget() {
@@ -168,7 +202,7 @@ final class WorkingSet implements Predecessor {
     for (HintedKeys earlier : earlierSets) {
       for (HintedKey key : added.keys) {
         if (earlier.findKey(key.slice) != null) {
-          var _ = getSlot(key);
+          markExecutionKey(getSlot(key));
         }
       }
     }
@@ -190,8 +224,8 @@ final class WorkingSet implements Predecessor {
   }
 
   /**
-   * Returns true if the cache alone shows that a key without a slot has the base that its hint
-   * expects. See {@link #hasVersion}. Only the final pass may call this.
+   * Returns true if the cache alone shows that {@code key} had the base that its hint expects
+   * before this command. See {@link #hasVersion}. Only the final pass may call this.
    */
   boolean isHintedBaseCached(HintedKey key, long csn, long changeAddress) {
     CacheWindow window = cache.getWindow();
@@ -212,7 +246,7 @@ final class WorkingSet implements Predecessor {
     return isUnchanged;
   }
 
-  private void createHintedSlots() {
+  void createHintedSlots() {
     hintedKeySets.forEach(keys -> Arrays.stream(keys.keys).forEach(this::getSlot));
   }
 
@@ -360,6 +394,12 @@ final class WorkingSet implements Predecessor {
     }
   }
 
+  /** Undoes this pass's writes of {@code slot}, and its charges. */
+  void revertSlot(Slot slot) {
+    slot.writtenPass = 0;
+    slot.chargedPass = 0;
+  }
+
   boolean isSpeculating() {
     return speculating;
   }
@@ -381,6 +421,7 @@ final class WorkingSet implements Predecessor {
    */
   void loadAssumedSlots(StoreFetcher fetcher, Consumer<Boolean> onLoaded) {
     assumedSlots.removeIf(this::confirmAbsence);
+    hasWrongAssumption = false;
     if (assumedSlots.isEmpty()) {
       onLoaded.accept(false);
       return;
@@ -400,6 +441,7 @@ final class WorkingSet implements Predecessor {
     for (Slot slot : assumedSlots) {
       if (slot.source == Source.ASSUMED_ABSENT) {
         slot.source = Source.UNREAD;
+        hasWrongAssumption = true;
         continue;
       }
       storeReadCount++;
@@ -409,6 +451,7 @@ final class WorkingSet implements Predecessor {
       }
     }
     assumedSlots.clear();
+    hasWrongAssumption |= anyPresent;
     return anyPresent && !budget.isExhausted();
   }
 
@@ -439,26 +482,39 @@ final class WorkingSet implements Predecessor {
     budget.endSpeculation();
     prefetchSlots();
     hintedKeySets.forEach(keys -> keys.prefetchPuts(cache));
-    inheritedSlots.forEach(slot -> slot.source = Source.UNREAD);
     CacheWindow window = cache.getWindow();
     if (window.getStartAddress() > startAddress) {
       // Changes made during the speculation have been evicted already.
       slots.forEach(slot -> slot.source = Source.UNREAD);
+      hasChangedRuleBase = true;
       return;
     }
     cache.prefetchPuts(localityHashes);
-    if (cache.getEndAddress() == startAddress) {
-      return;
-    }
     for (int index = 0; index < localityHashes.length; index++) {
       if (cache.mayHaveChanged(localityHashes[index], startAddress)
           && slots.get(index).source != Source.UNREAD) {
         Slot slot = slots.get(index);
         long address = cache.find(window, slot.key, startAddress);
         if (address != RecordCache.NOT_FOUND) {
+          byte[] seenValue = slot.baseValue;
           setCachedBase(slot, window, address);
+          compareBase(slot, seenValue);
         }
       }
+    }
+    for (Slot slot : inheritedSlots) {
+      if (slot.source == Source.PREDECESSOR) {
+        byte[] seenValue = slot.baseValue;
+        loadBase(slot, /* mayAssumeAbsent= */ false);
+        compareBase(slot, seenValue);
+      }
+    }
+  }
+
+  private void compareBase(Slot slot, byte @Nullable [] seenValue) {
+    if (!Arrays.equals(seenValue, slot.baseValue)) {
+      hasChangedBase = true;
+      hasChangedRuleBase |= slot.isRuleKey;
     }
   }
 

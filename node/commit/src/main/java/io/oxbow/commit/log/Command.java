@@ -64,6 +64,26 @@ public record Command(
       }
     }
 
+    private long estimateCsnCount() {
+      return switch (kind) {
+        case UPLOAD -> Blocks.peekWriteCount(payload);
+        case DIRECT -> countDirectWrites(new ByteReader(payload));
+        case EXPIRY, INDEX, RECOVERY -> 1;
+      };
+    }
+
+    private static int countDirectWrites(ByteReader input) {
+      int count = 0;
+      try {
+        for (; input.hasRemaining(); count++) {
+          input.skip(input.readLength());
+        }
+        return count;
+      } catch (MalformedDataException _) {
+        return 0;
+      }
+    }
+
     private static List<Write> decodeDirectWrites(ByteReader input) {
       List<Write> writes = new ArrayList<>();
       while (input.hasRemaining()) {
@@ -72,6 +92,15 @@ public record Command(
       }
       return writes;
     }
+  }
+
+  /** Returns the CSNs that the command takes if all of its writes are new, without decoding any. */
+  public long estimateCsnCount() {
+    long count = 0;
+    for (Section section : sections) {
+      count += section.estimateCsnCount();
+    }
+    return count;
   }
 
   /** Returns this command with only the section at {@code index}. */

@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import java.util.Collection;
 import io.oxbow.commit.execution.CommandResult.DirectResult;
 import io.oxbow.commit.execution.CommandResult.SectionResult;
 import io.oxbow.engine.Catalog;
@@ -17,4 +18,4 @@ record CommandOutcome(
     List<SectionResult> sections,
     List<DirectResult> directResults,
     List<DecodedSection> decodedSections,
-    List<VerdictWriter.DerivableRun> derivableRuns) {}
+    Collection<VerdictWriter.DerivableRun> derivableRuns) {}

@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import java.util.Objects;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.execution.CommandResult.DirectResult;
 import io.oxbow.commit.execution.CommandResult.SectionResult;
@@ -41,7 +42,12 @@ import org.slf4j.LoggerFactory;
  * ProvisionalPass} until it meets something that only the final pass can decide.
  */
 final class CommandPass {
-  record ExecutedWrite(PendingWrite pending, String replicaSet, long csn) {}
+  /**
+   * A write that a provisional pass gave a verdict.
+   *
+   * @param isExecuted false if a hint or a rejected dependency decided it
+   */
+  record DecidedWrite(Source source, CommandWrite write, long csn, boolean isExecuted) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(CommandPass.class);
   private static final ExceptionCause LATE_WRITE =
@@ -56,12 +62,11 @@ final class CommandPass {
   /** Null in a speculative pass that is not, or no longer, provisional. */
   private @Nullable VerdictWriter verdicts;
 
-  private final List<ExecutedWrite> executedWrites = new ArrayList<>();
+  private final List<DecidedWrite> executedWrites = new ArrayList<>();
 
   private final List<SectionResult> sectionResults = new ArrayList<>();
   private final List<DirectResult> directResults = new ArrayList<>();
   private List<DecodedSection> decodedSections = List.of();
-  private List<VerdictWriter.DerivableRun> derivableRuns = List.of();
 
   /** The hint of the block that is running, if it has one. */
   private @Nullable HintedBlock hint;
@@ -99,7 +104,7 @@ final class CommandPass {
   }
 
   /** Returns the writes that a provisional pass has run, in order. */
-  List<ExecutedWrite> getExecutedWrites() {
+  List<DecidedWrite> getExecutedWrites() {
     return executedWrites;
   }
 
@@ -113,7 +118,7 @@ final class CommandPass {
         sectionResults,
         directResults,
         decodedSections,
-        derivableRuns);
+        Objects.requireNonNull(verdicts).getDerivableRuns());
   }
 
   void run(List<DecodedSection> sections) {
@@ -148,12 +153,48 @@ final class CommandPass {
     if (records.getBudget().isExhausted()) {
       requireFinalPass();
     }
-    sessions.finishPass(hasVerdicts());
-    if (verdicts != null) {
-      derivableRuns = verdicts.finishRuns();
-    }
+    finishSessions();
     if (records.hasRuleKeyInExecution()) {
       requireFinalPass();
+    }
+  }
+
+  /**
+   * Records the verdicts of {@code session} again, after a provisional pass whose writes have been
+   * repeated. Returns false, and leaves the pass unusable, if other writes would have to change.
+   */
+  boolean rewriteSession(SessionProgress session) {
+    if (session.hasExternalDependency) {
+      return false;
+    }
+    List<DecidedWrite> writes = List.copyOf(session.decidedWrites);
+    sessions.revertSession(session);
+    SessionRecord record = sessions.getRecord(session);
+    for (DecidedWrite decided : writes) {
+      switch (decided.write()) {
+        case HintedWrite hinted -> {
+          if (sessions.checkOwnDependencies(hinted) != null) {
+            return false;
+          }
+          recordHintedWrite(decided.source(), hinted, record, decided.csn());
+        }
+        case PendingWrite pending -> {
+          Execution rejection = sessions.checkDependencies(pending);
+          if (decided.isExecuted() != (rejection == null)) {
+            return false;
+          }
+          var _ = recordWrite(decided.source(), pending, record, rejection, decided.csn());
+        }
+      }
+    }
+    finishSessions();
+    return !records.hasRuleKeyInExecution();
+  }
+
+  private void finishSessions() {
+    sessions.finishPass(hasVerdicts());
+    if (verdicts != null) {
+      verdicts.finishRuns();
     }
   }
 
@@ -301,17 +342,32 @@ final class CommandPass {
     }
     verdictCount++;
     block.recordInstallation(write, ++csn);
-    if (!record.isDecided(write.sequence)) {
-      sessions.recordOutcome(write, write.shape.outcome(), csn);
-    }
-    if (verdicts == null) {
-      return true;
-    }
-    if (write.shape.hasFlag(HintFormat.WRITE_NEEDS_MARKS)) {
-      sessions.markPartitions(write, source.replicaSet());
-    }
-    verdicts.addHintedVerdict(source, write, record, csn);
+    recordHintedWrite(source, write, record, csn);
+    noteDecision(source, write, /* isExecuted= */ false);
     return true;
+  }
+
+  private void recordHintedWrite(
+      Source source, HintedWrite write, SessionRecord record, long writeCsn) {
+    if (!record.isDecided(write.sequence)) {
+      sessions.recordOutcome(write, write.shape.outcome(), writeCsn);
+    }
+    if (verdicts != null) {
+      if (write.shape.hasFlag(HintFormat.WRITE_NEEDS_MARKS)) {
+        sessions.markPartitions(write, source.replicaSet());
+      }
+      verdicts.addHintedVerdict(source, write, record, writeCsn);
+    }
+  }
+
+  private void noteDecision(Source source, CommandWrite write, boolean isExecuted) {
+    if (verdicts != null && records.isSpeculating()) {
+      DecidedWrite decided = new DecidedWrite(source, write, csn, isExecuted);
+      write.session.decidedWrites.add(decided);
+      if (isExecuted) {
+        executedWrites.add(decided);
+      }
+    }
   }
 
   private void runStampedWrite(Source source, PendingWrite pending) {
@@ -358,6 +414,7 @@ final class CommandPass {
           ErrorCode.OVERLOADED, "earlier writes used all of admission.command_memory_bytes");
     }
     SessionRecord record = sessions.getRecord(pending.session);
+    pending.session.hasExternalDependency = true;
     Verdict verdict = null;
     if (record.isDecided(pending.sequence)) {
       requireFinalPass();
@@ -433,58 +490,69 @@ final class CommandPass {
       Source source, PendingWrite pending, SessionRecord record, @Nullable Execution rejection) {
     csn++;
     verdictCount++;
-    boolean isLate = pending.sequence <= record.getHighWaterMark();
     if (pending.formatVersion == 1 && !pending.isRecovered) {
       // The rule under which release 0.1.0 logged its commands.
+      requireFinalPass();
       record.rejectThrough(pending.sequence - 1);
     }
-    Execution execution = rejection != null ? rejection : sessions.checkDependencies(pending);
-    boolean mispredicted;
-    if (execution == null) {
-      execution = runner.run(pending, catalog, source.replicaSet(), csn);
+    Execution ruling = rejection != null ? rejection : sessions.checkDependencies(pending);
+    if (ruling == null) {
+      Execution execution = runner.run(pending, catalog, source.replicaSet(), csn);
       if (hint != null) {
         runner.reportAccesses(pending, execution, hint);
       }
       steps.chargeWrite(source.replicaSet(), pending.excessSteps);
-      mispredicted = pending.mispredicted;
-      if (!execution.equals(pending.ordinaryExecution)) {
-        updateMarksAndCatalog(source, pending, execution);
-      }
-      if (execution.getOutcome() == Outcome.DEFERRED
-          || pending.hasRangeRead
-          || pending.changesCatalog) {
+      if (execution.getOutcome() == Outcome.DEFERRED || pending.hasRangeRead) {
         requireFinalPass();
-      } else if (verdicts != null && records.isSpeculating()) {
-        executedWrites.add(new ExecutedWrite(pending, source.replicaSet(), csn));
       }
-    } else {
-      mispredicted = CommandWriteRunner.isMispredicted(pending.write, execution);
     }
-    sessions.recordVerdict(pending, execution, csn);
+    Verdict verdict = recordWrite(source, pending, record, ruling, csn);
+    noteDecision(source, pending, /* isExecuted= */ ruling == null);
+    return verdict;
+  }
+
+  /** Records {@code rejection}, or without one the write's execution, in its session. */
+  private @Nullable Verdict recordWrite(
+      Source source,
+      PendingWrite pending,
+      SessionRecord record,
+      @Nullable Execution rejection,
+      long writeCsn) {
+    boolean isLate = pending.sequence <= record.getHighWaterMark();
+    Execution execution = rejection != null ? rejection : Objects.requireNonNull(pending.execution);
+    if (rejection == null && !execution.equals(pending.ordinaryExecution)) {
+      updateMarksAndCatalog(source, pending, execution, writeCsn);
+    }
+    sessions.recordVerdict(pending, execution, writeCsn);
     if (verdicts == null) {
       return null;
     }
     if (execution.getOutcome() == Outcome.DEFERRED) {
       throw new IllegalStateException(
-          "the write at CSN " + csn + " read a record whose body is missing");
+          "the write at CSN " + writeCsn + " read a record whose body is missing");
     }
-    Verdict verdict = verdicts.addVerdict(source, pending, record, execution, csn);
+    Verdict verdict = verdicts.addVerdict(source, pending, record, execution, writeCsn);
     verdicts.addExceptions(
         source,
         pending,
         verdict,
-        mispredicted,
+        rejection == null
+            ? pending.mispredicted
+            : CommandWriteRunner.isMispredicted(pending.write, rejection),
         (isLate ? execution.withCause(LATE_WRITE) : execution).getCauses());
     return verdict;
   }
 
-  private void updateMarksAndCatalog(Source source, PendingWrite pending, Execution execution) {
+  private void updateMarksAndCatalog(
+      Source source, PendingWrite pending, Execution execution, long writeCsn) {
     boolean isMarked =
         sessions.markPartitions(pending.session, execution, catalog, source.replicaSet());
     Catalog previousCatalog = catalog;
-    catalog = catalog.withEffects(execution, csn);
+    catalog = catalog.withEffects(execution, writeCsn);
     pending.changesCatalog = !catalog.equals(previousCatalog);
-    if (!isMarked && !pending.changesCatalog) {
+    if (pending.changesCatalog) {
+      requireFinalPass();
+    } else if (!isMarked) {
       pending.ordinaryExecution = execution;
     }
   }

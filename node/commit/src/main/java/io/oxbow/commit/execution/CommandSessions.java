@@ -184,10 +184,14 @@ final class CommandSessions {
   /** Forgets what a pass with verdicts has done, whether or not it finished. */
   void resetFinalPass() {
     finishPass(/* hasVerdicts= */ false);
-    for (SessionProgress session : sessions.values()) {
-      session.runs.clear();
-      session.storedRun = null;
-    }
+    sessions.values().forEach(SessionProgress::clearVerdicts);
+  }
+
+  /** Undoes what a finished pass wrote for {@code session}, except for its writes' effects. */
+  void revertSession(SessionProgress session) {
+    records.revertSlot(session.slot);
+    session.derivedSlots.forEach(records::revertSlot);
+    session.clearVerdicts();
   }
 
   private void writeSession(SessionProgress session, SessionRecord record) {
@@ -197,10 +201,10 @@ final class CommandSessions {
     for (RecordKey changedKey : session.changedPartitionKeys) {
       String partition = changedKey.getPartition();
       record.addMarkedPartition(partition);
+      Slot mark = records.getRuleSlot(SessionMarks.createKey(partition, session.key));
+      session.derivedSlots.add(mark);
       records.write(
-          records.getRuleSlot(SessionMarks.createKey(partition, session.key)),
-          session.lastCsn,
-          SessionMarks.encodeSequence(record.getLastDecidedSequence()));
+          mark, session.lastCsn, SessionMarks.encodeSequence(record.getLastDecidedSequence()));
     }
     records.write(session.slot, session.lastCsn, record.encode());
   }
@@ -208,6 +212,10 @@ final class CommandSessions {
   private SessionProgress getNamedSession(PendingWrite pending, WriteId id) {
     SessionProgress session = getSession(pending.session.key.withSession(id.session()));
     records.getBudget().chargeAccess(session.slot.key.getEncoded());
+    if (!session.equals(pending.session)) {
+      session.hasExternalDependency = true;
+      pending.session.hasExternalDependency = true;
+    }
     return session;
   }
 

@@ -23,7 +23,7 @@ final class ConflictComponents {
    * Shared keys change until the block's turn, and one wrong component costs a member a final pass
    * over the whole block. Executing their writes is cheaper while they are at most this rare.
    */
-  private static final int MIN_KEYS_PER_EXCLUDED_SHARED_KEY = 4;
+  private static final int MIN_WRITES_PER_EXCLUDED_SHARED_WRITE = 4;
 
   /** One key's first and last values in the block. */
   static final class KeyHistory {
@@ -92,15 +92,19 @@ final class ConflictComponents {
   }
 
   private void excludeRareSharedKeys(Predicate<RecordKey> isShared) {
-    List<KeyHistory> sharedKeys = new ArrayList<>();
+    boolean[] hasSharedKey = new boolean[parents.length];
     for (KeyHistory key : keys) {
       key.isShared = isShared.test(key.slot.key);
-      if (key.isShared) {
-        sharedKeys.add(key);
-      }
+      hasSharedKey[findRoot(key.firstWriteIndex)] |= key.isShared;
     }
-    if (sharedKeys.size() * MIN_KEYS_PER_EXCLUDED_SHARED_KEY <= keys.size()) {
-      sharedKeys.forEach(key -> isExcluded[findRoot(key.firstWriteIndex)] = true);
+    int sharedWriteCount = 0;
+    for (int index = 0; index < parents.length; index++) {
+      sharedWriteCount += hasSharedKey[findRoot(index)] ? 1 : 0;
+    }
+    if (sharedWriteCount * MIN_WRITES_PER_EXCLUDED_SHARED_WRITE <= parents.length) {
+      for (int index = 0; index < parents.length; index++) {
+        isExcluded[index] |= hasSharedKey[index];
+      }
     }
   }
 

@@ -1,5 +1,9 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.execution.CommandPass.DecidedWrite;
+import io.oxbow.engine.Outcome;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
@@ -12,8 +16,9 @@ import java.util.Objects;
  * was expected to start. It takes the place of the final pass if that would write the same, which
  * leaves the executor loop only the writes whose reads have changed.
  *
- * <p>The rules of the order depend on the CSN, the catalog, the records of sessions and origins,
- * and each write's verdict and effect keys. So the pass is confirmed if none of those differs.
+ * <p>The rules of the order depend on the CSN, the catalog, the records of sessions and origins, and
+ * each write's verdict and effect keys. If only the last two differ, the verdicts of that write's
+ * session are recorded again. Any other difference needs a final pass.
  *
  * @param chargedBytes what the pass took from its {@link MemoryBudget}
  */
@@ -41,26 +46,37 @@ record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long ch
   }
 
   private boolean repeatWrites(WorkingSet records, CommandWriteRunner runner) {
-    List<CommandPass.ExecutedWrite> writes = pass.getExecutedWrites();
-    writes.forEach(write -> runner.revertWrite(write.pending()));
-    for (CommandPass.ExecutedWrite write : writes) {
-      PendingWrite pending = write.pending();
+    List<DecidedWrite> writes = pass.getExecutedWrites();
+    writes.forEach(decided -> runner.revertWrite(decided.write().toPending()));
+    Set<SessionProgress> changedSessions = new LinkedHashSet<>();
+    for (DecidedWrite decided : writes) {
+      PendingWrite pending = decided.write().toPending();
       Execution previous = Objects.requireNonNull(pending.execution);
       List<String> partitions = pending.partitions;
       long excessSteps = pending.excessSteps;
-      Execution execution = runner.run(pending, catalog, write.replicaSet(), write.csn());
-      boolean isEquivalent =
-          execution.equals(previous)
-              || (hasSameVerdictAndKeys(execution, previous)
-                  && Objects.equals(pending.partitions, partitions)
-                  && pending.excessSteps == excessSteps
-                  && !pending.hasRangeRead
-                  && !records.hasRuleKeyInExecution());
-      if (!isEquivalent || records.getBudget().isExhausted()) {
+      boolean wasMispredicted = pending.mispredicted;
+      Execution execution =
+          runner.run(pending, catalog, decided.source().replicaSet(), decided.csn());
+      if (records.getBudget().isExhausted()) {
         return false;
       }
+      if (execution.equals(previous)) {
+        continue;
+      }
+      if (execution.getOutcome() == Outcome.DEFERRED
+          || pending.hasRangeRead
+          || pending.excessSteps != excessSteps
+          || records.hasRuleKeyInExecution()
+          || !catalog.withEffects(execution, decided.csn()).equals(catalog)) {
+        return false;
+      }
+      if (!hasSameVerdictAndKeys(execution, previous)
+          || pending.mispredicted != wasMispredicted
+          || !Objects.equals(pending.partitions, partitions)) {
+        changedSessions.add(pending.session);
+      }
     }
-    return true;
+    return changedSessions.stream().allMatch(pass::rewriteSession);
   }
 
   private static boolean hasSameVerdictAndKeys(Execution left, Execution right) {

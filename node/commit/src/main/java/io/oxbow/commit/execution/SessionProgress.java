@@ -25,6 +25,15 @@ final class SessionProgress {
   /** What the session's verdicts take if they equal their predictions or hints. */
   long expectedVerdictBytes;
 
+  /** The writes that a provisional pass has decided, in order. */
+  final List<CommandPass.DecidedWrite> decidedWrites = new ArrayList<>();
+
+  /** The marks and exceptions that the current pass has written for the session's writes. */
+  final List<Slot> derivedSlots = new ArrayList<>();
+
+  /** Whether its verdicts bear on another session, on a reply, or the reverse. */
+  boolean hasExternalDependency;
+
   /** The runs that the final pass has started, oldest first. */
   final List<VerdictWriter.OpenRun> runs = new ArrayList<>(1);
 
@@ -36,6 +45,13 @@ final class SessionProgress {
   SessionProgress(SessionKey key, Slot slot) {
     this.key = key;
     this.slot = slot;
+  }
+
+  void clearVerdicts() {
+    runs.clear();
+    decidedWrites.clear();
+    derivedSlots.clear();
+    storedRun = null;
   }
 
   void addChangedPartition(RecordKey changedKey) {

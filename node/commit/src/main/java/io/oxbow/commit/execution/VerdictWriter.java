@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import java.util.Collection;
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
@@ -33,6 +34,9 @@ final class VerdictWriter {
   private final long timeMillis;
   private final int commandVersion;
   private final List<OpenRun> runs = new ArrayList<>();
+
+  /** By version, so that a run which is written again replaces its first form. */
+  private final Map<Long, DerivableRun> derivableRuns = new LinkedHashMap<>();
 
   /** A run without the verdict of any duplicate, so that the command's writes reproduce it. */
   record DerivableRun(Effect record, long firstSequence, long firstCsn) {}
@@ -136,10 +140,10 @@ final class VerdictWriter {
     }
     reasonsByKey.forEach(
         (key, reasons) ->
-            writeRecord(
+            pending.session.derivedSlots.add(writeRecord(
                 key,
                 verdict.csn(),
-                new ExceptionRecord(pending.getWrite(), verdict, reasons).encode()));
+                new ExceptionRecord(pending.getWrite(), verdict, reasons).encode())));
   }
 
   /**
@@ -237,20 +241,24 @@ final class VerdictWriter {
     return first;
   }
 
-  /** Writes all runs, and returns the derivable ones. */
-  List<DerivableRun> finishRuns() {
-    List<DerivableRun> derivableRuns = new ArrayList<>(runs.size());
+  /** Writes the runs that have begun since the last call. */
+  void finishRuns() {
     for (OpenRun run : runs) {
       RecordKey key =
           run.source.setRecords().createVerdictRunKey(run.session.key, run.lastSequence);
       byte[] value = run.builder.build();
-      writeRecord(key, run.version, value);
+      var _ = writeRecord(key, run.version, value);
       if (!run.isExplicit) {
-        derivableRuns.add(
+        derivableRuns.put(
+            run.version,
             new DerivableRun(new Effect(key, run.version, value), run.firstSequence, run.firstCsn));
       }
     }
-    return derivableRuns;
+    runs.clear();
+  }
+
+  Collection<DerivableRun> getDerivableRuns() {
+    return derivableRuns.values();
   }
 
   /** Judges by the rights that the duplicate's site had when it accepted the duplicate. */
@@ -322,7 +330,9 @@ final class VerdictWriter {
     return found;
   }
 
-  private void writeRecord(RecordKey key, long version, byte[] value) {
-    records.write(records.getRuleSlot(key), version, value);
+  private Slot writeRecord(RecordKey key, long version, byte[] value) {
+    Slot slot = records.getRuleSlot(key);
+    records.write(slot, version, value);
+    return slot;
   }
 }

@@ -70,6 +70,8 @@ public final class SimulationRun {
           "consensus_checkpoints_resumed",
           "commit_imported_generations",
           "commit_installed_writes",
+"commit_confirmed_passes",
+"commit_rewritten_sessions",
           "commit_restarted_passes",
           "commit_audited_hints",
           "commit_duplicates",

@@ -186,6 +186,7 @@ final class CommandJob {
         && provisional.confirm(state.getApplied(), records, runner, hintedBlocks)) {
       pass = provisional.pass();
       metrics.confirmedPasses().increment();
+      metrics.rewrittenSessions().add(pass.getRewrittenSessionCount());
     } else {
       hintedBlocks.forEach(HintedBlock::prefetchResults);
       resetFinalPass();

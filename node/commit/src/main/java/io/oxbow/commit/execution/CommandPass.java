@@ -76,6 +76,7 @@ final class CommandPass {
   private long maxCsn = Long.MAX_VALUE;
   private int verdictCount;
   private int duplicateCount;
+  private int rewrittenSessionCount;
 
   CommandPass(
       WorkingSet records,
@@ -97,6 +98,10 @@ final class CommandPass {
   /** Interrupts the section in which the CSN reaches {@code limit}. Only a restore does so. */
   void limitCsn(long limit) {
     maxCsn = limit;
+  }
+
+  int getRewrittenSessionCount() {
+    return rewrittenSessionCount;
   }
 
   boolean hasVerdicts() {
@@ -169,6 +174,7 @@ final class CommandPass {
     }
     List<DecidedWrite> writes = List.copyOf(session.decidedWrites);
     sessions.revertSession(session);
+    rewrittenSessionCount++;
     SessionRecord record = sessions.getRecord(session);
     for (DecidedWrite decided : writes) {
       switch (decided.write()) {

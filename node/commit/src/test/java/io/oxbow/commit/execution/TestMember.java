@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.engine.WriteExecutor;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.RecordCache;
@@ -119,24 +120,36 @@ final class TestMember implements Metrics, AutoCloseable {
     state.close();
   }
 
-  /** Flushes after each command. */
+  /** Runs {@code command} in one final pass, on the calling thread. */
+  void applyWithoutSpeculation(long index, Command command) {
+    MemoryBudget budget = new MemoryBudget(command.memoryBytes(), 0);
+    applyJob(
+        index,
+        new CommandJob(state, command, List.of(), budget, WriteExecutor.createForCommitGroup()));
+  }
+
   private void applyCommands() {
     for (QueuedCommand next; (next = queue.peek()) != null && next.job != null; ) {
-      Generation generation = new Generation(SessionRecord.PARTITION);
-      CommandOutcome outcome = next.job.commit(generation, metrics);
-      metrics.storeReads().add(outcome.storeReadCount());
-      publishState(next.index, outcome.csn(), outcome.catalog());
-      AppliedState applied = state.getApplied();
-      List<Effect> effects = new ArrayList<>();
-      for (PartitionChanges changes : generation.listPartitions()) {
-        for (long address : changes.copyAddresses(0, applied.endAddress())) {
-          effects.add(applied.window().copyEffect(address));
-        }
-      }
-      state.getStore().apply(effects, Position.newBuilder().setCsn(outcome.csn()).build());
-      state.getCache().markFlushed(applied.endAddress());
+      applyJob(next.index, next.job);
       queue.removeApplied();
     }
+  }
+
+  /** Flushes after the command. */
+  private void applyJob(long index, CommandJob job) {
+    Generation generation = new Generation(SessionRecord.PARTITION);
+    CommandOutcome outcome = job.commit(generation, metrics);
+    metrics.storeReads().add(outcome.storeReadCount());
+    publishState(index, outcome.csn(), outcome.catalog());
+    AppliedState applied = state.getApplied();
+    List<Effect> effects = new ArrayList<>();
+    for (PartitionChanges changes : generation.listPartitions()) {
+      for (long address : changes.copyAddresses(0, applied.endAddress())) {
+        effects.add(applied.window().copyEffect(address));
+      }
+    }
+    state.getStore().apply(effects, Position.newBuilder().setCsn(outcome.csn()).build());
+    state.getCache().markFlushed(applied.endAddress());
   }
 
   static PipelineSettings createSettings() {

@@ -1,0 +1,101 @@
+package io.oxbow.commit.execution;
+
+import static java.util.stream.IntStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.hints.HintStore.HeldHint;
+import io.oxbow.commit.log.Command;
+import io.oxbow.testkit.SimulatedDisk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A member whose workers write verdicts must store the same bytes as one that never speculates. */
+final class ProvisionalPassTest {
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final TestMember member = createMember();
+  private final TestMember reference = createMember();
+  private final TestBlocks site = new TestBlocks("a");
+  private final TestBlocks otherSite = new TestBlocks("b");
+  private long lastIndex = 1;
+
+  @Test
+  void aChangedReadRunsOnlyItsWriteOnTheExecutor() {
+    applyTogether(site.buildReceipts(IntStream.of(7)), otherSite.buildReceipts(range(0, 10)));
+
+    assertThat(member.takeCount("commit_confirmed_passes")).isEqualTo(2);
+    assertThat(member.takeCount("commit_serial_executions")).isEqualTo(1);
+  }
+
+  @Test
+  void aWrongStartCsnNeedsAFinalPass() {
+    Command.Section block = site.buildReceipts(range(0, 5));
+    applyTogether(block);
+    member.takeCount("commit_confirmed_passes");
+    // The second copy takes no CSN.
+    applyTogether(block, otherSite.buildReceipts(range(10, 15)));
+
+    assertThat(member.takeCount("commit_confirmed_passes")).isZero();
+  }
+
+  @Test
+  void aChangedOriginNeedsAFinalPass() {
+    Command.Section block = site.buildReceipts(range(0, 5));
+    applyTogether(block, block);
+
+    assertThat(member.takeCount("commit_confirmed_passes")).isEqualTo(1);
+    assertThat(member.state.getApplied().csn()).isEqualTo(5);
+  }
+
+  @Test
+  void randomContendedBlocksGiveTheSerialResult() {
+    Random random = new Random(1);
+    for (int round = 0; round < 400; round++) {
+      List<Command.Section> blocks = new ArrayList<>();
+      for (int count = random.nextInt(2, 4); count > 0; count--) {
+        TestBlocks source = (round + count) % 2 == 0 ? site : otherSite;
+        blocks.add(source.buildRandomWrites(random, random.nextInt(1, 16)));
+        if (random.nextBoolean()) {
+          deliverHint(blocks.getLast());
+        }
+      }
+      applyTogether(blocks.toArray(Command.Section[]::new));
+    }
+
+    assertThat(member.takeCount("commit_confirmed_passes")).isGreaterThan(400);
+    assertThat(member.takeCount("commit_rewritten_sessions")).isGreaterThan(20);
+    assertThat(member.takeCount("commit_final_passes")).isGreaterThan(20);
+  }
+
+  private TestMember createMember() {
+    return new TestMember(new SimulatedDisk(1), TestBlocks.CATALOG, tasks::add, tasks::add);
+  }
+
+  private void deliverHint(Command.Section block) {
+    reference
+        .createProducer(hint -> member.hints.addHint(new HeldHint(hint, "hq-1", false)))
+        .prepareBlock(block, List.of(), _ -> {});
+    runTasks();
+  }
+
+  /** The member speculates the blocks of different sites before it applies any. */
+  private void applyTogether(Command.Section... blocks) {
+    for (Command.Section block : blocks) {
+      Command command = new Command(0, 64 << 20, List.of(block));
+      member.addEntry(++lastIndex, command);
+      reference.applyWithoutSpeculation(lastIndex, command);
+    }
+    runTasks();
+    assertThat(member.listRecords()).isEqualTo(reference.listRecords());
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+}

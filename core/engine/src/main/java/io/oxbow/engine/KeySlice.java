@@ -3,8 +3,8 @@ package io.oxbow.engine;
 import java.util.Arrays;
 
 /**
- * The encoding of a {@link RecordKey} inside a larger buffer, with the same hashes. Code that passes
- * many keys through without reading them uses it to avoid an array for each.
+ * The encoding of a {@link RecordKey} inside a larger buffer, with the same hashes. Code that
+ * passes many keys through without reading them uses it to avoid an array for each.
  */
 public record KeySlice(
     byte[] buffer, int offset, int length, int partitionLength, int localityHash, int hash) {
@@ -23,7 +23,12 @@ public record KeySlice(
   public boolean isSameKey(KeySlice other) {
     return hash == other.hash
         && Arrays.equals(
-            buffer, offset, offset + length, other.buffer, other.offset, other.offset + other.length);
+            buffer,
+            offset,
+            offset + length,
+            other.buffer,
+            other.offset,
+            other.offset + other.length);
   }
 
   /** See {@link RecordKey#isInternal}. */

@@ -1,13 +1,13 @@
 package io.oxbow.replication;
 
+import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
-import java.io.IOException;
-import com.github.luben.zstd.ZstdException;
 import io.oxbow.replication.compression.ZstdCodec;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.MalformedDataException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 

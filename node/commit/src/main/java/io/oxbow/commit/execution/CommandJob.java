@@ -1,12 +1,10 @@
 package io.oxbow.commit.execution;
 
-import java.util.OptionalLong;
-import io.oxbow.engine.Catalog;
-import java.util.Set;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,7 +175,9 @@ final class CommandJob {
     return commitThrough(Long.MAX_VALUE, generation, metrics);
   }
 
-  /** Like {@link #commit}, but a final pass leaves out what would get a CSN above {@code maxCsn}. */
+  /**
+   * Like {@link #commit}, but a final pass leaves out what would get a CSN above {@code maxCsn}.
+   */
   CommandOutcome commitThrough(long maxCsn, Generation generation, ExecutionMetrics metrics) {
     records.endSpeculation();
     if (provisional == null || records.hasChangedBase()) {

@@ -1,9 +1,9 @@
 package io.oxbow.commit.execution;
 
-import java.util.Collection;
 import io.oxbow.commit.execution.CommandResult.DirectResult;
 import io.oxbow.commit.execution.CommandResult.SectionResult;
 import io.oxbow.engine.Catalog;
+import java.util.Collection;
 import java.util.List;
 
 /**

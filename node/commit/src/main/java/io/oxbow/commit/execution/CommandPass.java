@@ -1,6 +1,5 @@
 package io.oxbow.commit.execution;
 
-import java.util.Objects;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.execution.CommandResult.DirectResult;
 import io.oxbow.commit.execution.CommandResult.SectionResult;
@@ -30,6 +29,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -198,7 +198,7 @@ final class CommandPass {
   }
 
   private void finishSessions() {
-    sessions.finishPass(hasVerdicts());
+    sessions.finishPass();
     if (verdicts != null) {
       verdicts.finishRuns();
     }
@@ -612,7 +612,8 @@ final class CommandPass {
   }
 
   private long readTimestamp(Source source, long originId) {
-    byte[] value = records.readNow(records.getRuleSlot(source.setRecords().createOriginKey(originId)));
+    byte[] value =
+        records.readNow(records.getRuleSlot(source.setRecords().createOriginKey(originId)));
     return value == null ? 0 : SetRecords.decodeTimestamp(value);
   }
 

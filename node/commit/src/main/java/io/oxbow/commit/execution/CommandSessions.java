@@ -168,12 +168,18 @@ final class CommandSessions {
     }
   }
 
-  /** Writes the changed records and marks if the pass has verdicts, and prepares for the next pass. */
-  void finishPass(boolean hasVerdicts) {
+  /** Writes the changed records and marks, and prepares for the next pass. */
+  void finishPass() {
     for (SessionProgress session : readSessions) {
-      if (hasVerdicts && session.lastCsn != 0) {
+      if (session.lastCsn != 0) {
         writeSession(session, getRecord(session));
       }
+    }
+    forgetRecords();
+  }
+
+  private void forgetRecords() {
+    for (SessionProgress session : readSessions) {
       session.record = null;
       session.lastCsn = 0;
       session.changedPartitionKeys.clear();
@@ -183,7 +189,7 @@ final class CommandSessions {
 
   /** Forgets what a pass with verdicts has done, whether or not it finished. */
   void resetFinalPass() {
-    finishPass(/* hasVerdicts= */ false);
+    forgetRecords();
     sessions.values().forEach(SessionProgress::clearVerdicts);
   }
 

@@ -1,6 +1,5 @@
 package io.oxbow.commit.execution;
 
-import java.util.Objects;
 import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.engine.ArgumentPartitions;
 import io.oxbow.engine.Catalog;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,14 @@
 package io.oxbow.commit.execution;
 
-import java.util.function.Predicate;
-import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,11 @@ final class ConflictComponents {
   private final int[] components;
   private int componentCount;
 
-  ConflictComponents(CommandWriteRunner runner, List<PendingWrite> writes, Catalog catalog, Predicate<RecordKey> isShared) {
+  ConflictComponents(
+      CommandWriteRunner runner,
+      List<PendingWrite> writes,
+      Catalog catalog,
+      Predicate<RecordKey> isShared) {
     keys = new ArrayList<>(2 * writes.size());
     parents = new int[writes.size()];
     isExcluded = new boolean[writes.size()];

@@ -1,10 +1,9 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.engine.KeySlice;
-import io.oxbow.commit.execution.HintedKey.ValueRange;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
+import io.oxbow.commit.execution.HintedKey.ValueRange;
+import io.oxbow.engine.KeySlice;
 import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.replication.Entry;

@@ -155,8 +155,9 @@ final class HintedBlock {
 
   /** Takes note that an executed write of this block has read or written {@code slot}. */
   void recordAccess(Slot slot) {
-    HintedKey key = isFinalPass ? keySet.findKey(slot.key.toSlice()) : null;
-    if (key != null) {
+    HintedKey key = keySet.findKey(slot.key.toSlice());
+    // A speculative pass cannot restart, and leaves a component that has begun to the final one.
+    if (key != null && (isFinalPass || (audit == null && !hasBegun[key.component]))) {
       discardComponent(key.component);
     }
   }
@@ -207,7 +208,9 @@ final class HintedBlock {
   }
 
   private boolean hasExpectedBase(HintedKey key, long changeAddress) {
-    if (isFinalPass && key.slot == null && records.isHintedBaseCached(key, baseCsn, changeAddress)) {
+    if (isFinalPass
+        && key.slot == null
+        && records.isHintedBaseCached(key, baseCsn, changeAddress)) {
       return true;
     }
     Slot slot = records.getSlot(key);

@@ -38,7 +38,8 @@ final class HintedKeys {
   void addToFilter(KeyFilter filter) {
     HintedKey[] created =
         Arrays.stream(keys).filter(HintedKey::mayBeCreated).toArray(HintedKey[]::new);
-    filter.prefetchWords(Arrays.stream(created).mapToInt(key -> key.slice.localityHash()).toArray());
+    filter.prefetchWords(
+        Arrays.stream(created).mapToInt(key -> key.slice.localityHash()).toArray());
     for (HintedKey key : created) {
       filter.add(key.slice.copyKey());
     }

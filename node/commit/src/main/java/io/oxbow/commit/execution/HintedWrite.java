@@ -1,8 +1,8 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.replication.Verdict;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Write;
+import io.oxbow.replication.Verdict;
 import io.oxbow.runtime.ByteReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

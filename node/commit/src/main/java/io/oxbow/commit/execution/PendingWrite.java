@@ -1,12 +1,12 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.replication.Verdict;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
+import io.oxbow.replication.Verdict;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

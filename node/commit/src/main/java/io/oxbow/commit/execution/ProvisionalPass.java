@@ -1,24 +1,24 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.CommandPass.DecidedWrite;
-import io.oxbow.engine.Outcome;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * A speculative pass that has also written verdicts and sessions, from the CSN at which its command
  * was expected to start. It takes the place of the final pass if that would write the same, which
  * leaves the executor loop only the writes whose reads have changed.
  *
- * <p>The rules of the order depend on the CSN, the catalog, the records of sessions and origins, and
- * each write's verdict and effect keys. If only the last two differ, the verdicts of that write's
- * session are recorded again. Any other difference needs a final pass.
+ * <p>The rules of the order depend on the CSN, the catalog, the records of sessions and origins,
+ * and each write's verdict and effect keys. If only the last two differ, the verdicts of that
+ * write's session are recorded again. Any other difference needs a final pass.
  *
  * @param chargedBytes what the pass took from its {@link MemoryBudget}
  */

@@ -11,13 +11,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
@@ -26,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Committed commands on their way to execution. One site's blocks share most of their hot keys, so
  * a command is speculated after the earlier commands of its replica sets, on top of what they
- * wrote. Small sections are exempt: consecutive live commands nearly always share a replica set,
- * and waiting would put a round trip to a worker between any two of them.
+ * wrote. A small section builds on them only if they are speculated already: consecutive live
+ * commands nearly always share a replica set, and waiting would put a round trip to a worker
+ * between any two.
  *
  * <p>Owned by the executor loop.
  */
@@ -73,7 +72,6 @@ final class SpeculationQueue {
     final long term;
     final Command command;
     final int sizeBytes;
-    private final Set<String> replicaSets = new LinkedHashSet<>();
     private final int weight;
 
     /** The previous command of each replica set, and the next ones that wait for this one. */
@@ -90,16 +88,11 @@ final class SpeculationQueue {
     /** Those of its large blocks, once it has a job. */
     List<ByteString> blockDigests = List.of();
 
-    QueuedCommand(CommittedEntry entry, int smallSectionBytes) {
+    QueuedCommand(CommittedEntry entry) {
       index = entry.index();
       term = entry.term();
       command = Command.decode(entry.command());
       sizeBytes = entry.command().length;
-      for (Command.Section section : command.sections()) {
-        if (section.payload().length > smallSectionBytes) {
-          replicaSets.add(section.replicaSet());
-        }
-      }
       weight = Math.clamp(sizeBytes / BYTES_PER_WEIGHT, 1, MAX_COMMAND_WEIGHT);
     }
   }
@@ -129,15 +122,15 @@ final class SpeculationQueue {
   }
 
   void add(CommittedEntry entry) {
-    QueuedCommand queued = new QueuedCommand(entry, smallSectionBytes);
+    QueuedCommand queued = new QueuedCommand(entry);
     commands.add(queued);
     queued.earlierCsnTotal = estimatedCsnTotal;
     estimatedCsnTotal += queued.command.estimateCsnCount();
-    for (String replicaSet : queued.replicaSets) {
-      QueuedCommand previous = lastCommandBySet.put(replicaSet, queued);
-      if (previous != null) {
+    for (Command.Section section : queued.command.sections()) {
+      QueuedCommand previous = lastCommandBySet.put(section.replicaSet(), queued);
+      if (previous != null && !previous.equals(queued)) {
         queued.predecessors.add(previous);
-        if (previous.job == null) {
+        if (previous.job == null && section.payload().length > smallSectionBytes) {
           queued.unpreparedPredecessorCount++;
           previous.successors.add(queued);
         }
@@ -163,7 +156,10 @@ final class SpeculationQueue {
     }
     applied.job = null;
     applied.predecessors.clear();
-    applied.replicaSets.forEach(replicaSet -> lastCommandBySet.remove(replicaSet, applied));
+    applied
+        .command
+        .sections()
+        .forEach(section -> lastCommandBySet.remove(section.replicaSet(), applied));
     startCommands();
   }
 

@@ -1,6 +1,5 @@
 package io.oxbow.commit.execution;
 
-import java.util.Collection;
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
@@ -17,6 +16,7 @@ import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,10 +140,11 @@ final class VerdictWriter {
     }
     reasonsByKey.forEach(
         (key, reasons) ->
-            pending.session.derivedSlots.add(writeRecord(
-                key,
-                verdict.csn(),
-                new ExceptionRecord(pending.getWrite(), verdict, reasons).encode())));
+            pending.session.derivedSlots.add(
+                writeRecord(
+                    key,
+                    verdict.csn(),
+                    new ExceptionRecord(pending.getWrite(), verdict, reasons).encode())));
   }
 
   /**

@@ -25,6 +25,9 @@ final class ProvisionalPassTest {
 
   @Test
   void aChangedReadRunsOnlyItsWriteOnTheExecutor() {
+    applyTogether(site.buildReceipts(range(0, 10)), otherSite.buildReceipts(range(0, 10)));
+    member.takeCount("commit_confirmed_passes");
+    member.takeCount("commit_serial_executions");
     applyTogether(site.buildReceipts(IntStream.of(7)), otherSite.buildReceipts(range(0, 10)));
 
     assertThat(member.takeCount("commit_confirmed_passes")).isEqualTo(2);

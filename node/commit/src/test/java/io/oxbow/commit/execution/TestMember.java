@@ -1,6 +1,5 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.engine.WriteExecutor;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.RecordCache;
@@ -14,6 +13,7 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.WriteExecutor;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;

@@ -95,7 +95,11 @@ public final class WarehouseTerminal implements SessionListener {
       case "dock/2" -> {
         Instant start = Instant.parse(words.get(2));
         Instant end = start.plus(Duration.ofHours(8));
-        submitCall(session, freight.bookNextSlot(words.get(1), start, end, 60, "D1", "D2"));
+        // Without docks, the procedure searches those that set_docks has listed.
+        boolean hasDockList =
+            client.getRecord(partition, "config/docks", View.TENTATIVE).isPresent();
+        String[] docks = hasDockList ? new String[0] : new String[] {"D1", "D2"};
+        submitCall(session, freight.bookNextSlot(words.get(1), start, end, 60, docks));
       }
       case "ship/3" ->
           submitCall(
@@ -162,7 +166,9 @@ public final class WarehouseTerminal implements SessionListener {
   }
 
   private static String describeOutcome(WriteReply reply) {
-    return reply.reason() != null ? reply.reason().code() : reply.outcome() + " " + reply.result();
+    return reply.reason() != null
+        ? reply.reason().code() + " (" + reply.reason().message() + ")"
+        : reply.outcome() + " " + reply.result();
   }
 
   @Override

@@ -31,6 +31,8 @@ public final class ClusterOptions {
   private final Path directory;
   private final int siteCount;
   private final List<List<String>> peerGroups = new ArrayList<>();
+  private final List<String> sharedPartitions = new ArrayList<>();
+  private final Map<String, List<String>> ownedPartitionsBySite = new LinkedHashMap<>();
   private final Map<String, String> settings = new LinkedHashMap<>();
   private final Map<String, String> cpuLists = new LinkedHashMap<>();
   private final Map<String, List<String>> jvmOptions = new LinkedHashMap<>();
@@ -71,8 +73,26 @@ public final class ClusterOptions {
     return this;
   }
 
-  boolean hasOwners() {
-    return hasOwners;
+  /** Adds a partition that every site holds and may write. */
+  public ClusterOptions addSharedPartition(String partition) {
+    sharedPartitions.add(partition);
+    return this;
+  }
+
+  /** Adds a partition that {@code site} holds and owns. */
+  public ClusterOptions addOwnedPartition(String site, String partition) {
+    ownedPartitionsBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(partition);
+    return this;
+  }
+
+  List<String> getSharedPartitions() {
+    return sharedPartitions;
+  }
+
+  List<String> listOwnedPartitions(String site) {
+    List<String> owned = new ArrayList<>(hasOwners ? List.of(site) : List.of());
+    owned.addAll(ownedPartitionsBySite.getOrDefault(site, List.of()));
+    return owned;
   }
 
   /** Lets the cluster outlive this process. By default it ends with it, even after SIGKILL. */

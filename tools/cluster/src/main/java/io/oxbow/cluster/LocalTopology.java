@@ -1,5 +1,6 @@
 package io.oxbow.cluster;
 
+import java.util.LinkedHashSet;
 import io.oxbow.cluster.proxy.ProxyRoute;
 import io.oxbow.fleet.ClusterException;
 import io.oxbow.server.config.Topology;
@@ -51,8 +52,12 @@ final class LocalTopology {
     Map<String, List<String>> partitionsBySite = new LinkedHashMap<>();
     for (int number = 1; number <= siteCount; number++) {
       String name = ClusterNames.getSiteName(number);
-      partitionsBySite.put(
-          name, List.of(name, ClusterNames.getRegionName(number), ClusterNames.GLOBAL_PARTITION));
+      Set<String> partitions =
+          new LinkedHashSet<>(
+              List.of(name, ClusterNames.getRegionName(number), ClusterNames.GLOBAL_PARTITION));
+      partitions.addAll(options.getSharedPartitions());
+      partitions.addAll(options.listOwnedPartitions(name));
+      partitionsBySite.put(name, List.copyOf(partitions));
     }
     Set<String> peers = new HashSet<>();
     for (String peer : peerGroups.stream().flatMap(List::stream).toList()) {
@@ -73,7 +78,7 @@ final class LocalTopology {
                   .flatMap(member -> Objects.requireNonNull(partitionsBySite.get(member)).stream())
                   .distinct()
                   .toList();
-          List<String> owned = options.hasOwners() ? List.of(name) : List.of();
+          List<String> owned = options.listOwnedPartitions(name);
           sites.add(new Topology.Site(name, members.getFirst(), subscriptions, writable, owned));
         });
     return sites;

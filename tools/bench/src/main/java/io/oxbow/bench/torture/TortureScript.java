@@ -55,6 +55,11 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
               + "="
               + options.getDirectory().toAbsolutePath());
     }
+    options.addSharedPartition(DepotWriter.POOL_PARTITION);
+    for (int index = 0; index < siteCount; index++) {
+      String site = WorkloadShape.getSiteName(index);
+      options.addOwnedPartition(site, DepotChecks.getDepotPartition(site));
+    }
     return options.addPeerGroup(
         List.of(
             WorkloadShape.getSiteName(siteCount - 3), WorkloadShape.getSiteName(siteCount - 2)));
@@ -78,6 +83,8 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     roamers.startForeground(ROAMING_WRITES_PER_SECOND);
 
     DeviceFaults devices = new DeviceFaults(driver, run.getCluster().getSiteNames());
+    DepotChecks depots = new DepotChecks(run.getCluster());
+    depots.start(run.getDirectory(), new SplittableRandom(shape.seed()));
     devices.start();
     HoldingRaces races = new HoldingRaces(driver, run.getCluster().getSiteNames());
     races.start();
@@ -93,6 +100,7 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     driver.getClients().forEach(SiteClient::stopForeground);
     races.stop();
     devices.drainOutboxes();
+    depots.finish(run.getReport());
     new FinalAudit(driver).awaitEmptyTails();
     devices.auditOpenWrites();
     races.auditOpenWrites();

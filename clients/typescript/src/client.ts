@@ -295,7 +295,7 @@ export class OxbowClient {
     });
   }
 
-  /** Resolves up to 5,000 open exceptions. */
+  /** Resolves up to 50,000 open exceptions. */
   async resolveExceptions(
     { csns, ...options }: ExceptionChangeOptions,
     note = "",

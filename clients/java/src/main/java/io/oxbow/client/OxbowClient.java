@@ -333,7 +333,7 @@ public final class OxbowClient {
   }
 
   /**
-   * Resolves up to 5,000 open exceptions.
+   * Resolves up to 50,000 open exceptions.
    *
    * @param csns empty for all that match {@code filter}, which then needs a last CSN
    */

@@ -1,12 +1,12 @@
 package io.oxbow.cluster;
 
-import java.util.LinkedHashSet;
 import io.oxbow.cluster.proxy.ProxyRoute;
 import io.oxbow.fleet.ClusterException;
 import io.oxbow.server.config.Topology;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

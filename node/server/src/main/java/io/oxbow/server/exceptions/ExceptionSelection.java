@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Collects the exceptions that one request resolves or reopens, in batches of one write each. */
 public final class ExceptionSelection {
-  private static final int MAX_SELECTED_COUNT = 5_000;
+  /** Each request scans its lists from the start, so a lower limit multiplies that work. */
   private static final int MAX_BATCH_COUNT = 100;
 
   /** The arguments of one write. */
@@ -26,7 +26,7 @@ public final class ExceptionSelection {
             || !batches.getLast().replicaSet().equals(exception.replicaSet())
             || batches.getLast().csns().size() == ExceptionProcedures.MAX_CSN_COUNT
             || lastBatchBytes + sizeBytes > ExceptionProcedures.MAX_READ_BYTES;
-    if (selectedCount == MAX_SELECTED_COUNT || (needsBatch && batches.size() == MAX_BATCH_COUNT)) {
+    if (needsBatch && batches.size() == MAX_BATCH_COUNT) {
       hasMore = true;
       return false;
     }

@@ -1,29 +1,30 @@
 package io.oxbow.bench.torture;
 
-import io.oxbow.bench.measure.WallClock;
-import io.oxbow.client.View;
-import java.util.TreeMap;
-import io.oxbow.server.config.Topology;
-import io.oxbow.client.RecordWatch;
-import io.oxbow.bench.load.ProgressLog;
-import java.nio.file.Path;
-import io.oxbow.bench.load.ParallelTasks;
-import io.oxbow.client.OxbowException;
-import io.oxbow.client.OxbowClient;
-import java.util.Optional;
-import java.util.Map;
-import io.oxbow.cluster.LocalCluster;
 import io.oxbow.bench.load.LoadException;
-import java.util.List;
-import io.oxbow.freight.FreightPack;
-import java.time.Duration;
-import io.oxbow.cluster.ClusterNode;
-import io.oxbow.checker.Check;
-import io.oxbow.fleet.CatalogAdmin;
+import io.oxbow.bench.load.ParallelTasks;
+import io.oxbow.bench.load.ProgressLog;
+import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.checker.Check;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.OxbowException;
+import io.oxbow.client.RecordWatch;
+import io.oxbow.client.View;
+import io.oxbow.cluster.ClusterNode;
+import io.oxbow.cluster.LocalCluster;
+import io.oxbow.fleet.CatalogAdmin;
+import io.oxbow.freight.FreightPack;
+import io.oxbow.server.config.Topology;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+
 /**
  * Runs a {@link DepotWriter} at the first site of each replica set, and a watcher of each of its
  * views. Every copy that a watcher gets must be the state after some prefix of the writes, and its
@@ -55,9 +56,12 @@ final class DepotChecks {
     List<Map<String, ?>> indexes = new ArrayList<>(FreightPack.getIndexArgs());
     indexes.add(
         Map.of(
-            "name", DepotWriter.LOCATION_INDEX,
-            "prefix", "pallet/",
-            "fields", List.of("value.location")));
+            "name",
+            DepotWriter.LOCATION_INDEX,
+            "prefix",
+            "pallet/",
+            "fields",
+            List.of("value.location")));
     indexes.forEach(index -> admin.commitCall("register_index", index));
     for (Topology.Site site : cluster.getTopology().sites()) {
       if (site.name().equals(site.replicaSet())) {
@@ -110,7 +114,8 @@ final class DepotChecks {
 
   private static boolean canLookUp(OxbowClient client, String site, String index) {
     try {
-      var _ = client.lookUpRecords(getDepotPartition(site), index, List.of(), View.COMMITTED).count();
+      var _ =
+          client.lookUpRecords(getDepotPartition(site), index, List.of(), View.COMMITTED).count();
       return true;
     } catch (OxbowException _) {
       return false;
@@ -125,7 +130,8 @@ final class DepotChecks {
         startTask(() -> writer.runChecks(directory.resolve(depot + ".outbox"), () -> isStopped));
     for (View view : List.of(View.TENTATIVE, View.COMMITTED)) {
       RecordWatch watch = createClient(site, site).watchRecords(depot, "pallet/", view);
-      var _ = startTask(() -> checkWatch("the " + view + " watch of " + depot, watch, model, writing));
+      var _ =
+          startTask(() -> checkWatch("the " + view + " watch of " + depot, watch, model, writing));
     }
   }
 
@@ -163,7 +169,10 @@ final class DepotChecks {
     }
     incrementCount("watch_updates");
     update.get().deleted().forEach(copy::remove);
-    update.get().changed().forEach(record -> copy.put(record.key(), DepotModel.Pallet.fromRecord(record)));
+    update
+        .get()
+        .changed()
+        .forEach(record -> copy.put(record.key(), DepotModel.Pallet.fromRecord(record)));
     return true;
   }
 

@@ -1,17 +1,18 @@
 package io.oxbow.bench.torture;
 
-import java.util.TreeMap;
-import java.util.Set;
 import io.oxbow.api.RecordReply;
+import io.oxbow.client.Freight;
 import io.oxbow.client.ProcedureCall;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
 import java.time.Instant;
 import java.util.HashSet;
-import io.oxbow.client.Freight;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** The pallets of a partition with one writer, and the writes that it draws. Thread-safe. */
 final class DepotModel {
   static final String SKU = "TEA";
@@ -49,7 +50,8 @@ final class DepotModel {
     if (pallet == null) {
       String receivedAt = Instant.EPOCH.plusSeconds(number).toString();
       putPallet(key, new Pallet(bin, null));
-      return createStep(freight.createPallet(id, bin, SKU).withArgument("received_at", receivedAt), id);
+      return createStep(
+          freight.createPallet(id, bin, SKU).withArgument("received_at", receivedAt), id);
     }
     String holder = pallet.holder();
     if (holder != null) {

@@ -1,30 +1,31 @@
 package io.oxbow.bench.torture;
 
+import io.oxbow.api.ApiJson;
+import io.oxbow.api.Reason;
+import io.oxbow.api.RecordReply;
 import io.oxbow.api.WriteReply;
 import io.oxbow.bench.measure.WallClock;
-import io.oxbow.client.View;
-import io.oxbow.client.SubmittedWrite;
-import io.oxbow.client.Session;
-import io.oxbow.api.RecordReply;
-import io.oxbow.api.Reason;
-import io.oxbow.client.ProcedureCall;
-import java.nio.file.Path;
-import io.oxbow.client.OxbowException;
-import io.oxbow.client.OxbowClient;
-import java.util.Objects;
-import java.util.List;
-import java.time.Instant;
-import java.io.IOException;
-import io.oxbow.client.Freight;
-import java.time.Duration;
 import io.oxbow.checker.Check;
-import java.util.function.BooleanSupplier;
-import java.util.ArrayList;
-import io.oxbow.api.ApiJson;
+import io.oxbow.client.Freight;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.OxbowException;
+import io.oxbow.client.ProcedureCall;
+import io.oxbow.client.Session;
+import io.oxbow.client.SubmittedWrite;
+import io.oxbow.client.View;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
 /**
  * The only writer of a <em>depot</em>, a partition that its site owns. It checks, through the Java
  * client and under the site's faults:
@@ -128,7 +129,8 @@ final class DepotWriter {
         && !ApiJson.MAPPER.valueToTree(step.expectedResult()).equals(reply.result())) {
       checks.addViolation(
           Check.SERIAL_EXECUTION,
-          "%s in %s got %s, expected %s".formatted(step.call(), depot, reply, step.expectedResult()));
+          "%s in %s got %s, expected %s"
+              .formatted(step.call(), depot, reply, step.expectedResult()));
     }
   }
 
@@ -151,7 +153,8 @@ final class DepotWriter {
       Instant expiry = Instant.now().plusMillis(random.nextInt(MAX_EXPIRY_MILLIS));
       var _ =
           submitCall(
-              session, Freight.withExpiry(freight.reserveStock(HOLD_SKU, holdIds.getLast(), 1), expiry));
+              session,
+              Freight.withExpiry(freight.reserveStock(HOLD_SKU, holdIds.getLast(), 1), expiry));
       if (holdIds.size() > 8) {
         holdIds.removeFirst();
       }

@@ -129,8 +129,7 @@ final class DepotWriter {
         && !ApiJson.MAPPER.valueToTree(step.expectedResult()).equals(reply.result())) {
       checks.addViolation(
           Check.SERIAL_EXECUTION,
-          "%s in %s got %s, expected %s"
-              .formatted(step.call(), depot, reply, step.expectedResult()));
+          "a write in %s got %s, expected %s".formatted(depot, reply, step.expectedResult()));
     }
   }
 
@@ -187,11 +186,11 @@ final class DepotWriter {
     writeCount++;
     SubmittedWrite write = session.submitWrite(call);
     WriteReply prediction = write.awaitAcknowledgement(TIMEOUT);
-    verdictChecks.add(() -> checkScope(call, prediction, write.awaitVerdict(TIMEOUT)));
+    verdictChecks.add(() -> checkScope(prediction, write.awaitVerdict(TIMEOUT)));
     return write;
   }
 
-  private void checkScope(ProcedureCall call, WriteReply prediction, WriteReply verdict) {
+  private void checkScope(WriteReply prediction, WriteReply verdict) {
     boolean isChanged =
         prediction.outcome() != verdict.outcome()
             || !Objects.equals(prediction.result(), verdict.result());
@@ -200,7 +199,8 @@ final class DepotWriter {
       if (isChanged) {
         checks.addViolation(
             Check.OWNED_OUTCOME_STANDS,
-            "%s was predicted as %s, and decided as %s".formatted(call, prediction, verdict));
+            "a write in %s was predicted as %s, and decided as %s"
+                .formatted(depot, prediction, verdict));
       }
     } else if (isChanged) {
       checks.incrementCount("changed_fleet_scope_verdicts");

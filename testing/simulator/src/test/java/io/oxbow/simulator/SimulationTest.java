@@ -123,8 +123,10 @@ class SimulationTest {
 
   @Test
   void seedReplaysExactly() {
-    assertThat(runSeed(1001)).isEqualTo(runSeed(1001));
-    assertThat(runSeed(1001).traceHash()).isNotEqualTo(runSeed(1002).traceHash());
+    RunResult result = runSeed(1001);
+
+    assertThat(runSeed(1001)).isEqualTo(result);
+    assertThat(result.traceHash()).isNotEqualTo(runSeed(1002).traceHash());
   }
 
   private static RunResult runSeed(long seed) {

@@ -19,6 +19,7 @@ import io.oxbow.site.SiteSettings;
 import io.oxbow.storage.LocalDisk;
 import io.oxbow.testkit.SimulatedDisk;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -53,6 +54,8 @@ final class LongTailTest {
 
   @Test
   void heapDoesNotGrowWithSessionsOrKeys() {
+    // Earlier tests' garbage that has a cleaner needs two collections.
+    System.gc();
     startCutSite(SiteSettings.DEFAULTS);
     // From this size on, the hash indexes are in pages.
     int initialCount = 50_000;
@@ -62,7 +65,8 @@ final class LongTailTest {
 
     submitWrites(initialCount, addedCount, LongTailTest::createOneWriteSession);
 
-    assertThat((measureHeapBytes() - initialBytes) / addedCount).isLessThan(5);
+    // The lower bound fails if garbage in the first measurement could hide growth.
+    assertThat((measureHeapBytes() - initialBytes) / addedCount).isBetween(-4L, 4L);
   }
 
   @Test
@@ -188,8 +192,14 @@ final class LongTailTest {
             start.plusSeconds(300).toString()));
   }
 
+  /**
+   * The heap's current usage would include the allocation buffers that threads have taken since.
+   */
   private static long measureHeapBytes() {
     System.gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+        .sum();
   }
 }

@@ -26,6 +26,19 @@ Only the last was built. Batches are pulled only between the loop's tasks: an ac
 | The next four listings, in ms | 130 to 305 | 0 to 2 |
 | `latest` scan of a full page at 5 Mbit/s | HTTP 503 after 3.0 s | 1,000 records in 6.3 s |
 
+## Reads during the merge
+
+While the stream or the pass runs, a node cannot append its peers' newer writes, which may depend on the merged ones. A scanner that wrote at one of the two nodes that never split
+and read at the other got `session_ahead` for that long.
+
+| Option | Judgement |
+| --- | --- |
+| Peers report their published vectors, and a node appends what a peer has published | Not built. When both nodes accept writes, half of the peer's sort before the node's own, and need a rebase inside the running one |
+| Build the merged view beside the published one | Not built. It doubles the view's memory and the sessions' state, and the two nodes still publish at different times |
+| Let a peer that covers the token answer the read | Chosen. It also serves during a long rebase onto commits, and changes nothing in the view |
+
+The read goes to the peers after a tenth of `site.session_wait_millis`, and keeps waiting locally. A peer answers only if it covers the token at once, so a read is never forwarded twice.
+
 ## Open
 
-While the pass runs, a node cannot append its peers' newer writes, which may depend on the merged ones. Cross-node reads wait for that one pass.
+A token that names new writes of both nodes is covered by neither until the pass ends. Watches and dry runs are not forwarded.

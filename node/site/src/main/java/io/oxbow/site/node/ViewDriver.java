@@ -66,6 +66,9 @@ final class ViewDriver {
 
   /** Starts to apply the durable frames, if that is due. */
   void applyFrames() {
+    if (applier.isQueueFull() && isQueueCollapseDue()) {
+      applier.collapseFullQueue();
+    }
     if (applier.canApplyFrames()
         && (applier.hasFullBatch()
             || applyTimer.checkDue(
@@ -144,12 +147,20 @@ final class ViewDriver {
 
   /** Returns whether the queued commits may enter a rebase now. */
   private boolean checkRebaseDue() {
-    return applier.isQueueFull()
+    return (applier.isQueueFull() && !isQueueCollapseDue())
         || rebaseTimer.checkDue(
             policy.computeRebaseIntervalMillis(
-                demand.getDemand(),
-                lastRebaseReplays,
-                replica.getTail().countWritesAfter(applier.getLatestPrefix().getVector())));
+                demand.getDemand(), lastRebaseReplays, countRemainingWrites()));
+  }
+
+  private boolean isQueueCollapseDue() {
+    long runningReplayCount = getReplayCount() - replayCountAtPublication;
+    return PacingPolicy.isQueueCollapseDue(
+        Math.max(runningReplayCount, lastRebaseReplays.count()), countRemainingWrites());
+  }
+
+  private long countRemainingWrites() {
+    return replica.getTail().countWritesAfter(applier.getLatestPrefix().getVector());
   }
 
   private long getReplayCount() {

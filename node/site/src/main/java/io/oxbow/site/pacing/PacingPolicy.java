@@ -34,6 +34,9 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
   /** Replays serve only reads and new writes, so a node without them waits this much longer. */
   private static final long UNUSED_VIEW_DELAY_FACTOR = 4;
 
+  /** A shorter tail is replayed in less time than its watchers need to scan again. */
+  private static final long MIN_COLLAPSE_WRITES = 4096;
+
   private static final long PEER_BATCH_INTERVAL_MILLIS = 100;
 
   /** Most syncs end within this multiple of their mean latency. */
@@ -99,6 +102,18 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
     return Math.min(
         factor * Math.min(delayMillis, maxRebaseDelayMillis),
         remainingWriteCount / REPLAYS_PER_DELAY_MILLI);
+  }
+
+  /**
+   * Returns whether a full queue of commits drops its changes to make room for more. The next
+   * rebase must then read every key of the tail. Otherwise each rebase removes at most one queue of
+   * commits, so a drain that replays the whole tail each time is quadratic.
+   *
+   * @param replayCount the replays of the running rebase or the previous one, whichever has more
+   * @param remainingWriteCount the writes that will stay in the tail after the queued commits
+   */
+  public static boolean isQueueCollapseDue(long replayCount, long remainingWriteCount) {
+    return remainingWriteCount >= MIN_COLLAPSE_WRITES && replayCount >= remainingWriteCount / 2;
   }
 
   /**

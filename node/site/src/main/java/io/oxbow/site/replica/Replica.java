@@ -64,6 +64,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private final MergePolicy mergePolicy = new MergePolicy();
   private boolean cleaning;
 
+  /**
+   * Whether the next received entry waits for the running rebase, so that no step reads it again.
+   */
+  private boolean isAppendBlocked;
+
   /** How long the running rebase has lasted, in whole ticks. */
   private long rebaseMillis;
 
@@ -337,7 +342,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   /** Appends about {@code writeBudget} received writes to the view. Returns whether it had any. */
   public boolean appendReceivedEntries(int writeBudget) {
     // Entries that a rebase inserts may be in the causal past of the next one.
-    if (pass != null && !pass.insertedVector().isEmpty()) {
+    if (pass != null && (isAppendBlocked || !pass.insertedVector().isEmpty())) {
       return false;
     }
     int writeCount = 0;
@@ -347,10 +352,12 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         && !publishedVector.dominates(tail.getReceivedVector())) {
       Entry entry = tail.readEntryAfter(publishedVector);
       if (entry == null || entry.getStamp(0).compareTo(lastStamp) <= 0) {
+        isAppendBlocked = entry != null && pass != null;
         break;
       }
       List<Write> writes = entry.decodeWrites();
       if (pass != null && !writes.stream().allMatch(this::isSettled)) {
+        isAppendBlocked = true;
         break;
       }
       for (int index = 0; index < writes.size(); index++) {
@@ -532,6 +539,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   private void publishRebase(Pass finished) {
     pass = null;
+    isAppendBlocked = false;
     cleaning = true;
     FrameApplier.Batch batch = finished.batch();
     viewChanges.publishRebase(getCommittedChanges(batch));

@@ -11,6 +11,7 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replay.WriteRunner;
+import io.oxbow.runtime.Clock;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.WriteResult;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * the main loop.
  */
 public final class WriteAcceptance {
+  /** Steps underestimate code that the JVM has not compiled yet, by a factor of 20 or more. */
+  private static final long MAX_SLICE_NANOS = 4_000_000;
+
   private enum Wait {
     NONE,
     /** A rebase that changes the write's session. */
@@ -92,6 +96,8 @@ public final class WriteAcceptance {
    */
   long acceptNextWrites(boolean isOwnTurn) {
     long costSteps = 0;
+    Clock clock = support.environment().getClock();
+    long startNanos = clock.getMonotonicNanos();
     nextWait = Wait.NONE;
     entryFull = false;
     while (nextWait == Wait.NONE
@@ -114,6 +120,9 @@ public final class WriteAcceptance {
           long writeSteps = getTotalCostSteps() - startSteps;
           queue.recordCost(procedure, writeSteps);
           costSteps += writeSteps;
+          if (clock.getMonotonicNanos() - startNanos >= MAX_SLICE_NANOS) {
+            break;
+          }
         }
       }
     }

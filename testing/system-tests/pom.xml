@@ -11,8 +11,8 @@
   <artifactId>oxbow-system-tests</artifactId>
   <description>Tests on real processes, and the architecture rules.</description>
   <properties>
-    <!-- One test JVM, and so one cluster, for every eight cores. -->
-    <forkCount>0.125C</forkCount>
+    <!-- One test JVM, and so one cluster, for every four cores. -->
+    <forkCount>0.25C</forkCount>
   </properties>
   <dependencies>
     <dependency>
@@ -44,7 +44,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- BadInputTest, which creates the class-data archive, is then the first with a cluster. -->
+          <!-- The first class then creates the class-data archive; see ClassArchive. -->
           <runOrder>alphabetical</runOrder>
           <environmentVariables>
             <JAVA_TOOL_OPTIONS>${test.process.options} -Djava.library.path="${project.basedir}/../../tools/cli/target/native" -DZstdNativePath="${project.basedir}/../../tools/cli/target/native/libzstd-jni-${os.arch}.so"</JAVA_TOOL_OPTIONS>

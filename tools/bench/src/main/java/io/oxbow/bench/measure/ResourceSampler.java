@@ -60,6 +60,16 @@ public final class ResourceSampler implements AutoCloseable {
     return useByRole;
   }
 
+  /** Returns the highest peak among the running processes of {@code role}, as last sampled. */
+  public synchronized long getRunningPeakRssBytes(String role) {
+    return rolesByProcessId.get().keySet().stream()
+        .map(latestSamples::get)
+        .filter(sample -> sample != null && sample.role().equals(role))
+        .mapToLong(Sample::peakRssBytes)
+        .max()
+        .orElse(0);
+  }
+
   @Override
   public void close() {
     timer.shutdown();

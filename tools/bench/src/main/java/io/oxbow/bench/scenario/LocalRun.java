@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
  * runs a script, completes the history, stops the cluster, and checks the history.
  */
 public final class LocalRun {
+  private static final String CUT_SITE_ROLE = "cut_site";
+
   private final LoadPlan load;
   private final Path directory;
   private final BenchmarkReport report;
@@ -135,7 +137,12 @@ public final class LocalRun {
   /** Reports the nodes of {@code cutSites} as a role of their own. */
   public void markCutSites(List<String> cutSites) {
     Function<ClusterNode, String> defaults = roles;
-    roles = node -> cutSites.contains(node.site()) ? "cut_site" : defaults.apply(node);
+    roles = node -> cutSites.contains(node.site()) ? CUT_SITE_ROLE : defaults.apply(node);
+  }
+
+  /** Returns the peak memory of the cut sites' current processes, without any that were killed. */
+  public long getCutSitePeakRssBytes() {
+    return resources.getRunningPeakRssBytes(CUT_SITE_ROLE);
   }
 
   /** Starts the interval that CPU time covers, and the timeline's second 0. */

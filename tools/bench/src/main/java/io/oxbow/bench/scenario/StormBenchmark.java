@@ -61,6 +61,9 @@ public record StormBenchmark(
       steps.resumeForeground();
       driver.sleepSeconds(CUT_SECONDS);
       measureHealing(run, steps, cutSites);
+      if (areCutSitesRestarted) {
+        report.putField("restarted_max_rss_bytes", run.getCutSitePeakRssBytes());
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +35,12 @@ public final class VerdictDeltas {
     lastCsn = fromCsn;
   }
 
-  /** Returns those of {@code writes} that were executed, in order. */
+  /**
+   * Returns those of {@code writes} that were executed, in order. {@code getReplicaSet} takes an
+   * index of them.
+   */
   public static List<LoggedWrite> decode(
-      byte[] encoded, long fromCsn, List<Write> writes, String replicaSet) {
+      byte[] encoded, long fromCsn, List<Write> writes, IntFunction<String> getReplicaSet) {
     List<LoggedWrite> executed = new ArrayList<>(writes.size());
     PartitionLists partitionLists = new PartitionLists();
     int writeIndex = -1;
@@ -58,7 +62,7 @@ public final class VerdictDeltas {
       Verdict verdict =
           new Verdict(
               write.getSequence(), ++csn, outcome, detail, write.getContentHash(), partitions);
-      executed.add(new LoggedWrite(write, verdict, replicaSet));
+      executed.add(new LoggedWrite(write, verdict, getReplicaSet.apply(writeIndex)));
     }
     return executed;
   }

@@ -1,6 +1,7 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.RaftGroup;
 import io.oxbow.engine.RestoreRecord;
@@ -64,6 +65,7 @@ public record PendingRestore(long historyId, long forkCsn, int generation, List<
     if (!RaftGroup.hasGroup(disk)) {
       try (CommittedStore store = CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline())) {
         CommitState.applyRestore(store, record);
+        new RecoveryRecords(chosenGeneration).adoptUnassignedWrites(store);
         RaftGroup.create(
             disk, members, historyId, StoreMetadata.decode(store.getMetadata()).appliedIndex());
       }

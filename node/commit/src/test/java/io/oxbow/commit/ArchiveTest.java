@@ -6,17 +6,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.api.LogFilter;
 import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.commit.archive.UndoneCsns;
+import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
+import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Histories;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.LoggedWrite;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.wire.Position;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
+import io.oxbow.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,6 +133,104 @@ final class ArchiveTest {
   }
 
   @Test
+  void gapIsCountedAndOnlyALaterBackupReplaysPastIt() throws IOException {
+    startGroup(8, /* retentionMillis= */ 10_000);
+    Path earlyBackup = writeBackup("early", null);
+    addReceipts(group, site, 41, 20);
+    waitUntilArchived();
+    long gapCsn = group.getMember("hq-1").getStatus().csn();
+    Path moved = Files.move(archive, directory.resolve("unmounted"));
+    for (int round = 0; round < 3; round++) {
+      addReceipts(group, site, 61 + 20 * round, 20);
+      group.simulation.runFor(15_000);
+    }
+    assertThat(group.simulation.getCounterTotal("commit_archive_gaps")).isZero();
+    Files.move(moved, archive);
+    waitUntilArchived();
+    Path lateBackup = writeBackup("late", null);
+    addReceipts(group, site, 121, 20);
+    waitUntilArchived();
+    long expectedStock = readStock();
+
+    assertThat(group.simulation.getCounterTotal("commit_archive_gaps")).isEqualTo(1);
+    assertThatThrownBy(() -> restoreGroup(earlyBackup, 0, 1))
+        .hasMessageContaining("no intact record after CSN " + gapCsn)
+        .hasMessageContaining("use a later backup, or --to-csn " + gapCsn);
+    restoreGroup(lateBackup, 0, 1);
+    assertThat(readStock()).isEqualTo(expectedStock);
+  }
+
+  @Test
+  void replayStopsAtACommandWhoseVerdictsDifferFromTheArchivedOnes() throws IOException {
+    startGroup(9);
+    Effect earlierStock = group.listRecords("hq-2", "global").getFirst();
+    addReceipts(group, site, 41, 20);
+    waitUntilArchived();
+    Path backup = writeBackup("backup", null);
+    group.runAdminWrite(
+        "reserve_stock",
+        Map.of("partition", "global", "sku", "A", "reservation_id", "r", "quantity", readStock()));
+    waitUntilArchived();
+    Disk disk = new SimulatedDisk(1);
+    var _ = Backups.restoreBackup(backup, null, disk, TestGroup.MEMBERS, 0x61, 1);
+    Position position;
+    try (CommittedStore store = CommitState.openStore(disk, PipelineSettings.DEFAULTS)) {
+      position = store.getPosition();
+      store.apply(List.of(earlierStock), position);
+      store.flush();
+    }
+
+    assertThatThrownBy(() -> new ArchiveReplay(archive, 0).replayOnto(disk, position))
+        .isInstanceOf(DamagedDataException.class)
+        .hasMessageContaining(
+            "the command after CSN %d gives other verdicts".formatted(position.getCsn()));
+  }
+
+  @Test
+  void undoOfACsnWithoutACommittedWriteIsAnError() throws IOException {
+    startGroup(10);
+    Path backup = writeBackup("backup", null);
+    addReceipts(group, site, 41, 20);
+    waitUntilArchived();
+    List<Verdict> verdicts = readVerdicts().subList(40, 60);
+    long rejectedCsn =
+        verdicts.stream()
+            .filter(verdict -> verdict.outcome() == Outcome.CONFLICT)
+            .findFirst()
+            .orElseThrow()
+            .csn();
+
+    Map.of(
+            "1",
+            "does not descend from this backup",
+            "10000",
+            "CSN 10000 is not in the archive's latest generation",
+            verdicts.getFirst().csn() + ",10000",
+            "no committed write at CSNs 10000 to 10000",
+            Long.toString(rejectedCsn),
+            "no committed write at CSNs " + rejectedCsn,
+            "7-x",
+            "neither CSN nor FIRST-LAST",
+            "9-8",
+            "empty or overlaps",
+            "5,3-9",
+            "empty or overlaps")
+        .forEach(
+            (ranges, message) ->
+                assertThatThrownBy(
+                        () ->
+                            Backups.restoreBackup(
+                                backup,
+                                ArchiveReplay.createUndo(
+                                    archive, UndoneCsns.parse(List.of(ranges.split(",")))),
+                                new SimulatedDisk(1),
+                                TestGroup.MEMBERS,
+                                0x61,
+                                1))
+                    .hasMessageContaining(message));
+  }
+
+  @Test
   void incrementalBackupSharesIntactFilesAndRestoresWithoutItsBase() throws IOException {
     startGroup(7);
     Path base = writeBackup("base", null);
@@ -142,8 +248,13 @@ final class ArchiveTest {
   }
 
   private void startGroup(long seed) throws IOException {
+    startGroup(seed, Long.MAX_VALUE);
+  }
+
+  private void startGroup(long seed, long retentionMillis) throws IOException {
     archive = Files.createDirectory(directory.resolve("archive"));
-    settings.writeLog = new WriteLogSettings(Long.MAX_VALUE, Long.MAX_VALUE, 0, archive.toString());
+    settings.writeLog =
+        new WriteLogSettings(Long.MAX_VALUE, retentionMillis, 0, archive.toString());
     group = new TestGroup(seed, settings);
     site = group.addSite("site-1");
     addReceipts(group, site, 1, 40);

@@ -14,6 +14,7 @@ import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.commit.archive.UndoneCsns;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
@@ -28,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovery from the sites. The backup holds a stock of 100. */
 final class SiteRecoveryTest {
@@ -106,20 +109,78 @@ final class SiteRecoveryTest {
     assertThat(Values.toJson(exceptions.getFirst().causes().getLast())).contains("verdict_changed");
   }
 
-  @Test
-  void uploadedWriteWithoutAVerdictAtItsSiteIsListedButALaterOneIsNot() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uploadedWriteWithoutAVerdictAtItsSiteIsListedButALaterOneIsNot(boolean restartsSite) {
     startFleet(SETTINGS);
     commitWithoutVerdictAtSite();
     fleet.simulation.runFor(10_000);
     fleet.submitWrite(NODE_A, createReceipt("a", 2, 1), 0);
     MEMBERS.forEach(fleet::wipeNode);
     fleet.simulation.runFor(5000);
+    if (restartsSite) {
+      cutPowerAtSite();
+    }
     network.healAll();
 
     recoverGroup(600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(111);
     assertThat(listWrites()).containsExactly("unknown a 1");
+  }
+
+  @Test
+  void writeThatWasUploadedAfterAnOutageIsListedAfterARestart() {
+    startFleet(SETTINGS);
+    fleet.cutSite(SITE);
+    fleet.simulation.runFor(15_000);
+    network.healAll();
+    fleet.simulation.runFor(15_000);
+    commitWithoutVerdictAtSite();
+    MEMBERS.forEach(fleet::wipeNode);
+    cutPowerAtSite();
+    network.healAll();
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+    assertThat(listWrites()).containsExactly("unknown a 1");
+  }
+
+  /** The site never learns the verdict of the undone receipt, so it uploads that write again. */
+  @Test
+  void undoRejectsTheChosenWritesAndRunsAllLaterOnesAgain(@TempDir Path archive) {
+    startFleetWithArchive(archive);
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 1, 1));
+    long mistakeCsn = fleet.commitWrite(OTHER_NODE, createReceipt("b", 2, 1000)).csn();
+    fleet.commitWrite("hq-1", createReceipt("hq", 1, 20));
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 3, 500));
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 4, 121));
+    runbook.waitForCommonStock();
+    commitWithoutVerdictAtSite();
+    long lastCsn = fleet.getStatus("hq-1").csn();
+    fleet.simulation.runFor(5000);
+    UndoneCsns undone = UndoneCsns.parse(List.of("" + mistakeCsn, lastCsn + "-" + (lastCsn + 9)));
+
+    PendingRestore restore = restoreFromArchive(ArchiveReplay.createUndo(archive, undone));
+
+    assertThat(restore.forkCsn()).isEqualTo(mistakeCsn - 1);
+    assertThat(runbook.waitForCommonStock()).isZero();
+    assertThat(listWrites()).containsExactly("changed a 1", "changed b 2", "changed b 3");
+    assertThat(getMissingCsns()).containsEntry("count", 0L);
+    WriteStatus retry = fleet.submitWrite(NODE_B, createReceipt("a", 1, 10), 10_000);
+    assertThat(Values.toJavaMap(retry.detail())).containsEntry("code", "undone");
+
+    // The archive now holds that recovery, whose writes a second undo stages with their own sets.
+    fleet.simulation.runFor(5000);
+    long receiptCsn = fleet.commitWrite("hq-1", createReceipt("hq", 1, 20)).csn();
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 5, 7));
+    fleet.simulation.runFor(5000);
+    restoreFromArchive(
+        ArchiveReplay.createUndo(archive, UndoneCsns.parse(List.of("" + receiptCsn))));
+    assertThat(runbook.waitForCommonStock()).isEqualTo(108);
+    WriteStatus reservation = fleet.submitWrite(OTHER_NODE, createReservation("b", 4, 121), 10_000);
+    assertThat(Values.toJavaMap(reservation.detail())).containsEntry("code", "insufficient_stock");
   }
 
   /**
@@ -279,33 +340,47 @@ final class SiteRecoveryTest {
     assertThat(listWrites()).containsExactly("unknown a 1");
   }
 
+  /** Only node a sees the reservation rejected, and it misses the generation that commits it. */
+  @Test
+  void newestGenerationsVerdictRunsAndTheSessionKeepsItsOrder() {
+    startFleet(SETTINGS);
+    fleet.cutSite(SITE);
+    fleet.commitWrite("hq-1", createReservation("hq", 1, 100));
+    fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 0);
+    fleet.simulation.runFor(1000);
+    fleet.killNodes(List.of(NODE_B, NODE_C));
+    network.healAll();
+    assertThat(fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 20_000).isRejected())
+        .isTrue();
+    fleet.commitWrite(NODE_A, createReceipt("a", 2, 5));
+    fleet.simulation.runFor(5000);
+    fleet.killNodes(List.of(NODE_A));
+    MEMBERS.forEach(fleet::wipeNode);
+    fleet.startNodes(List.of(NODE_B, NODE_C));
+    recoverGroup(5);
+    fleet.waitUntil(() -> fleet.getStatus(NODE_B).tentativeCount() == 0);
+    assertThat(fleet.readStock(NODE_B, ReadView.COMMITTED)).isEqualTo(40);
+    MEMBERS.forEach(fleet::wipeNode);
+    fleet.cluster.startNode(NODE_A);
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(45);
+    assertThat(listWrites()).contains("changed a 1");
+    assertThat(fleet.commitWrite(NODE_A, createReservation("a", 1, 60)).csn())
+        .isLessThan(fleet.commitWrite(NODE_A, createReceipt("a", 2, 5)).csn());
+  }
+
   @Test
   void archiveReplaysARecovery(@TempDir Path archive) {
-    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
-    WriteLogSettings writeLog =
-        SettingsRecords.replaceComponents(
-            settings.writeLog(), Map.of("archiveDirectory", archive.toString()));
-    runbook =
-        RestoreRunbook.startFleetAndBackUp(
-            1,
-            SETTINGS,
-            SettingsRecords.replaceComponents(settings, Map.of("writeLog", writeLog)),
-            backup);
-    fleet = runbook.fleet();
+    startFleetWithArchive(archive);
     commitReceipts(20);
     recoverGroup(600);
     fleet.simulation.runFor(5000);
     long csn = fleet.getStatus("hq-1").csn();
-    MEMBERS.forEach(fleet::wipeNode);
 
-    PendingRestore restore =
-        Backups.restoreBackup(
-            backup, new ArchiveReplay(archive, 0), fleet.getDisk("hq-1"), MEMBERS, 77, 0);
-    fleet.startNodes(MEMBERS);
-    fleet.commitWrite("hq-1", createRecovery(restore, 600));
+    assertThat(restoreFromArchive(new ArchiveReplay(archive, 0)).forkCsn()).isEqualTo(csn);
 
-    assertThat(restore.forkCsn()).isEqualTo(csn);
-    fleet.waitUntil(() -> getStatus().get("authorized").equals(true));
     assertThat(runbook.waitForCommonStock()).isEqualTo(120);
     assertThat(getStatus()).containsEntry("reported_copies", 0L);
   }
@@ -332,18 +407,53 @@ final class SiteRecoveryTest {
 
   /** Commits a receipt of 10, whose verdict a one-way cut keeps from the site. */
   private void commitWithoutVerdictAtSite() {
+    long stock = fleet.readStock("hq-1", ReadView.LATEST);
     fleet.submitWrite(NODE_A, createReceipt("a", 1, 10), 0);
     fleet.simulation.runFor(15);
     for (String member : MEMBERS) {
       SimulatedCluster.getNodeNames(SITE).forEach(node -> network.cutOneWay(member, node));
     }
-    fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 110);
+    fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == stock + 10);
   }
 
   private void startFleet(SiteSettings settings) {
     runbook = RestoreRunbook.startFleetAndBackUp(1, settings, backup);
     fleet = runbook.fleet();
     network = fleet.simulation.getNetwork();
+  }
+
+  private void startFleetWithArchive(Path archive) {
+    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
+    WriteLogSettings writeLog =
+        SettingsRecords.replaceComponents(
+            settings.writeLog(), Map.of("archiveDirectory", archive.toString()));
+    runbook =
+        RestoreRunbook.startFleetAndBackUp(
+            1,
+            SETTINGS,
+            SettingsRecords.replaceComponents(settings, Map.of("writeLog", writeLog)),
+            backup);
+    fleet = runbook.fleet();
+    network = fleet.simulation.getNetwork();
+  }
+
+  /** Replaces the group, heals the network and recovers from the sites. */
+  private PendingRestore restoreFromArchive(ArchiveReplay replay) {
+    MEMBERS.forEach(fleet::wipeNode);
+    network.healAll();
+    long randomBits = fleet.simulation.getRandom().nextLong();
+    PendingRestore restore =
+        Backups.restoreBackup(backup, replay, fleet.getDisk("hq-1"), MEMBERS, randomBits, 0);
+    fleet.startNodes(MEMBERS);
+    fleet.commitWrite("hq-1", createRecovery(restore, 600));
+    fleet.waitUntil(() -> getStatus().get("authorized").equals(true));
+    return restore;
+  }
+
+  private void cutPowerAtSite() {
+    List<String> nodes = SimulatedCluster.getNodeNames(SITE);
+    nodes.forEach(node -> fleet.simulation.getNode(node).crash());
+    fleet.startNodes(nodes);
   }
 
   private void commitReceipts(int count) {

@@ -1,6 +1,7 @@
 package io.oxbow.commit.archive;
 
 import io.oxbow.commit.execution.CommandReplayer;
+import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Histories;
@@ -14,18 +15,31 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Advances a restored backup by the commands in an archive, also across earlier restores.
  *
  * @param toCsn the last CSN to keep, or 0 for the end of the latest history
+ * @param undoneCsns if not null, the archive's later writes are staged for the recovery
  */
-public record ArchiveReplay(Path directory, long toCsn) {
+public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns undoneCsns) {
   /**
    * The CSNs to replay from one history, and the restore that started it unless it is the backup's.
    */
   private record Leg(ArchivedHistory history, @Nullable RestoreRecord restore, long toCsn) {}
+
+  /** A replay that drops everything after {@code toCsn}. */
+  public ArchiveReplay(Path directory, long toCsn) {
+    this(directory, toCsn, null);
+  }
+
+  /** Returns a replay that ends before the first of {@code undoneCsns}. */
+  public static ArchiveReplay createUndo(Path directory, UndoneCsns undoneCsns) {
+    return new ArchiveReplay(directory, undoneCsns.getFirstCsn() - 1, undoneCsns);
+  }
 
   /**
    * Replays onto the closed store of {@code disk}, which is at {@code backup}. It blocks.
@@ -35,15 +49,34 @@ public record ArchiveReplay(Path directory, long toCsn) {
    */
   public void replayOnto(Disk disk, Position backup) {
     try (Disk archive = LocalDisk.openReadOnly(directory)) {
-      for (Leg leg : planLegs(archive, backup)) {
+      List<Leg> legs = planLegs(archive, backup);
+      for (Leg leg : legs) {
         if (leg.restore() != null) {
           try (CommittedStore store = CommitState.openStore(disk, PipelineSettings.DEFAULTS)) {
             CommitState.applyRestore(store, leg.restore());
           }
         }
         try (CommandReplayer replayer = new CommandReplayer(disk)) {
-          replayLeg(archive, leg, replayer);
+          readRecords(
+              archive,
+              leg.history(),
+              leg.toCsn(),
+              replayer::getCsn,
+              record -> replayer.replayRecord(record, leg.toCsn()));
           replayer.finishReplay();
+        }
+      }
+      if (undoneCsns != null) {
+        ArchivedHistory history = legs.getLast().history();
+        try (CommittedStore store = CommitState.openStore(disk, PipelineSettings.DEFAULTS)) {
+          UndoStaging staging = new UndoStaging(store, undoneCsns);
+          readRecords(
+              archive,
+              history,
+              history.readEnd(archive).csn(),
+              staging::getCsn,
+              staging::stageRecord);
+          staging.finishStaging();
         }
       }
     }
@@ -52,14 +85,21 @@ public record ArchiveReplay(Path directory, long toCsn) {
   /** Follows the fork points back from the target to the backup. */
   private List<Leg> planLegs(Disk archive, Position backup) {
     List<ArchivedHistory> histories = ArchivedHistory.listHistories(archive, backup.getHistoryId());
+    long endCsn =
+        histories.stream().mapToLong(history -> history.readEnd(archive).csn()).max().orElse(0);
     long csn = toCsn;
-    if (csn == 0) {
-      csn = histories.stream().mapToLong(history -> history.readEnd(archive).csn()).max().orElse(0);
-      if (csn == 0) {
+    if (undoneCsns != null) {
+      if (csn >= endCsn || Histories.getGeneration(csn) != Histories.getGeneration(endCsn)) {
+        throw new UnusableDirectoryException(
+            "CSN %d is not in the archive's latest generation, which ends at CSN %d"
+                .formatted(undoneCsns.getFirstCsn(), endCsn));
+      }
+    } else if (csn == 0) {
+      if (endCsn == 0) {
         throw new UnusableDirectoryException(
             directory + " holds no archive of this backup's fleet");
       }
-      csn = Math.max(csn, backup.getCsn());
+      csn = Math.max(endCsn, backup.getCsn());
     }
     long targetCsn = csn;
     List<Leg> legs = new ArrayList<>();
@@ -96,29 +136,35 @@ public record ArchiveReplay(Path directory, long toCsn) {
   }
 
   /**
+   * Passes the records through {@code toCsn} to {@code consumer}, which advances {@code getCsn}.
    * Files overlap, and one may end early, so each step tries the unread one that starts last before
    * the state.
    */
-  private static void replayLeg(Disk archive, Leg leg, CommandReplayer replayer) {
-    List<ArchiveFile> unreadFiles = new ArrayList<>(leg.history().listFiles(archive));
-    while (replayer.getCsn() < leg.toCsn()) {
+  private static void readRecords(
+      Disk archive,
+      ArchivedHistory history,
+      long toCsn,
+      LongSupplier getCsn,
+      Consumer<WriteLog.EncodedRecord> consumer) {
+    List<ArchiveFile> unreadFiles = new ArrayList<>(history.listFiles(archive));
+    while (getCsn.getAsLong() < toCsn) {
       ArchiveFile next =
           unreadFiles.stream()
-              .filter(file -> file.fromCsn() <= replayer.getCsn())
+              .filter(file -> file.fromCsn() <= getCsn.getAsLong())
               .max(Comparator.comparingLong(ArchiveFile::fromCsn))
               .orElseThrow(
                   () ->
                       new UnusableDirectoryException(
                           "the archive has no intact record after CSN %d, so it cannot reach CSN %d; use a later backup, or --to-csn %d"
-                              .formatted(replayer.getCsn(), leg.toCsn(), replayer.getCsn())));
+                              .formatted(getCsn.getAsLong(), toCsn, getCsn.getAsLong())));
       unreadFiles.remove(next);
       next.readRecords(
           archive,
           record -> {
-            if (record.toCsn() > replayer.getCsn()) {
-              replayer.replayRecord(record, leg.toCsn());
+            if (record.toCsn() > getCsn.getAsLong()) {
+              consumer.accept(record);
             }
-            return replayer.getCsn() < leg.toCsn();
+            return getCsn.getAsLong() < toCsn;
           });
     }
   }

@@ -469,9 +469,11 @@ final class CommandPass {
         if (writer != null) {
           writer.addDuplicate(catalog, recovered, record, csn);
         }
+      } else if (writer != null && writer.tryPostponeWrite(recovered, csn + 1)) {
+        csn++;
       } else {
         Verdict verdict =
-            executeWrite(recovered.source(), pending, record, recovered.repeatRejection());
+            executeWrite(recovered.source(), pending, record, recovered.findRejection());
         if (writer != null && verdict != null) {
           writer.addExecution(recovered, verdict);
         }

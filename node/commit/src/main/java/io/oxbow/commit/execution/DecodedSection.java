@@ -62,10 +62,16 @@ sealed interface DecodedSection {
       ReportedWrite report,
       @Nullable Verdict previousVerdict) {
     /**
-     * Returns the write's former rejection, as its latest execution, or null if it had none. Its
-     * client may have repeated the work as another write, so it must not take effect now.
+     * Returns the rejection that replaces the write's execution, or null. A former rejection is
+     * repeated as its latest execution, since its client may have redone the work as another write.
      */
-    @Nullable Execution repeatRejection() {
+    @Nullable Execution findRejection() {
+      if (report.getUndone()) {
+        return Execution.createConflict(
+            "undone",
+            "an admin undid the write in a restore",
+            Map.of("previous_csn", report.getOrderCsn()));
+      }
       if (previousVerdict == null || previousVerdict.outcome() != Outcome.CONFLICT) {
         return null;
       }
@@ -130,7 +136,12 @@ sealed interface DecodedSection {
     List<ReportedWrite> stagedWrites = new ArrayList<>();
     if (step.hasStage()) {
       for (ReportedWrite report : ReportCodec.decompressWrites(step.getStage().getChunk())) {
-        stagedWrites.add(report.toBuilder().setReplicaSet(step.getStage().getReplicaSet()).build());
+        stagedWrites.add(
+            report.toBuilder()
+                .setReplicaSet(step.getStage().getReplicaSet())
+                .clearUndone()
+                .clearPostponed()
+                .build());
       }
     }
     Map<String, Source> sourcesBySet = new HashMap<>();

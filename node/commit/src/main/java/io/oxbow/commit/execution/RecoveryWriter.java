@@ -10,6 +10,8 @@ import io.oxbow.engine.Execution;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
@@ -20,6 +22,8 @@ import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.StagedChunk;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +50,37 @@ final class RecoveryWriter {
     keys = new RecoveryRecords(step.getGeneration());
     totals =
         RecoveryRecords.decodeValue(RecoveryTotals.parser(), read(keys.getTotalsKey())).toBuilder();
+  }
+
+  /**
+   * Stages the write again behind its copy of a later generation, if one is staged, and returns
+   * whether it did. The newest verdict then decides, and this one is compared with the result. The
+   * session's later writes of the older generation follow it, since they may require it.
+   */
+  boolean tryPostponeWrite(RecoveredWrite recovered, long csn) {
+    ReportedWrite report = recovered.report();
+    if (!report.hasOrderCsn() || report.getPostponed()) {
+      return false;
+    }
+    SessionKey session = recovered.pending().session.key;
+    long newestCsn = 0;
+    for (int generation = Histories.getGeneration(report.getOrderCsn()) + 1;
+        generation < step.getGeneration();
+        generation++) {
+      long orderCsn =
+          Math.max(
+              readOrderCsn(session, recovered.pending().sequence, generation),
+              readOrderCsn(session, 0, generation));
+      newestCsn = Math.max(newestCsn, orderCsn);
+    }
+    if (newestCsn == 0) {
+      return false;
+    }
+    writeOrderCsn(session, 0, newestCsn, csn);
+    ReportedWrite postponed = report.toBuilder().setOrderCsn(newestCsn).setPostponed(true).build();
+    write(keys.createStagedKey(report), csn, null);
+    write(keys.createStagedKey(postponed), csn, postponed.toByteArray());
+    return true;
   }
 
   /** Records that the write has run, with the verdict {@code current}. */
@@ -78,6 +113,10 @@ final class RecoveryWriter {
   Catalog finishStep(List<ReportedWrite> stagedWrites, Catalog catalog, long csn) {
     for (ReportedWrite write : stagedWrites) {
       write(keys.createStagedKey(write), csn, write.toByteArray());
+      if (hasOrderRecord(write)) {
+        Write decoded = Write.wrap(write.getWrite().toByteArray());
+        writeOrderCsn(decoded.getSessionKey(), decoded.getSequence(), write.getOrderCsn(), csn);
+      }
     }
     totals.setReportedCount(totals.getReportedCount() + stagedWrites.size());
     StagedChunk staged = step.getStage();
@@ -199,7 +238,13 @@ final class RecoveryWriter {
   }
 
   private void unstageWrite(RecoveredWrite recovered, long csn) {
-    write(keys.createStagedKey(recovered.report()), csn, null);
+    ReportedWrite report = recovered.report();
+    write(keys.createStagedKey(report), csn, null);
+    if (hasOrderRecord(report)) {
+      PendingWrite pending = recovered.pending();
+      int generation = Histories.getGeneration(report.getOrderCsn());
+      write(keys.createOrderKey(pending.session.key, pending.sequence, generation), csn, null);
+    }
     Verdict previous = recovered.previousVerdict();
     if (previous == null) {
       return;
@@ -210,6 +255,25 @@ final class RecoveryWriter {
     } else {
       ranges.addFirstCsns(previous.csn()).addLastCsns(previous.csn());
     }
+  }
+
+  /** Returns whether a node of an older generation may report the same write. */
+  private static boolean hasOrderRecord(ReportedWrite report) {
+    return !report.getVerdict().isEmpty()
+        && !report.getPostponed()
+        && Histories.getGeneration(report.getOrderCsn()) > 0;
+  }
+
+  private long readOrderCsn(SessionKey session, long sequence, int generation) {
+    byte[] stored = read(keys.createOrderKey(session, sequence, generation));
+    return stored == null ? 0 : new ByteReader(stored).readVarint();
+  }
+
+  private void writeOrderCsn(SessionKey session, long sequence, long orderCsn, long csn) {
+    ByteWriter value = new ByteWriter(10);
+    value.writeVarint(orderCsn);
+    RecordKey key = keys.createOrderKey(session, sequence, Histories.getGeneration(orderCsn));
+    write(key, csn, value.toByteArray());
   }
 
   private byte @Nullable [] read(RecordKey key) {

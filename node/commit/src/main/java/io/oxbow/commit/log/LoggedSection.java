@@ -1,9 +1,14 @@
 package io.oxbow.commit.log;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.replication.LoggedWrite;
 import io.oxbow.replication.VerdictDeltas;
+import io.oxbow.replication.wire.RecoveryStep;
+import io.oxbow.replication.wire.ReportedWrites;
+import io.oxbow.runtime.MalformedDataException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,8 +91,23 @@ public final class LoggedSection {
                   verdictDeltas,
                   fromCsn,
                   command.sections().getFirst().decodeWrites(),
-                  getReplicaSet());
+                  decodeReplicaSets());
     }
     return writes;
+  }
+
+  /** Returns the function from a write's index to its replica set, which a report names itself. */
+  private IntFunction<String> decodeReplicaSets() {
+    Command.Section section = command.sections().getFirst();
+    if (section.kind() != Command.Kind.RECOVERY) {
+      return _ -> section.replicaSet();
+    }
+    ReportedWrites reports;
+    try {
+      reports = RecoveryStep.parseFrom(section.payload()).getReplay();
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("a logged recovery section holds no message", e);
+    }
+    return index -> reports.getWrites(index).getReplicaSet();
   }
 }

@@ -4,7 +4,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.EffectBatch;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.replication.wire.ReportedWrite;
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code 'c' csn}: the {@code CsnRanges} of the lost history that one step recovered.
+ *   <li>{@code 'g' session 0x00 sequence generation}: the CSN, as a varint, of a staged write's
+ *       verdict in a generation above 0. Sequence 0 has that to which the session was postponed.
  *   <li>{@code 'l' session 0x00 sequence}: a {@code ListedWrite}.
  *   <li>{@code 'n' node}: a {@code NodeReport}.
  *   <li>{@code 't'}: the {@code RecoveryTotals}.
@@ -31,6 +37,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record RecoveryRecords(int generation) {
   public static final String PARTITION = "_recovery";
+
+  /** Holds the writes that a restore stages from the archive, until its generation is chosen. */
+  public static final RecoveryRecords UNASSIGNED = new RecoveryRecords(0);
+
+  private static final int MAX_MOVED_BYTES = 4 << 20;
 
   /** Decodes a stored message. An absent record gives the message without fields. */
   public static <T> T decodeValue(Parser<T> parser, byte @Nullable [] value) {
@@ -66,12 +77,15 @@ public record RecoveryRecords(int generation) {
   }
 
   public RecordKey createListedKey(SessionKey session, long sequence) {
+    return createKey('l', key -> writeWriteId(key, session, sequence));
+  }
+
+  public RecordKey createOrderKey(SessionKey session, long sequence, int verdictGeneration) {
     return createKey(
-        'l',
+        'g',
         key -> {
-          key.writeRaw(session.getEncoded());
-          key.writeByte(0);
-          key.writeLong(sequence);
+          writeWriteId(key, session, sequence);
+          key.writeByte(verdictGeneration);
         });
   }
 
@@ -81,12 +95,37 @@ public record RecoveryRecords(int generation) {
         'w',
         key -> {
           key.writeLong(write.hasOrderCsn() ? write.getOrderCsn() : Long.MAX_VALUE);
-          key.writeLong(write.getVerdict().isEmpty() ? Long.MAX_VALUE : write.getRunVersion());
+          key.writeLong(
+              write.getVerdict().isEmpty() || write.getPostponed()
+                  ? Long.MAX_VALUE
+                  : write.getRunVersion());
           key.writeLong(write.getTimestamp());
           key.writeLong(write.getOriginId());
           key.writeLong(write.getEntryIndex());
           key.writeRaw(write.getReplicaSetBytes().toByteArray());
         });
+  }
+
+  /** Moves the writes of {@link #UNASSIGNED} here. It blocks, and may be repeated after a crash. */
+  public void adoptUnassignedWrites(CommittedStore store) {
+    long csn = store.getPosition().getCsn();
+    EffectBatch batch = new EffectBatch(1 << 10);
+    try (StateView view = store.openView();
+        StateCursor cursor =
+            view.openCursor(
+                KeyRange.ofPrefix(UNASSIGNED.getStagedPrefix()), StateCursor.Direction.ASCENDING)) {
+      for (Effect record; (record = cursor.readNextLive()) != null; ) {
+        RecordKey key = createStagedKey(decodeValue(ReportedWrite.parser(), record.value()));
+        batch.add(new Effect(record.key(), csn, null));
+        batch.add(new Effect(key, csn, record.value()));
+        if (batch.getSizeBytes() >= MAX_MOVED_BYTES) {
+          store.apply(batch, store.getPosition(), null);
+          batch = new EffectBatch(1 << 10);
+        }
+      }
+    }
+    store.apply(batch, store.getPosition(), null);
+    store.flush();
   }
 
   public RecoveryTotals readTotals(StateView view) {
@@ -104,6 +143,12 @@ public record RecoveryRecords(int generation) {
           new String(key, nameOffset, key.length - nameOffset, StandardCharsets.UTF_8), record);
     }
     return records;
+  }
+
+  private static void writeWriteId(ByteWriter key, SessionKey session, long sequence) {
+    key.writeRaw(session.getEncoded());
+    key.writeByte(0);
+    key.writeLong(sequence);
   }
 
   private RecordKey createKey(char kind, Consumer<ByteWriter> suffixWriter) {

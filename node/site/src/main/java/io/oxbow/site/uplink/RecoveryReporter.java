@@ -2,7 +2,6 @@ package io.oxbow.site.uplink;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.Restores;
-import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.RecoveryMessage;
@@ -13,7 +12,6 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.log.CommitLog;
-import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.peer.ReconnectingLink;
 import io.oxbow.site.peer.SnapshotHandoff;
@@ -30,27 +28,23 @@ import org.jspecify.annotations.Nullable;
 final class RecoveryReporter implements MessageLink.Handler {
   private final EventLoop mainLoop;
   private final CommitLog commitLog;
-  private final TentativeLog tail;
+  private final UploadHorizon horizon;
   private final SnapshotHandoff handoff;
   private final List<PeerState> peers;
   private final ReconnectingLink connection;
   private final Metrics.Counter reportedBytes;
 
-  /** Covers every tentative entry that a node of the replica set may have uploaded. */
-  private VersionVector uploadedVector;
-
-  private boolean mayHaveUploaded;
   private long offeredCsn;
 
   private @Nullable ReportReader report;
 
-  RecoveryReporter(Environment environment, SiteIdentity identity, Uplink.Parts parts) {
+  RecoveryReporter(
+      Environment environment, SiteIdentity identity, Uplink.Parts parts, UploadHorizon horizon) {
     mainLoop = environment.getMainLoop();
     commitLog = parts.replica().getCommitLog();
-    tail = parts.replica().getTail();
+    this.horizon = horizon;
     handoff = parts.handoff();
     peers = parts.membership().getPeers();
-    uploadedVector = tail.getReceivedVector();
     connection =
         new ReconnectingLink(environment, Channel.RECOVERY, identity.commitNodeNames(), 0, this);
     reportedBytes =
@@ -59,17 +53,7 @@ final class RecoveryReporter implements MessageLink.Handler {
             .getCounter("site_reported_bytes", "Bytes of reports after a restore");
   }
 
-  /** Notes that this node can upload, if only until the next tick. */
-  void markUploading() {
-    mayHaveUploaded = true;
-  }
-
   void handleTick() {
-    boolean hasPeerUplink = peers.stream().anyMatch(PeerState::hasUplink);
-    if (mayHaveUploaded || hasPeerUplink) {
-      uploadedVector = tail.getReceivedVector();
-    }
-    mayHaveUploaded = hasPeerUplink;
     connection.setEnabled(handoff.awaitsRelease() && peers.stream().noneMatch(this::isAhead));
     MessageLink link = connection.getOpenLink();
     if (link != null && offeredCsn != commitLog.getCsn()) {
@@ -98,7 +82,7 @@ final class RecoveryReporter implements MessageLink.Handler {
       for (ByteString record : body.getRequest().getRestoreRecordsList()) {
         restores = restores.withRecord(record.toByteArray());
       }
-      report = handoff.openReport(restores, uploadedVector);
+      report = handoff.openReport(restores, horizon.getVector());
       sendChunk(link, report);
     } else if (body.hasChunkAcknowledged() && report != null) {
       sendChunk(link, report);

@@ -55,6 +55,7 @@ public final class Uplink {
   private final FeedSubscriber feed;
   private final Uploader uploader;
   private final LeaderWatch leaderWatch;
+  private final UploadHorizon horizon;
   private final RecoveryReporter reporter;
   private long vacantMillis;
   private long claimedMillis;
@@ -85,6 +86,7 @@ public final class Uplink {
     this.watchdog = parts.watchdog();
     diagnosis = new UplinkDiagnosis(identity.commitNodeNames());
     feed = new FeedSubscriber(environment, disk, identity, parts, diagnosis, onEvent);
+    horizon = new UploadHorizon(environment, disk, replica.getTail(), onEvent);
     uploader =
         new Uploader(
             environment,
@@ -95,8 +97,9 @@ public final class Uplink {
                 environment.getClock(),
                 this::listNodeStates,
                 settings.siteBlockBytes()),
+            horizon::allowsUploads,
             onEvent);
-    reporter = new RecoveryReporter(environment, identity, parts);
+    reporter = new RecoveryReporter(environment, identity, parts, horizon);
     leaderWatch =
         new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
   }
@@ -156,6 +159,9 @@ public final class Uplink {
     }
     feed.handleTick(elapsedMillis);
     leaderWatch.setEnabled(feed.isConnected() || uploader.isConnected());
+    horizon.handleTick(
+        elapsedMillis,
+        uploader.isConnected() || membership.getPeers().stream().anyMatch(PeerState::hasUplink));
     reporter.handleTick();
     diagnosis.handleTick(elapsedMillis, isSiteConnected());
     millisSinceReport += elapsedMillis;
@@ -182,7 +188,7 @@ public final class Uplink {
     feed.setEnabled(enabled);
     uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
     if (uploader.isConnected()) {
-      reporter.markUploading();
+      horizon.markUploading();
     }
     if (!isClaimContestable()) {
       feed.sendRequests();

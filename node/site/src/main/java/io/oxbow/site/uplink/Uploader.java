@@ -13,6 +13,7 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.peer.ReconnectingLink;
+import java.util.function.BooleanSupplier;
 
 /**
  * Uploads the tail to any commit member, in tentative order and only against credits. A new link
@@ -31,6 +32,7 @@ public final class Uploader implements MessageLink.Handler {
   private final Environment environment;
   private final UploadSource source;
   private final ReconnectingLink connection;
+  private final BooleanSupplier isSendingAllowed;
   private final Runnable onEvent;
   private final Metrics.Counter uploadedWrites;
   private final Metrics.Counter uploadedBytes;
@@ -45,9 +47,14 @@ public final class Uploader implements MessageLink.Handler {
   private boolean paused;
 
   public Uploader(
-      Environment environment, SiteIdentity identity, UploadSource source, Runnable onEvent) {
+      Environment environment,
+      SiteIdentity identity,
+      UploadSource source,
+      BooleanSupplier isSendingAllowed,
+      Runnable onEvent) {
     this.environment = environment;
     this.source = source;
+    this.isSendingAllowed = isSendingAllowed;
     this.onEvent = onEvent;
     connection =
         new ReconnectingLink(
@@ -89,6 +96,7 @@ public final class Uploader implements MessageLink.Handler {
     if (paused
         || link == null
         || !credited
+        || !isSendingAllowed.getAsBoolean()
         || sentBytes >= limitBytes
         || !source.hasUnsentWrites()) {
       return;

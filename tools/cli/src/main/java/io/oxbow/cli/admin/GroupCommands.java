@@ -10,6 +10,7 @@ import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.commit.archive.UndoneCsns;
 import io.oxbow.engine.Histories;
 import io.oxbow.fleet.CatalogAdmin;
 import io.oxbow.fleet.GroupFounder;
@@ -130,6 +131,14 @@ final class GroupCommands {
         description = "The last commit to replay. Default: the end of the archive.")
     private @Nullable Long toCsn;
 
+    @Option(
+        names = "--undo",
+        split = ",",
+        paramLabel = "CSN[-CSN]",
+        description =
+            "Rejects these archived writes as `undone`. `recover` then runs all later writes again.")
+    private List<String> undoneRanges = List.of();
+
     @Mixin private Founder founder;
     @Mixin private Output output;
 
@@ -148,30 +157,46 @@ final class GroupCommands {
       if (toCsn != null && (archiveDirectory == null || toCsn < 1)) {
         throw new CommandException("--to-csn needs --archive, and a CSN of at least 1");
       }
+      if (!undoneRanges.isEmpty() && (archiveDirectory == null || toCsn != null)) {
+        throw new CommandException("--undo needs --archive, and excludes --to-csn");
+      }
+      ArchiveReplay replay = archiveDirectory == null ? null : createReplay(archiveDirectory);
       var restore =
           GroupFounder.restoreMember(
               founder.readTopology(),
               founder.getEmptyDataDirectory("stop the node and move the directory away first"),
               backupDirectory.toAbsolutePath(),
-              archiveDirectory == null
-                  ? null
-                  : new ArchiveReplay(archiveDirectory, toCsn == null ? 0 : toCsn),
+              replay,
               generation);
       String history = HexFormat.of().toHexDigits(restore.historyId());
       output.printResult(
           """
           Restored %s to CSN %d. Start it, and the other commit nodes with empty data directories.
-          Repeat the catalog changes made since the backup, and then let the sites follow:
+          %s, and then let the sites follow:
             oxbow admin %s %s\
           """
               // A recovery would bring back the writes that --to-csn is meant to drop.
               .formatted(
                   founder.nodeName,
                   restore.forkCsn(),
+                  undoneRanges.isEmpty()
+                      ? "Repeat the catalog changes made since the backup"
+                      : "Repeat only the catalog changes that the archive lacks",
                   toCsn == null ? "recover" : "authorize-history",
                   history),
           Map.of("history_id", history, "fork_csn", restore.forkCsn()));
       return ExitCode.OK;
+    }
+
+    private ArchiveReplay createReplay(Path directory) {
+      if (undoneRanges.isEmpty()) {
+        return new ArchiveReplay(directory, toCsn == null ? 0 : toCsn);
+      }
+      try {
+        return ArchiveReplay.createUndo(directory, UndoneCsns.parse(undoneRanges));
+      } catch (IllegalArgumentException e) {
+        throw new CommandException("--undo: " + e.getMessage(), e);
+      }
     }
   }
 

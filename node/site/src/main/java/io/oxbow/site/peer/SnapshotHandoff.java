@@ -1,19 +1,14 @@
 package io.oxbow.site.peer;
 
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Histories;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
-import io.oxbow.replication.snapshot.SnapshotSender;
-import io.oxbow.replication.snapshot.SnapshotSource;
 import io.oxbow.replication.state.CommittedStore;
-import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Position;
-import io.oxbow.replication.wire.RecoveryMessage;
 import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.SnapshotRequest;
 import io.oxbow.replication.wire.SnapshotRequired;
@@ -24,23 +19,17 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
-import io.oxbow.site.log.HistoryRelease;
 import io.oxbow.site.log.RetainedWrites;
 import io.oxbow.site.replica.ChangeList;
 import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.FrameApplier;
-import io.oxbow.site.replica.HistoryRule;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.site.replica.ReportReader;
 import io.oxbow.site.replica.ReportScan;
 import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.storage.Disk;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,8 +59,6 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     INSTALLED
   }
 
-  private record ViewRequest(long minimumCsn, CompletableFuture<StateView> future) {}
-
   /** How long a transfer waits for peers to get the last frames, so that they share its chunks. */
   private static final long PEER_TIMEOUT_MILLIS = 600;
 
@@ -82,16 +69,13 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   private final CommittedStore store;
   private final CommitLog commitLog;
   private final FrameApplier applier;
-  private final SiteSettings settings;
   private final EventLoop mainLoop;
   private final EventLoop storeLoop;
   private final Listener listener;
   private final SnapshotReceiver receiver;
-  private final SnapshotSource source;
+  private final SnapshotServer server;
+  private final HistoryGuard historyGuard;
   private final Metrics.Counter installedSnapshots;
-  private final Map<MessageLink, SnapshotSender> senders = new HashMap<>();
-  private final List<ViewRequest> viewRequests = new ArrayList<>();
-  private final Map<MessageLink, String> refusalsByLink = new HashMap<>();
 
   private State state = State.IDLE;
   private @Nullable MessageLink sourceLink;
@@ -107,9 +91,6 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   private long peerDeadlineMillis;
   private Position target = Position.getDefaultInstance();
 
-  private long refusedHistoryId;
-  private HistoryRule historyRule;
-
   public SnapshotHandoff(
       Environment environment,
       Disk disk,
@@ -120,11 +101,10 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
       Listener listener) {
     this.disk = disk;
     this.storage = storage;
-    historyRule = new HistoryRule(settings.getFollowedHistoryId(), HistoryRelease.read(disk));
+    historyGuard = new HistoryGuard(disk, parts.commitLog(), settings.getFollowedHistoryId());
     this.store = storage.getStore();
     this.commitLog = parts.commitLog();
     this.applier = parts.applier();
-    this.settings = settings;
     this.mainLoop = environment.getMainLoop();
     this.storeLoop = storeLoop;
     this.listener = listener;
@@ -137,8 +117,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     receiver =
         new SnapshotReceiver(
             environment, disk, store, mainLoop, storeLoop, settings.snapshot(), this);
-    source =
-        new SnapshotSource(environment, mainLoop, storeLoop, settings.snapshot(), this::openView);
+    server = new SnapshotServer(environment, store, commitLog, storeLoop, settings);
     RetainedWrites retained = storage.getRetainedWrites();
     environment
         .getMetrics()
@@ -175,23 +154,13 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     return link.equals(sourceLink);
   }
 
-  public long getFollowedHistoryId() {
-    return settings.getFollowedHistoryId();
-  }
-
-  /** Returns whether this node may take the committed state of a replica at {@code position}. */
-  public boolean mayFollow(Position position) {
-    return historyRule.mayFollow(commitLog.getPosition(), position);
+  public HistoryGuard getHistoryGuard() {
+    return historyGuard;
   }
 
   /** Returns whether a restored history needs a release, and the store has every received frame. */
   public boolean awaitsRelease() {
-    Position own = commitLog.getPosition();
-    return refusedHistoryId != 0
-        && Histories.haveCommonAncestor(own.getHistoryId(), refusedHistoryId)
-        && !historyRule.isReleased(own, refusedHistoryId)
-        && !isReceiving()
-        && applier.isIdle();
+    return historyGuard.lacksRelease() && !isReceiving() && applier.isIdle();
   }
 
   public ReportReader openReport(Restores restores, VersionVector uploadedVector) {
@@ -200,35 +169,10 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     return new ReportReader(storeLoop, () -> new ReportScan(disk, storage, scope));
   }
 
-  /**
-   * Lets this node follow the history of {@code message} for as long as it stays at {@code csn}.
-   */
-  public void releaseHistory(RecoveryMessage message, long csn) {
-    HistoryRelease release =
-        new HistoryRelease(message.getReleasedHistoryId(), csn, message.getMinFollowedCsn());
-    if (release.equals(historyRule.release())) {
-      return;
-    }
-    release.write(disk);
-    historyRule = new HistoryRule(settings.getFollowedHistoryId(), release);
-    // A peer repeats its offer, but a member makes one for each subscription.
-    List.copyOf(refusalsByLink.keySet()).stream()
-        .filter(link -> link.getPeerSite().equals(Catalog.HEADQUARTERS))
-        .sorted(Comparator.comparing(MessageLink::getPeerName))
-        .forEach(MessageLink::close);
-  }
-
-  /** Returns why this node may not follow the history of {@code link}, or null if it may. */
-  public @Nullable String findHistoryRefusal(MessageLink link) {
-    return refusalsByLink.get(link);
-  }
-
   public void describe(Map<String, Object> details) {
     details.put("receiving_snapshot", isReceiving());
     details.put("fetching_partitions", state == State.PREFETCHING);
-    if (refusedHistoryId != 0) {
-      details.put("refused_history_id", Long.toHexString(refusedHistoryId));
-    }
+    historyGuard.describe(details);
   }
 
   public void handleMessage(MessageLink link, Envelope message) {
@@ -241,15 +185,9 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
           handleOffer(link, offer.getTarget());
         }
       }
-      case HISTORY_UNAUTHORIZED -> {
-        long historyId = message.getHistoryUnauthorized().getHistoryId();
-        refuseHistory(
-            link,
-            historyId,
-            "the restored history %016x awaits the end of `oxbow admin recover`, or `oxbow admin authorize-history`"
-                .formatted(historyId));
-      }
-      case RECOVERY -> releaseHistory(message.getRecovery(), commitLog.getCsn());
+      case HISTORY_UNAUTHORIZED ->
+          historyGuard.handleUnauthorized(link, message.getHistoryUnauthorized().getHistoryId());
+      case RECOVERY -> historyGuard.releaseHistory(message.getRecovery(), commitLog.getCsn());
       case SNAPSHOT_CHUNK -> handleChunk(link, message.getSnapshotChunk());
       case SNAPSHOT_REQUEST -> handleRequest(link, message.getSnapshotRequest());
       default -> throw new MalformedDataException("unexpected " + message.getBodyCase());
@@ -257,11 +195,8 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   }
 
   public void handleLinkClosed(MessageLink link) {
-    refusalsByLink.remove(link);
-    SnapshotSender sender = senders.remove(link);
-    if (sender != null) {
-      sender.close();
-    }
+    historyGuard.handleLinkClosed(link);
+    server.handleLinkClosed(link);
     relay.handleLinkClosed(link);
     if (link.equals(sourceLink)) {
       stopReceiving();
@@ -274,7 +209,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   /** Continues whatever waited for frames to be applied. */
   public void advance() {
-    if (state == State.DRAINING || !viewRequests.isEmpty()) {
+    if (state == State.DRAINING || server.hasViewRequests()) {
       applier.collapseFullQueue();
     }
     MessageLink link = sourceLink;
@@ -288,14 +223,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
       }
       receiver.startTransfer(target, request -> sendRequest(link, request));
     }
-    for (int index = viewRequests.size() - 1; index >= 0; index--) {
-      if (viewRequests.get(index).minimumCsn() <= store.getPosition().getCsn()) {
-        StateView view = store.openView();
-        if (!viewRequests.remove(index).future().complete(view)) {
-          view.close();
-        }
-      }
-    }
+    server.completeViewRequests();
   }
 
   @Override
@@ -334,7 +262,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     applier.addSnapshot(prefix, changes);
     state = State.IDLE;
     sourceLink = null;
-    refusedHistoryId = 0;
+    historyGuard.handleInstallation();
     prefetched = false;
     relay.handleInstallation();
     listener.onSnapshotInstalled(previous, prefix.getPosition());
@@ -354,7 +282,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   private void handleRequest(MessageLink link, SnapshotRequest request) {
     if (!relay.handleRequest(link, request)) {
-      senders.computeIfAbsent(link, this::openSender).onRequest(request);
+      server.handleRequest(link, request);
     }
   }
 
@@ -371,37 +299,11 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     relay.stopRelay();
   }
 
-  private static void sendChunk(MessageLink link, SnapshotChunk chunk) {
-    link.send(Envelope.newBuilder().setSnapshotChunk(chunk));
-  }
-
   private void handleOffer(MessageLink link, Position offered) {
-    if (isReceiving()) {
+    if (isReceiving() || !historyGuard.checkOffer(link, offered)) {
       return;
     }
     Position own = commitLog.getPosition();
-    if (!mayFollow(offered) && historyRule.isReleased(own, offered.getHistoryId())) {
-      // The sender has yet to apply the replay of this node's report. A peer repeats its offer.
-      if (link.getPeerSite().equals(Catalog.HEADQUARTERS)) {
-        link.close();
-      }
-      return;
-    }
-    if (!mayFollow(offered) && HistoryRule.isLaterGeneration(offered, own)) {
-      refuseHistory(
-          link,
-          offered.getHistoryId(),
-          "the restored history awaits this node's report to the leader");
-      return;
-    }
-    if (!mayFollow(offered)) {
-      refuseHistory(
-          link,
-          offered.getHistoryId(),
-          "history %1$x is not a later restore of this node's history %2$x; to replace this node's committed state anyway, set site.follow_history_id=%1$x"
-              .formatted(offered.getHistoryId(), own.getHistoryId()));
-      return;
-    }
     if (own.getHistoryId() == offered.getHistoryId()
         && (offered.getSubscriptionVersion() < own.getSubscriptionVersion()
             || (Replica.isSameLineage(own, offered) && offered.getCsn() <= own.getCsn()))) {
@@ -463,28 +365,5 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   private static void sendRequest(MessageLink link, SnapshotRequest request) {
     link.send(Envelope.newBuilder().setSnapshotRequest(request));
-  }
-
-  private void refuseHistory(MessageLink link, long historyId, String reason) {
-    refusalsByLink.put(link, reason);
-    if (refusedHistoryId != historyId) {
-      refusedHistoryId = historyId;
-      LOG.error("not following {}: {}", link.getPeerName(), reason);
-    }
-  }
-
-  private SnapshotSender openSender(MessageLink link) {
-    return source.openSender(
-        partition -> commitLog.getPosition().getPartitionsList().contains(partition),
-        chunk -> sendChunk(link, chunk));
-  }
-
-  private CompletableFuture<StateView> openView(long minimumCsn) {
-    if (minimumCsn <= store.getPosition().getCsn()) {
-      return CompletableFuture.completedFuture(store.openView());
-    }
-    CompletableFuture<StateView> future = new CompletableFuture<>();
-    viewRequests.add(new ViewRequest(minimumCsn, future));
-    return future;
   }
 }

@@ -163,7 +163,7 @@ final class FeedSubscriber implements MessageLink.Handler {
     }
     CommitLog commitLog = replica.getCommitLog();
     if (subscribedPosition == null) {
-      if (!handoff.isReceiving() && handoff.findHistoryRefusal(link) == null) {
+      if (!handoff.isReceiving() && handoff.getHistoryGuard().findHistoryRefusal(link) == null) {
         sendSubscription(link);
       }
     } else if (handoff.isReceiving()) {
@@ -189,7 +189,7 @@ final class FeedSubscriber implements MessageLink.Handler {
             .setSubscribe(
                 Subscribe.newBuilder()
                     .setPosition(subscribedPosition)
-                    .setFollowedHistoryId(handoff.getFollowedHistoryId())
+                    .setFollowedHistoryId(handoff.getHistoryGuard().getFollowedHistoryId())
                     .setAcceptsPrefetch(subscribedWithPrefetch)));
   }
 
@@ -221,7 +221,7 @@ final class FeedSubscriber implements MessageLink.Handler {
       }
       handoff.handleMessage(link, message);
     }
-    answered = handoff.findHistoryRefusal(link) == null;
+    answered = handoff.getHistoryGuard().findHistoryRefusal(link) == null;
     onEvent.run();
   }
 
@@ -264,7 +264,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   }
 
   private String describeFailure(MessageLink link) {
-    String refusal = handoff.findHistoryRefusal(link);
+    String refusal = handoff.getHistoryGuard().findHistoryRefusal(link);
     if (refusal != null) {
       return refusal;
     }

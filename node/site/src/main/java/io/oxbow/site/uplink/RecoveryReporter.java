@@ -75,7 +75,7 @@ final class RecoveryReporter implements MessageLink.Handler {
   public void onMessage(MessageLink link, Envelope message) {
     RecoveryMessage body = message.getRecovery();
     if (body.hasReleasedHistoryId()) {
-      handoff.releaseHistory(body, offeredCsn);
+      handoff.getHistoryGuard().releaseHistory(body, offeredCsn);
       connection.setEnabled(false);
     } else if (body.hasRequest() && report == null) {
       Restores restores = Restores.NONE;

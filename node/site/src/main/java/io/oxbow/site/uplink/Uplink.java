@@ -237,7 +237,7 @@ public final class Uplink {
 
   private boolean hasUsableUplink(PeerState peer) {
     return peer.hasUplink()
-        && (peer.isReceivingSnapshot() || handoff.mayFollow(peer.getPosition()));
+        && (peer.isReceivingSnapshot() || handoff.getHistoryGuard().mayFollow(peer.getPosition()));
   }
 
   private boolean shouldConnect() {

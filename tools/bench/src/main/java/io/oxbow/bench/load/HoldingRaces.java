@@ -18,10 +18,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
- * Lets all sites pick a few reservations, which headquarters makes again under the same ids. A cut
- * site's pick must not consume the later reservation. The checker can tell that only of a write
- * that was sent once, so none is retried. Its state belongs to one event loop; the public methods
- * are for a script's thread.
+ * Lets all sites pick or release a few reservations, which headquarters makes again under the same
+ * ids. A cut site's pick must not consume the later reservation. The checker can tell that only of
+ * a write that was sent once, so none is retried. Its state belongs to one event loop; the public
+ * methods are for a script's thread.
  */
 public final class HoldingRaces {
   private static final String NAME = "race";
@@ -92,7 +92,7 @@ public final class HoldingRaces {
             random.nextLong(1, 10)));
     sendWrite(
         sites.get(random.nextInt(sites.size())),
-        "pick_stock",
+        random.nextBoolean() ? "pick_stock" : "release_stock",
         Map.of("partition", partition, "reservation_id", chooseReservationId()));
   }
 

@@ -340,11 +340,10 @@ final class CommandPass {
     if (verdicts != null
         && (write.sequence <= record.getHighWaterMark()
             || sessions.checkOwnDependencies(write) != null)) {
-      requireFinalPass();
-      if (verdicts != null) {
-        block.discardComponent(write.component);
+      if (block.tryDiscardComponent(write.component)) {
         return false;
       }
+      requireFinalPass();
     }
     verdictCount++;
     block.recordInstallation(write, ++csn);

@@ -100,8 +100,8 @@ final class HintedBlock {
   }
 
   /**
-   * Discards the components whose keys have changed. Speculation checks only the keys that other
-   * replica sets write too, so that workers execute most of what the hint cannot supply.
+   * Discards the components whose keys have changed. Speculation does so too, so that workers
+   * execute most of what the hint cannot supply.
    */
   void startBlock() {
     if (!isFinalPass && audit != null) {
@@ -109,6 +109,9 @@ final class HintedBlock {
     }
     long changeAddress = records.findChangeAddress(baseCsn);
     boolean isCacheComplete = records.isCacheCompleteAfter(baseCsn);
+    if (!isFinalPass) {
+      records.prefetchChains(keySet);
+    }
     for (HintedKey key : keys) {
       if (isDiscarded[key.component] || !key.hasFlag(HintFormat.KEY_IS_READ)) {
         continue;
@@ -116,7 +119,7 @@ final class HintedBlock {
       if (!isFinalPass && !isCacheComplete) {
         // Only the store can tell, and the executor loop must not wait for it.
         var _ = records.read(records.getSlot(key));
-      } else if (isFinalPass || key.hasFlag(HintFormat.KEY_IS_SHARED)) {
+      } else if (isFinalPass || isCheckedInSpeculation(key)) {
         isDiscarded[key.component] = !hasExpectedBase(key, changeAddress);
       }
     }
@@ -156,18 +159,24 @@ final class HintedBlock {
   /** Takes note that an executed write of this block has read or written {@code slot}. */
   void recordAccess(Slot slot) {
     HintedKey key = keySet.findKey(slot.key.toSlice());
-    // A speculative pass cannot restart, and leaves a component that has begun to the final one.
-    if (key != null && (isFinalPass || (audit == null && !hasBegun[key.component]))) {
-      discardComponent(key.component);
+    if (key != null) {
+      var _ = tryDiscardComponent(key.component);
     }
   }
 
-  /** Throws {@link PassRestart} if the final pass has installed a write of {@code component}. */
-  void discardComponent(int component) {
+  /**
+   * Discards {@code component}. If a write of it has been installed, the final pass throws {@link
+   * PassRestart}, and a speculative one returns false and leaves it to the final pass.
+   */
+  boolean tryDiscardComponent(int component) {
+    if (!isFinalPass && (hasBegun[component] || audit != null)) {
+      return false;
+    }
     isDiscarded[component] = true;
-    if (isFinalPass && hasBegun[component]) {
+    if (hasBegun[component]) {
       throw new PassRestart();
     }
+    return true;
   }
 
   /** Throws {@link PassRestart} if the final pass has installed any write. */
@@ -207,9 +216,13 @@ final class HintedBlock {
     }
   }
 
+  /** While the link's earlier blocks are unapplied, nearly all of their values are yet to come. */
+  private boolean isCheckedInSpeculation(HintedKey key) {
+    return key.hasFlag(HintFormat.KEY_IS_SHARED) || !records.hasPredecessors();
+  }
+
   private boolean hasExpectedBase(HintedKey key, long changeAddress) {
-    if (isFinalPass
-        && key.slot == null
+    if (key.slot == null
         && records.isHintedBaseCached(key, baseCsn, changeAddress)) {
       return true;
     }

@@ -45,6 +45,10 @@ final class HintedKeys {
     }
   }
 
+  void prefetchChains(RecordCache cache) {
+    cache.prefetchChains(localityHashes, 0);
+  }
+
   /** Loads the keys, and their chains in {@code cache}, into this processor's cache. */
   void prefetchPuts(RecordCache cache) {
     long sum = 0;

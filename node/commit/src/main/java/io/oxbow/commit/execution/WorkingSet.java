@@ -209,6 +209,16 @@ final class WorkingSet implements Predecessor {
     added.addToFilter(keyFilter);
   }
 
+  void prefetchChains(HintedKeys keys) {
+    if (!hasPredecessors()) {
+      keys.prefetchChains(cache);
+    }
+  }
+
+  boolean hasPredecessors() {
+    return !predecessors.isEmpty();
+  }
+
   Slot getSlot(HintedKey key) {
     return key.slot != null ? key.slot : getSlot(key.slice.copyKey());
   }
@@ -225,24 +235,27 @@ final class WorkingSet implements Predecessor {
 
   /**
    * Returns true if the cache alone shows that {@code key} had the base that its hint expects
-   * before this command. See {@link #hasVersion}. Only the final pass may call this.
+   * before this command. See {@link #hasVersion}.
    */
   boolean isHintedBaseCached(HintedKey key, long csn, long changeAddress) {
+    boolean isSpeculated = key.hasFlag(HintFormat.KEY_IS_SPECULATED);
     CacheWindow window = cache.getWindow();
-    if (key.hasFlag(HintFormat.KEY_IS_SPECULATED)) {
-      long address = cache.find(window, key.slice, 0);
+    long address = cache.find(window, key.slice, isSpeculated ? 0 : changeAddress);
+    if (address == RecordCache.STALE_WINDOW) {
+      return false;
+    }
+    if (isSpeculated) {
       return address != RecordCache.NOT_FOUND
           && window.hasValue(
               address, key.slice.buffer(), key.baseValue.offset(), key.baseValue.length());
     }
-    long address = cache.find(window, key.slice, changeAddress);
     if (address != RecordCache.NOT_FOUND) {
       return window.isDeletion(address)
           ? key.baseVersion == 0
           : key.baseVersion != 0 && key.baseVersion == window.getVersion(address);
     }
     boolean isUnchanged = isCacheCompleteAfter(csn);
-    hintedReadCount += isUnchanged && key.baseVersion != 0 ? 1 : 0;
+    hintedReadCount += isUnchanged && !speculating && key.baseVersion != 0 ? 1 : 0;
     return isUnchanged;
   }
 

@@ -1,0 +1,38 @@
+# Taking work off the executor loop
+
+## Problem
+
+With [hints](prepared-blocks.md), the full storm still took 154.5 s. On the rig the slowest member's executor loop was 82% busy at 394,000 verdicts a second, while its machine was 28% idle.
+Live load alone took 36 of those 82 points, or 9 µs a write.
+
+A pointer chase through 128 MiB takes 190 to 370 ns a step on these virtual machines, and arithmetic is equally fast on all of them. So the loop's time is cache and TLB misses, mostly on objects
+that a worker has just made on another core. Its profile was flat: no function took over a tenth of it.
+
+The hosts are shared, and the same work cost one machine up to 3.6 times the CPU time of another. Which machine was slowest changed within minutes. So each row below is one run of
+`bench commit --workload standard --sites 120 --writes 12000000 --live-sites 180 --live-rate 222`, and gives the slowest member of that run.
+
+## Each change
+
+| Build | All verdicts/s | Executor, live load alone | Executor in the drain | Commands confirmed |
+| --- | --- | --- | --- | --- |
+| Before; a slow leader | 299,000 | 41% | 72% | |
+| Before; a slow follower | 394,000 | 36% | 82% | |
+| Hinted keys stay in the hint's buffer; a slow leader | 333,000 | 37% | 65% | |
+| Also provisional passes | 378,000 | 26% | 66% | 42% |
+| Also sessions are rewritten when a verdict changes | 439,000 | | 78% | 29% |
+| Also speculation sees the sessions of earlier blocks | 573,000 | | 51% | 97% |
+
+- **Keys without slots.** A hinted key was five objects, which a worker made and the executor visited twice. It is now one object beside its neighbours, and its bytes go from the hint to the cache.
+  On a typical member the executor's cost of a backlog write fell from 0.8 µs to 0.6.
+- **Provisional passes** nearly halved the executor's live load at once: 22% to 12% on a typical member. They did nothing for backlog, because no backlog command was confirmed.
+- **The first guess at why was wrong.** I took the failures for shared keys, whose writes change their verdicts in a quarter to half of all blocks. Leaving those components out of the hint, and rewriting single sessions,
+  were both necessary, and neither confirmed a single block.
+- **The cause was in the preparer.** It saw the records of the link's earlier blocks, but not their sessions. So it rejected each write that required one of those blocks, and the hint left it out. Every member then
+  executed it in the final pass, and discarded the components that it touched. These were nine tenths of all serial executions, which fell from 455,000 to 45,000. Counting the failures by reason, and printing one key, found in
+  minutes what the profile had not shown.
+- Adding a hint's new keys to the key filter before its shared components were discarded made those writes read the store: 130,000 reads in place of 17,000. Leaving them out of the hint brought it to 33,000.
+
+## Not built
+
+- **A second loop for installing.** It would split the executor's time about 55 to 45, but add a hop for every object, and make the final pass read commands that are not in the cache yet.
+- **Not waiting for the slowest member.** It gains only where machines differ, and leaves that member minutes behind.

@@ -32,6 +32,17 @@ The hosts are shared, and the same work cost one machine up to 3.6 times the CPU
   minutes what the profile had not shown.
 - Adding a hint's new keys to the key filter before its shared components were discarded made those writes read the store: 130,000 reads in place of 17,000. Leaving them out of the hint brought it to 33,000.
 
+## The warehouse workload
+
+`--workload warehouse --records 5000 --writes 8000000`, one run each, on the slowest member:
+
+| Build | All verdicts/s | Executor | Workers | Commands confirmed |
+| --- | --- | --- | --- | --- |
+| Workers check only a hint's shared keys | 258,000 | 74% | 152% | 55% |
+| Workers check all of its keys | 291,000 | 39% | 178% | 94% |
+
+Headquarters writes to each site twice a second, so nine blocks in ten had a stale key, which only the executor found. It then executed that key's component itself, and read the store for it.
+
 ## Not built
 
 - **A second loop for installing.** It would split the executor's time about 55 to 45, but add a hop for every object, and make the final pass read commands that are not in the cache yet.

@@ -222,8 +222,7 @@ final class HintedBlock {
   }
 
   private boolean hasExpectedBase(HintedKey key, long changeAddress) {
-    if (key.slot == null
-        && records.isHintedBaseCached(key, baseCsn, changeAddress)) {
+    if (key.slot == null && records.isHintedBaseCached(key, baseCsn, changeAddress)) {
       return true;
     }
     Slot slot = records.getSlot(key);

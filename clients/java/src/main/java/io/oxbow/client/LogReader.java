@@ -12,7 +12,8 @@ import java.util.Deque;
  * handles a page. Not thread-safe.
  */
 public final class LogReader implements AutoCloseable {
-  private static final int MAX_PENDING_PAGES = 4;
+  /** A page of 10,000 writes takes about 70 ms to arrive and be parsed. */
+  private static final int MAX_PENDING_PAGES = 6;
 
   /** A range has at most one write for each CSN, so it usually fits in one page. */
   private static final int RANGE_CSNS = Protocol.MAX_PAGE_SIZE;

@@ -10,7 +10,6 @@ import io.oxbow.client.core.Transport;
 import io.oxbow.client.http.EventStreamParser;
 import io.oxbow.client.http.HttpCall;
 import io.oxbow.client.http.HttpCodec;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -31,7 +30,9 @@ import okhttp3.Interceptor;
 import okhttp3.MediaType;
 import okhttp3.OkHttpClient;
 import okhttp3.RequestBody;
+import okio.Buffer;
 import okio.BufferedSink;
+import okio.BufferedSource;
 import org.jspecify.annotations.Nullable;
 
 /** The transport for the JVM and Android. Each open request or stream occupies a pooled thread. */
@@ -179,15 +180,14 @@ final class OkHttpTransport implements Transport {
 
   private static <T> Response<T> readResponse(
       okhttp3.Response response, Class<T> replyType, Transfer transfer) throws IOException {
-    InputStream input = Objects.requireNonNull(response.body()).byteStream();
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    byte[] chunk = new byte[CHUNK_BYTES];
-    for (int length = input.read(chunk); length >= 0; length = input.read(chunk)) {
-      body.write(chunk, 0, length);
+    BufferedSource source = Objects.requireNonNull(response.body()).source();
+    // Unlike an array, the buffer grows without copying.
+    Buffer body = new Buffer();
+    while (source.read(body, CHUNK_BYTES) >= 0) {
       transfer.recordProgress();
     }
     return HttpCodec.decodeResponse(
-        replyType, response.code(), response::header, body.toByteArray());
+        replyType, response.code(), response::header, body.readByteArray());
   }
 
   /** Returns when the stream ends, with the node's refusal if there was one. */

@@ -66,7 +66,7 @@ class LogReaderTest {
   }
 
   @Test
-  void requestsFourRangesBeforeTheNextCall() throws InterruptedException {
+  void requestsLaterRangesBeforeTheNextCall() throws InterruptedException {
     try (LogReader reader = client.openLog(0, LogFilter.ALL, 20)) {
       assertThat(reader.readPage(Duration.ZERO).next()).isEqualTo(10_000);
       for (NavigableSet<Long> missing = new TreeSet<>(List.of(10_000L, 20_000L, 30_000L, 40_000L));

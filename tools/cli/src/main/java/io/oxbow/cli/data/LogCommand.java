@@ -101,7 +101,7 @@ public final class LogCommand implements Runnable {
         entry.reason() != null
             ? "rejected " + formatJson(entry.reason())
             : WriteText.formatName(entry.outcome())
-                + (entry.result() == null ? "" : " " + entry.result());
+                + (entry.result() == null ? "" : " " + formatJson(entry.result()));
     return String.join(
         " ",
         Long.toString(entry.csn()),

@@ -194,7 +194,8 @@ final class CommandPass {
       }
     }
     finishSessions();
-    return !records.hasRuleKeyInExecution();
+    // A write may only now have reached its dependency on another session, whose record is ahead.
+    return !records.hasRuleKeyInExecution() && !session.hasExternalDependency;
   }
 
   private void finishSessions() {

@@ -55,6 +55,15 @@ final class ProvisionalPassTest {
   }
 
   @Test
+  void aDependencyThatOnlyARewriteReachesNeedsAFinalPass() {
+    applyTogether(site.buildReceipts(range(1, 10)), otherSite.buildReceipts(range(1, 10)));
+    member.takeCount("commit_final_passes");
+    applyTogether(otherSite.buildReceipts(range(0, 1)), site.buildDependencyOnALaterWrite());
+
+    assertThat(member.takeCount("commit_final_passes")).isEqualTo(1);
+  }
+
+  @Test
   void randomContendedBlocksGiveTheSerialResult() {
     Random random = new Random(1);
     for (int round = 0; round < 400; round++) {

@@ -8,6 +8,7 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
@@ -142,6 +143,26 @@ final class TestBlocks {
             Write.create(receipt.withVersion(1), SCANNER, site, 0)
                 .withPrediction(Execution.createConflict("predicted", "predicted", Map.of())),
             Write.create(after, supervisor, site, 0)));
+  }
+
+  /**
+   * Returns a reservation of SKU 0, a receipt that requires it and the block's last write, and that
+   * write, which is of another session and is rejected.
+   */
+  Command.Section buildDependencyOnALaterWrite() {
+    WriteRequest reservation =
+        createCall("reserve_stock", Map.of("sku", "0-sku", "reservation_id", "r", "quantity", 1L));
+    WriteRequest receipt =
+        createCall("receive_stock", Map.of("sku", "bolt", "quantity", 1L))
+            .withRequires(List.of(reservation.sequence()))
+            .withRequiredIds(List.of(new WriteId("other", 1)));
+    WriteRequest release =
+        WriteRequest.createCall(
+            "other", 1, "release_stock", Map.of("partition", "global", "reservation_id", "none"));
+    return buildBlock(
+        Stream.of(reservation, receipt, release)
+            .map(request -> Write.create(request.withVersion(1), SCANNER, site, 0))
+            .toList());
   }
 
   private WriteRequest createCall(String procedure, Map<String, ?> args) {

@@ -70,10 +70,40 @@ take 55 bytes of uplink together. More than half of the time goes to the reports
 
 The simulator's planted bugs `drop-committed-segments`, `omit-writes-in-flight-from-report` and `follow-restore-without-report` were caught by seeds 1, 1 and 17.
 
+## What a restarted node may have uploaded
+
+A node reports as unknown the tentative entries that it or a peer may have uploaded. That vector was only in memory, so a restart during an outage extended it to the whole backlog.
+
+| Option | Assessment |
+| --- | --- |
+| Sync the vector before each block | A sync on the path of every live write |
+| Ask the peers | A power failure restarts all three |
+| Store it after 5 s without an uplink, and delete the file before the next upload | Chosen. Nothing is written while the site is connected, and a heal waits for one directory sync |
+
+A node that was down while a peer uploaded no longer covers those entries. The peer reports them, unless its disk is lost with the group's.
+
+## Reports of two generations
+
+A node that missed a recovery reports verdicts of an older generation than its peers. The older copy sorted first and ran, so a write that had since committed was rejected again.
+
+| Option | Assessment |
+| --- | --- |
+| Replay the newest generation first | One line, but wrong for an older backup, whose missing commits precede the newer generation's |
+| Stage under the write's id, and sort afterwards | A second pass over every write, in every recovery |
+| Record the CSN of each verdict above generation 0, and move an older copy behind it when its turn comes | Chosen. A first recovery writes and reads nothing more |
+
+The session's later writes move with the copy. Otherwise one that only the older node holds would run before a write that it requires.
+
+## Undoing writes
+
+A list of CSNs in `recover` would have been the smallest change. It misses a write whose site never got the verdict, which returns from the tail without a CSN, and it loses
+headquarters' later writes. So the restore stages the archive's later writes as reports, before the sites' copies. The generation is not yet chosen then, so they wait under generation 0.
+The state machine never reads staged writes, so an archive replays an undo without them. Staging showed that the log gave recovered writes their section's replica set and not their own.
+
+Sites may follow before the undo is archived. A node that has followed reports the rejection in a later recovery, and the newest generation wins.
+
 ## Left open
 
-- A node does not store which entries it may have uploaded, so after a restart it reports its whole tail as unknown. In the restore seeds, that makes about half of the recovered writes unknown.
-- If nodes of two generations report one write, the older verdict runs, and a different newer one is listed.
-- Writes cannot be undone one by one. `authorize-history` gives up all that the sites saw commit, and pending ones still run.
+- The restore seeds draw neither archives nor undo, and lose no site disks.
 - With batches of 500 from each of three sites on one stock record, on an overloaded machine, the recovery ended and every write committed.
   Two sites then still had 0.5 to 1.2 million tentative writes after two minutes. The cause was not isolated; every write of such a tail reads the changed record.

@@ -30,6 +30,13 @@ final class PipelineBudget {
   private static final long PROBE_INTERVAL_NANOS = 2_000_000_000;
 
   /**
+   * The backlog in flight is also limited to about what was executed in this time. That matters
+   * only for members that are far slower than the least budget assumes, such as just after their
+   * start.
+   */
+  private static final double THROUGHPUT_WINDOW_NANOS = 1e9;
+
+  /**
    * The state of the pipeline when a round began.
    *
    * @param isProbe backlog was held back for this round, so its latency does not reflect the budget
@@ -45,6 +52,10 @@ final class PipelineBudget {
   /** Backlog that only the slowest member has yet to execute. */
   private long laggingBytes;
 
+  /** The executed backlog, decayed exponentially by {@link #THROUGHPUT_WINDOW_NANOS}. */
+  private double recentBacklogBytes;
+
+  private long lastRoundNanos;
   private long roundBacklogBytes;
   private double roundLimitBytes;
   private long liveBytes;
@@ -61,7 +72,8 @@ final class PipelineBudget {
 
   /** Returns the backlog's budget, which is at least a fifth of all bytes in flight. */
   long getBudgetBytes() {
-    return Math.max((long) budgetBytes, liveBytes / 4);
+    double limitBytes = Math.max(recentBacklogBytes, settings.commandBytes());
+    return Math.max((long) Math.min(budgetBytes, limitBytes), liveBytes / 4);
   }
 
   long getInFlightBytes() {
@@ -87,6 +99,9 @@ final class PipelineBudget {
   /** Call it before a round's proposals. */
   Round startRound(long nowNanos) {
     Round round = new Round(nowNanos, backlogBytes > 0, isProbing);
+    recentBacklogBytes *=
+        StrictMath.exp(-Math.max(0, nowNanos - lastRoundNanos) / THROUGHPUT_WINDOW_NANOS);
+    lastRoundNanos = nowNanos;
     if (backlogBytes == 0) {
       lastBaseRoundNanos = nowNanos;
     }
@@ -105,6 +120,7 @@ final class PipelineBudget {
 
   void recordExecution(boolean isLive, long bytes) {
     addBytes(isLive, -bytes);
+    recentBacklogBytes += isLive ? 0 : bytes;
   }
 
   void addLaggingBytes(long bytes) {

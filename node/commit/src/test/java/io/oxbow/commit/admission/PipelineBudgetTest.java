@@ -76,6 +76,15 @@ final class PipelineBudgetTest {
     assertThat(backlogBytes / (10_000 * capacityBytesPerMilli)).isGreaterThan(0.15);
   }
 
+  @Test
+  void groupThatExecutesOneBlockASecondDelaysLiveWritesByAFewBlocks() {
+    capacityBytesPerMilli = BLOCK_BYTES / 1000.0;
+    liveBytesPerMilli = 1;
+
+    assertThat(measureUtilization(60_000)).isGreaterThan(0.9);
+    assertThat(maxLiveLatencyMillis).isLessThan(3_500);
+  }
+
   /** Runs the model, and returns the backlog's share of the capacity that live load leaves. */
   private double measureUtilization(int durationMillis) {
     backlogBytes = 0;

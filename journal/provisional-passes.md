@@ -32,6 +32,10 @@ The hosts are shared, and the same work cost one machine up to 3.6 times the CPU
   minutes what the profile had not shown.
 - Adding a hint's new keys to the key filter before its shared components were discarded made those writes read the store: 130,000 reads in place of 17,000. Leaving them out of the hint brought it to 33,000.
 
+With the executor at half of a core, the slowest members' processors are the limit, and preparing blocks is two fifths of what backlog costs them. So **uploads now follow each member's execution delay**, where
+they had been spread evenly. In consecutive runs on machines of which three were slow, that gave 547,000 backlog verdicts a second against 472,000; the second run was half as long again, which favours it by about 3%.
+The slowest member prepared 3,144 blocks and the fastest 5,973. The 248 moves raised the upload from 27.6 bytes a write to 29.4, so the delay's average was doubled in length afterwards.
+
 ## The warehouse workload
 
 `--workload warehouse --records 5000 --writes 8000000`, one run each, on the slowest member:

@@ -165,7 +165,8 @@ public final class CommitNode implements NodeService {
                 readers,
                 log,
                 settings.consensus().maxPendingEntries() / 2,
-                pipeline::isStorageLagging));
+                pipeline::isStorageLagging,
+                pipeline::getExecutionDelayMicros));
     forwarder = new WriteForwarder(environment, settings.requests(), admission.getLeaderLink());
     ViewReads viewReads =
         new ViewReads(environment, readers, settings.requests(), state, log, readiness);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,8 @@ public final class Admission {
       Executor readers,
       ReplicatedLog log,
       int maxCommandCount,
-      BooleanSupplier isStorageLagging) {}
+      BooleanSupplier isStorageLagging,
+      IntSupplier executionDelayMicros) {}
 
   private final Environment environment;
   private final AdmissionSettings settings;

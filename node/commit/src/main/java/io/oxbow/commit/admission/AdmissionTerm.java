@@ -186,7 +186,7 @@ final class AdmissionTerm {
       proposer.setBlockIntervalMillis(getBlockIntervalMillis());
       proposer.releaseThrough(followers.findProgress());
       balancer.moveUpload(
-          sessions.stream().filter(session -> followers.isReady(session.getMemberName())));
+          sessions.stream().filter(session -> followers.isReady(session.getMemberName())).toList());
       environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
     }
   }

@@ -38,6 +38,7 @@ final class MemberSession {
   private LeaderReply.Builder reply = LeaderReply.newBuilder();
 
   private long nextSummaryMillis = Long.MIN_VALUE;
+  private int executionDelayMicros;
   private boolean isReplyScheduled;
   private boolean isClosed;
 
@@ -124,6 +125,10 @@ final class MemberSession {
     return memberName;
   }
 
+  int getExecutionDelayMicros() {
+    return executionDelayMicros;
+  }
+
   int getUploadCount() {
     return uploadsById.size();
   }
@@ -159,6 +164,7 @@ final class MemberSession {
       reply.setEchoedTick(batch.getTick());
       scheduleReply();
     }
+    executionDelayMicros = batch.getExecutionDelayMicros();
     if (batch.hasCsn()) {
       leadership.recordProgress(memberName, batch.getCsn());
     }

@@ -2,26 +2,52 @@ package io.oxbow.commit.admission;
 
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.runtime.Metrics;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.Map;
 
 /**
- * Spreads backlog uploads evenly over the members, since the member that terminates an upload does
- * most of its work. A live upload is never moved, because reconnecting would delay its verdicts.
- * Owned by the main loop.
+ * Spreads backlog uploads over the members, since the member that terminates an upload also
+ * prepares its blocks. The slowest member sets the pace of all, so each gets a share in inverse
+ * proportion to its execution delay. A live upload is never moved, because reconnecting would delay
+ * its verdicts. Owned by the main loop.
  */
 final class UploadBalancer {
   /** A backlog below this multiple of the live lane's limit ends too soon to repay a move. */
   private static final long MIN_BACKLOG_FACTOR = 10;
 
+  /** Shorter delays are alike, and the longest keeps a quarter of the largest share. */
+  private static final int MIN_DELAY_MICROS = 6_000;
+
+  private static final int MAX_DELAY_MICROS = 4 * MIN_DELAY_MICROS;
+
+  /** Delays fluctuate, so a member keeps one upload in this many beyond its share. */
+  private static final int UPLOADS_PER_TOLERATED_UPLOAD = 5;
+
+  /** A member's backlog uploads, and the time that each of them stands for. */
+  record Load(long uploadCount, int delayMicros) {
+    /** Returns the cost with {@code extraCount} more uploads. */
+    long computeCost(long extraCount) {
+      return (uploadCount + extraCount)
+          * Math.clamp(delayMicros, MIN_DELAY_MICROS, MAX_DELAY_MICROS);
+    }
+
+    long computeCostAfterLoss() {
+      return computeCost(-1 - uploadCount / UPLOADS_PER_TOLERATED_UPLOAD);
+    }
+
+    boolean shouldMoveTo(Load target) {
+      return target.computeCost(1) <= computeCostAfterLoss();
+    }
+  }
+
   private final long minBacklogWriteCount;
   private final Metrics.Counter movedUploads;
 
-  /** A node is moved once in a drain, since it may be unable to reach the other member. */
-  private final Set<String> movedNodeNames = new HashSet<>();
+  /** A node that has not arrived at its target stays where it is, since it may be unable to. */
+  private final Map<String, String> targetsByNodeName = new HashMap<>();
 
   UploadBalancer(AdmissionSettings settings, Metrics metrics) {
     minBacklogWriteCount = MIN_BACKLOG_FACTOR * settings.liveMaxUnsentWrites();
@@ -29,22 +55,34 @@ final class UploadBalancer {
         metrics.getCounter("commit_moved_uploads", "Backlog uploads redirected to another member");
   }
 
-  /** Moves at most one upload, from the member with the most backlogs to that with the fewest. */
-  void moveUpload(Stream<MemberSession> readySessions) {
-    List<MemberSession> sessions =
-        readySessions.sorted(Comparator.comparingLong(MemberSession::countBacklogUploads)).toList();
-    long maxBacklogCount = sessions.isEmpty() ? 0 : sessions.getLast().countBacklogUploads();
-    if (maxBacklogCount == 0) {
-      movedNodeNames.clear();
-    } else if (maxBacklogCount > sessions.getFirst().countBacklogUploads() + 1) {
-      for (MemberSession.Upload upload : sessions.getLast().listUploads()) {
-        if (upload.getBacklogWriteCount() > minBacklogWriteCount
-            && movedNodeNames.add(upload.getNodeName())) {
-          upload.closeLink(sessions.getFirst().getMemberName());
-          movedUploads.increment();
-          return;
-        }
+  /** Moves at most one upload, from the member with the most load to that with the least. */
+  void moveUpload(List<MemberSession> readySessions) {
+    if (readySessions.stream().allMatch(session -> session.countBacklogUploads() == 0)) {
+      targetsByNodeName.clear();
+      return;
+    }
+    MemberSession source =
+        Collections.max(
+            readySessions, Comparator.comparingLong(each -> getLoad(each).computeCostAfterLoss()));
+    MemberSession target =
+        Collections.min(
+            readySessions, Comparator.comparingLong(each -> getLoad(each).computeCost(1)));
+    if (!getLoad(source).shouldMoveTo(getLoad(target))) {
+      return;
+    }
+    String sourceName = source.getMemberName();
+    for (MemberSession.Upload upload : source.listUploads()) {
+      if (upload.getBacklogWriteCount() > minBacklogWriteCount
+          && targetsByNodeName.getOrDefault(upload.getNodeName(), sourceName).equals(sourceName)) {
+        targetsByNodeName.put(upload.getNodeName(), target.getMemberName());
+        upload.closeLink(target.getMemberName());
+        movedUploads.increment();
+        return;
       }
     }
+  }
+
+  private static Load getLoad(MemberSession session) {
+    return new Load(session.countBacklogUploads(), session.getExecutionDelayMicros());
   }
 }

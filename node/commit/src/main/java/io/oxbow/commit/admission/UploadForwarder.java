@@ -207,6 +207,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     if (components.readiness().isReady()) {
       batch.setCsn(components.state().getApplied().csn());
     }
+    batch.setExecutionDelayMicros(components.executionDelayMicros().getAsInt());
     leader.sendMessage(Envelope.newBuilder().setMemberBatch(batch));
     clearBatch();
   }

@@ -60,6 +60,11 @@ public final class ExecutionPipeline {
   /** A generation with this many large blocks belongs to a drain, even if it did not fill up. */
   private static final int MIN_BACKLOG_BLOCK_COUNT = 256;
 
+  /** The execution delay is an average over about this many commands, or a second of a storm. */
+  private static final int DELAY_SAMPLE_COUNT = 512;
+
+  private static final int MAX_DELAY_SAMPLE_MICROS = 100_000;
+
   private final Clock clock;
   private final PipelineSettings settings;
   private final Components components;
@@ -90,6 +95,7 @@ public final class ExecutionPipeline {
   private boolean epochTimerSet;
   private boolean installing;
   private volatile long unflushedBytes;
+  private volatile int executionDelayMicros;
 
   public ExecutionPipeline(
       Environment environment,
@@ -146,6 +152,13 @@ public final class ExecutionPipeline {
     return flusher.getCompactionDebtBytes();
   }
 
+  /**
+   * Returns how long backlog has recently waited here after its commit. Any thread may call this.
+   */
+  public int getExecutionDelayMicros() {
+    return executionDelayMicros;
+  }
+
   /** Returns the stage that uploads pass before they are ordered. Any thread may call this. */
   public BlockPreparer getPreparer() {
     return preparer;
@@ -153,7 +166,8 @@ public final class ExecutionPipeline {
 
   public void addEntries(List<CommittedEntry> entries) {
     batchEndIndexes.add(entries.getLast().index());
-    entries.forEach(queue::add);
+    long nowNanos = clock.getMonotonicNanos();
+    entries.forEach(entry -> queue.add(entry, nowNanos));
   }
 
   /** Flushes what has been applied, and then runs {@code action} on the flush loop. Any thread. */
@@ -281,6 +295,12 @@ public final class ExecutionPipeline {
     preparer.reportApplied(queued.blockDigests);
     while (!batchEndIndexes.isEmpty() && batchEndIndexes.peek() <= queued.index) {
       components.log().acknowledgeDelivery(batchEndIndexes.remove());
+    }
+    if (!queued.blockDigests.isEmpty()) {
+      long delayMicros = (clock.getMonotonicNanos() - queued.deliveryNanos) / 1_000;
+      int sample = Math.clamp(delayMicros, 0, MAX_DELAY_SAMPLE_MICROS);
+      int average = executionDelayMicros;
+      executionDelayMicros = average + (sample - average) / DELAY_SAMPLE_COUNT;
     }
     generationLargeBlockCount += queued.blockDigests.size();
     generationReadCount += outcome.storeReadCount();

@@ -71,7 +71,7 @@ final class SpeculationQueue {
     final long index;
     final long term;
     final Command command;
-    final int sizeBytes;
+    final long deliveryNanos;
     private final int weight;
 
     /** The previous command of each replica set, and the next ones that wait for this one. */
@@ -88,12 +88,12 @@ final class SpeculationQueue {
     /** Those of its large blocks, once it has a job. */
     List<ByteString> blockDigests = List.of();
 
-    QueuedCommand(CommittedEntry entry) {
+    QueuedCommand(CommittedEntry entry, long deliveryNanos) {
       index = entry.index();
       term = entry.term();
       command = Command.decode(entry.command());
-      sizeBytes = entry.command().length;
-      weight = Math.clamp(sizeBytes / BYTES_PER_WEIGHT, 1, MAX_COMMAND_WEIGHT);
+      this.deliveryNanos = deliveryNanos;
+      weight = Math.clamp(entry.command().length / BYTES_PER_WEIGHT, 1, MAX_COMMAND_WEIGHT);
     }
   }
 
@@ -121,8 +121,8 @@ final class SpeculationQueue {
     return commands.isEmpty();
   }
 
-  void add(CommittedEntry entry) {
-    QueuedCommand queued = new QueuedCommand(entry);
+  void add(CommittedEntry entry, long deliveryNanos) {
+    QueuedCommand queued = new QueuedCommand(entry, deliveryNanos);
     commands.add(queued);
     queued.earlierCsnTotal = estimatedCsnTotal;
     estimatedCsnTotal += queued.command.estimateCsnCount();

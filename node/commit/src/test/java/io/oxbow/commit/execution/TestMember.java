@@ -74,7 +74,7 @@ final class TestMember implements Metrics, AutoCloseable {
 
   void addEntry(long index, Command decoded) {
     byte[] command = decoded.encode();
-    loop.execute(() -> queue.add(new CommittedEntry(index, 1, command)));
+    loop.execute(() -> queue.add(new CommittedEntry(index, 1, command), 0));
   }
 
   void publishState(long index, long csn, Catalog catalog) {

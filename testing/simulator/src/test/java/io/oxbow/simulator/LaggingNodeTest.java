@@ -9,6 +9,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.SessionStatus;
 import java.util.List;
 import java.util.Map;
@@ -157,7 +158,9 @@ final class LaggingNodeTest extends SessionTestBase {
   private void assertNeverTentativeAfterVerdict(WriteRequest write) {
     long csn = scanner.decideWrite(NODE_A, write).csn();
 
-    assertRefused(scanner.submitWrite(NODE_C, write), ErrorCode.OUTCOME_UNKNOWN);
+    Refusal refusal = (Refusal) scanner.submitWrite(NODE_C, write);
+    assertRefused(refusal, ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(refusal.expectedSequence()).isEqualTo(write.sequence() + 1);
     assertRefused(scanner.lookUpWrite(NODE_C, write, 0), ErrorCode.COMMIT_UNREACHABLE);
     SessionStatus session =
         scanner.requestValue(

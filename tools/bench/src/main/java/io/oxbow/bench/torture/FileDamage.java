@@ -41,7 +41,7 @@ record FileDamage(Path file, long offset, long originalBytes, long damagedBytes)
   }
 
   /** Returns the path without its numbers, which are decimal or long and hexadecimal. */
-  static String getKind(Path relativePath) {
+  private static String getKind(Path relativePath) {
     return relativePath.toString().replaceAll("[0-9a-f]{8,}|[0-9]+", "");
   }
 

@@ -1,0 +1,43 @@
+# Two failed torture runs
+
+Two 30-minute runs at commit ef73e342 failed in three ways. Each had 5 sites, `--rate 40` and an 8-core machine: seed 56128276385700 with `--secure`, and seed 161563815205222
+with the warehouse workload.
+
+## 420 units of stock that the model lacked
+
+The fault was the driver's. The write log listed every device write once. Eight of them, in two sessions, had committed and had no verdict in the history; their quantities added up to 420.
+
+The first guess was a doubled write from a cloned outbox, and the second a site that answered the final look-up with 404. In fact both sessions had been resent behind a write that got
+`outcome_unknown`. A site node goes on after that code, and the client took the later verdicts. The driver's recorder stopped at a batch's first error, and the device then struck those writes off the list
+for the final look-up.
+
+The recorder now takes every result. A device also records each verdict that its client reports, so the checker compares that with the nodes' answers.
+
+The histories showed another weakness: a clone takes its original's name, so after a few minutes all eight devices had one name. A reset now restores the device's own.
+
+## Acknowledgements that took 15 to 62 s
+
+Both causes were the product's; see [long-rebases.md](long-rebases.md).
+
+## No verdict for 10.9 s while one member was paused
+
+The pause was a coincidence, and the election after it took 1.7 s. The whole group had been killed 38 s earlier. Its new processes shared the saturated machine, and executed about 400 writes a second.
+A write that the probe's site accepted 2.6 s before the pause was ordered behind 2,700 writes of other sites' backlogs, and one a second later behind 4,100. That is the least budget of
+512 KiB and one block.
+
+| Option | Assessment |
+| --- | --- |
+| A lower `admission.min_pipeline_bytes` | Slows a drain; see [cold-keys.md](cold-keys.md). |
+| **Also limit the budget to the backlog executed in the last second** | A slow start from one command, with no effect above 0.5 MB/s. In the model of `PipelineBudgetTest`, at one block a second, a live write waits 9.0 s without it and under 3.5 s with it. |
+
+## Checks that could not fail
+
+`observed_holdings` was 0, because the driver recorded no sends or predictions and its workload never reused a reservation's id. `HoldingRaces` now does all three. Its first version only picked, and missed the planted bug
+`pick-any-holding-with-the-id`, which today changes only the release's observation. With releases too, a 90-second run reports it three times.
+
+`damage_file` hit `retained-writes/` 59 times in 87. It now chooses a kind of file first.
+
+## Saturation
+
+No rate keeps an 8-core machine from saturating: it was 2% idle with 5 sites at `--rate 40`, and 6% with 4 sites at `--rate 100`. In one sample, compilers of restarted processes took 26% of the CPU time,
+and the site nodes' loops, which run and replay the costly batches, 35%. About 50 threads were runnable, so every CPU-bound step took six times as long as on an idle machine.

@@ -74,3 +74,5 @@ The same command with `--outage 1140s`, on 3f7f9d7, after [compaction.md](compac
 This is one run. Its check of the answers had not finished when the machines were given back; all five members ended at the same CSN.
 
 During the first download the group replaced its leader once, for lagging behind its followers. Another member was the sender, and the cause was not found.
+The reason rules out the probes of [slow links](slow-members.md): the leader had really synced or executed 1.5 s less than the three other live members. Its only extra work was streaming the missed log
+from disk to the returning member, which goes on during a download, but no run has confirmed that as the cause. The log line now names the stage that lagged.

@@ -8,7 +8,7 @@ kept arriving during its 250 s). The view also shares an event loop with request
 
 Goals: ten times the tail for at most twelve times the CPU, up to 4,000,000; no replay when nothing conflicts; at most 2 s stale at 400,000.
 The first design met only the second. [The second design](#second-design-cheap-commits) meets the first too, and the third on disjoint keys.
-**Staleness on a hot key is still missed at half a core.**
+Staleness on a hot key was missed until [counters were shifted](hot-keys.md).
 
 The figures of the first design are from `bench replay` on a shared 32-core AMD EPYC virtual machine with SerialGC. The load average was 10 to 14 for the first
 table and 25 to 115 for the rest, so wall-clock figures are pessimistic and CPU figures include contention for caches. They need repeating on an

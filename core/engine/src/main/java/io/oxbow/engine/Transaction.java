@@ -1,6 +1,7 @@
 package io.oxbow.engine;
 
 import io.oxbow.engine.expression.AbortException;
+import io.oxbow.engine.expression.CounterTrace;
 import io.oxbow.engine.expression.EvaluationException;
 import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.expression.Frame;
@@ -8,6 +9,7 @@ import io.oxbow.engine.expression.RecordAccess;
 import io.oxbow.engine.procedure.Completion;
 import io.oxbow.engine.procedure.PartitionNames;
 import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.value.CounterShift;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.RecordHead;
 import java.util.ArrayList;
@@ -42,6 +44,13 @@ final class Transaction implements RecordAccess {
     RecordKey recordKey = PLACEHOLDER_KEY;
   }
 
+  /** No shift makes such a record large enough to be split. */
+  private static final int MAX_COUNTER_ROW_BYTES =
+      RecordLayout.MIN_BODY_BYTES - 2 * Encoding.MAX_HEADER_BYTES;
+
+  /** A counter's length affects the cost, so a traced execution must be far from every limit. */
+  private static final int MAX_TRACED_STEPS = 10_000;
+
   private static final int NO_PARTITION = -1;
   private static final RecordKey PLACEHOLDER_KEY = RecordKey.of("", "");
 
@@ -66,6 +75,12 @@ final class Transaction implements RecordAccess {
   private int writablePartition;
 
   private int heldPartition;
+
+  /** The record whose counter the execution traces, if any, and its row once that is read. */
+  private @Nullable RecordKey counterKey;
+
+  private byte @Nullable [] counterRow;
+  private @Nullable CounterRange counterRange;
 
   Transaction(WriteContext context) {
     this.context = context;
@@ -93,6 +108,9 @@ final class Transaction implements RecordAccess {
   /** Starts another execution with the same rights. */
   void restart(RecordReader recordReader) {
     reader = recordReader;
+    counterKey = null;
+    counterRow = null;
+    counterRange = null;
     entryCount = 0;
     writtenCount = 0;
     rangeReadCount = 0;
@@ -113,6 +131,52 @@ final class Transaction implements RecordAccess {
           throw new AbortException(
               WriteExecutor.MALFORMED_WRITE, "program ended without an outcome");
     };
+  }
+
+  /** Runs the body like {@link #runProcedure}, and prepares {@link #findCounterRange}. */
+  Execution traceProcedure(Procedure procedure, RecordKey key) {
+    Procedure tracing = procedure.getTracingCopy();
+    byte[] counterName = tracing.getCounterName();
+    // Preconditions are not traced, so they must not have read anything.
+    if (counterName == null || entryCount > 0 || rangeReadCount > 0) {
+      return runProcedure(procedure);
+    }
+    CounterTrace trace = frame.getCounterTrace();
+    trace.reset(counterName);
+    counterKey = key;
+    long startCostSteps = frame.getTotalCostSteps();
+    Execution execution = runProcedure(tracing);
+    byte[] row = counterRow;
+    int fieldIndex =
+        row == null ? CounterShift.NO_FIELD : CounterShift.findFieldIndex(row, counterName);
+    if (trace.isValid()
+        && fieldIndex != CounterShift.NO_FIELD
+        && rangeReadCount == 0
+        && frame.getTotalCostSteps() - startCostSteps <= MAX_TRACED_STEPS
+        && !trace.isDependent(procedure.getOutput(frame))
+        && hasOnlyCounterEffect(trace, key)) {
+      counterRange = new CounterRange(fieldIndex, trace.getMaxDecrease(), trace.getMaxIncrease());
+    }
+    return execution;
+  }
+
+  /** Returns null unless the last execution was traced and has a range. */
+  @Nullable CounterRange findCounterRange() {
+    return counterRange;
+  }
+
+  /** Returns whether what is written to {@code key}, and nothing else, depends on the counter. */
+  private boolean hasOnlyCounterEffect(CounterTrace trace, RecordKey key) {
+    for (int index = 0; index < entryCount; index++) {
+      Entry entry = entries[index];
+      boolean isCounter = entry.recordKey.equals(key);
+      if (entry.isWritten
+          && (trace.isDependent(entry.value) != isCounter
+              || (isCounter && frame.getEnd(entry.value) - entry.value > MAX_COUNTER_ROW_BYTES))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override
@@ -142,6 +206,14 @@ final class Transaction implements RecordAccess {
       entry = addEntry(partition, key);
       byte[] value = reader.read(entry.recordKey);
       entry.value = value == null ? Frame.NULL : frame.appendRecord(value);
+      if (counterKey != null
+          && counterKey.equals(entry.recordKey)
+          && value != null
+          && value[0] == Encoding.MAP
+          && value.length <= MAX_COUNTER_ROW_BYTES) {
+        counterRow = value;
+        frame.getCounterTrace().addDependent(entry.value);
+      }
     }
     entry.isOnlyObserved &= context.isObserving();
     return entry.value;

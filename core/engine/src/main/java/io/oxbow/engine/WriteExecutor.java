@@ -36,6 +36,9 @@ public final class WriteExecutor {
   private final RowMapper rows = new RowMapper();
   private final boolean isCommitGroup;
 
+  /** The record whose {@link CounterRange} the current execution finds, if any. */
+  private @Nullable RecordKey counterKey;
+
   private WriteExecutor(boolean isCommitGroup) {
     this.isCommitGroup = isCommitGroup;
   }
@@ -116,9 +119,15 @@ public final class WriteExecutor {
   private Execution executeWithRights(
       Catalog catalog, Write write, @Nullable SiteRecord site, RecordReader reader) {
     rows.reset(reader);
+    counterKey = isCommitGroup ? null : findCounterKey(catalog, write, reader);
     try {
       try {
-        return runAttempt(catalog, write, site);
+        Execution execution = runAttempt(catalog, write, site);
+        CounterRange range = transaction.findCounterRange();
+        if (range != null) {
+          ((CounterReader) reader).acceptCounterRange(range);
+        }
+        return execution;
       } catch (BodyRequiredException e) {
         rows.enableJoins();
         return runAttempt(catalog, write, site);
@@ -132,6 +141,21 @@ public final class WriteExecutor {
     context.reset(catalog, write);
     transaction.reset(catalog, site, rows);
     return completeExecution(rows.mapEffects(catalog, write, tryDispatch(catalog, write, rows)));
+  }
+
+  /** A built-in procedure may process its nested call's effects, and an index has its own. */
+  private static @Nullable RecordKey findCounterKey(
+      Catalog catalog, Write write, RecordReader reader) {
+    RecordKey key = reader instanceof CounterReader counters ? counters.getCounterKey() : null;
+    if (key == null || write.getProcedureVersion() == 0) {
+      return null;
+    }
+    for (IndexRecord index : catalog.getMaintainedIndexes()) {
+      if (key.getKey().startsWith(index.prefix())) {
+        return null;
+      }
+    }
+    return key;
   }
 
   /** Only the commit group holds the scheduled calls. */
@@ -193,7 +217,10 @@ public final class WriteExecutor {
       rows.enableJoins();
     }
     bindArguments(record.procedure(), write);
-    Execution execution = transaction.runProcedure(record.procedure());
+    Execution execution =
+        counterKey == null || isSuperseded
+            ? transaction.runProcedure(record.procedure())
+            : transaction.traceProcedure(record.procedure(), counterKey);
     return isSuperseded
         ? RecordRules.applyRules(catalog, write, execution, transaction, reader)
         : execution;

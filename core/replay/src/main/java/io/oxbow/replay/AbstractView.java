@@ -87,6 +87,11 @@ abstract class AbstractView implements TentativeView {
     return rebase != null && stamp.compareTo(greatestStampAtRebase) > 0;
   }
 
+  /** A shifted write counts as a replay, since its effects change, but not as an execution. */
+  final void countShiftedWrites(int count) {
+    replayCount += count;
+  }
+
   final Execution runWrite(Write write, RecordReader reader, boolean isReplay) {
     executionCount++;
     if (isReplay) {

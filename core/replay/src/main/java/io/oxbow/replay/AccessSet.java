@@ -2,6 +2,8 @@ package io.oxbow.replay;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
+import io.oxbow.engine.CounterRange;
+import io.oxbow.engine.CounterReader;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
@@ -10,16 +12,18 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The reader of one execution, which collects its {@link KeyAccess} to each key in order. */
-abstract class AccessSet implements RecordReader {
+abstract class AccessSet implements CounterReader {
   /** Up to this size, a linear search is faster than building a hash table. */
   private static final int MAX_UNINDEXED_COUNT = 16;
 
   private final KeyTable keys;
   private final RangeGuards guards;
   private final RecordReader base;
+  private final @Nullable RecordKey counterKey;
   private final List<KeyAccess> accesses = new ArrayList<>(4);
   private @Nullable Map<RecordKey, KeyAccess> accessesByKey;
 
@@ -27,6 +31,7 @@ abstract class AccessSet implements RecordReader {
     keys = tables.keys();
     guards = tables.guards();
     this.base = base;
+    counterKey = tables.hotKeys().getHotKey();
   }
 
   /** Returns the value of the key just before the write. */
@@ -91,6 +96,16 @@ abstract class AccessSet implements RecordReader {
   @Override
   public final boolean holdsPartition(RecordKey key) {
     return base.holdsPartition(key);
+  }
+
+  @Override
+  public final @Nullable RecordKey getCounterKey() {
+    return counterKey;
+  }
+
+  @Override
+  public final void acceptCounterRange(CounterRange range) {
+    findOrAddAccess(Objects.requireNonNull(counterKey)).counterRange = range;
   }
 
   final void addEffects(Execution execution) {

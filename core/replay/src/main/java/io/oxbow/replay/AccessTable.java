@@ -3,6 +3,7 @@ package io.oxbow.replay;
 import static io.oxbow.replay.ValueTable.NONE;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
+import io.oxbow.engine.CounterRange;
 import io.oxbow.engine.Stamp;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.BumpAllocator;
@@ -29,8 +30,16 @@ final class AccessTable {
   private static final int NEXT_OF_WRITE = WRITE_NODE + 4;
   private static final int OUTPUT = NEXT_OF_WRITE + 4;
   private static final int OBSERVED_INPUT = OUTPUT + 4;
-  private static final int IS_READ = OBSERVED_INPUT + 4;
+  private static final int READ_STATE = OBSERVED_INPUT + 4;
   private static final int NODE_BYTES = 48;
+
+  // READ_STATE is a long: whether the access reads, and above that its counter range, if any.
+  private static final long IS_READ = 1;
+  private static final int FIELD_INDEX_SHIFT = 1;
+  private static final int MAX_FIELD_INDEX = 0x7f;
+  private static final int DECREASE_SHIFT = 8;
+  private static final int INCREASE_SHIFT = 36;
+  private static final long MAX_COUNTER_DELTA = (1L << 28) - 1;
 
   private final PagedHeap heap;
   private final BumpAllocator allocator;
@@ -71,7 +80,7 @@ final class AccessTable {
     int node = allocator.allocateZeroed(NODE_BYTES);
     heap.putInt(node, KEY_NODE, access.keyNode);
     heap.putInt(node, WRITE_NODE, writeNode);
-    setRead(node, access.isRead);
+    setReadState(node, access);
     chain.insertAfter(access.keyNode, previous, node);
     if (access.isWritten) {
       setOutput(node, access.output);
@@ -79,8 +88,42 @@ final class AccessTable {
     return node;
   }
 
-  void setRead(int node, boolean isRead) {
-    heap.putInt(node, IS_READ, isRead ? 1 : 0);
+  /** Records whether and how an execution read the key. An unchanged page stays clean. */
+  void setReadState(int node, KeyAccess access) {
+    CounterRange range = access.counterRange;
+    long state = access.isRead ? IS_READ : 0;
+    if (range != null && range.fieldIndex() <= MAX_FIELD_INDEX) {
+      state = encodeRange(range.fieldIndex(), range.maxDecrease(), range.maxIncrease());
+    }
+    if (heap.getLong(node, READ_STATE) != state) {
+      heap.putLong(node, READ_STATE, state);
+    }
+  }
+
+  boolean hasCounterRange(int node) {
+    return heap.getLong(node, READ_STATE) >>> DECREASE_SHIFT != 0;
+  }
+
+  /** Makes the range relative to an input that is {@code delta} higher, if it includes that. */
+  boolean tryShiftRange(int node, int fieldIndex, long delta) {
+    long state = heap.getLong(node, READ_STATE);
+    long maxDecrease = (state >>> DECREASE_SHIFT) & MAX_COUNTER_DELTA;
+    long maxIncrease = state >>> INCREASE_SHIFT;
+    if (((state >>> FIELD_INDEX_SHIFT) & MAX_FIELD_INDEX) != fieldIndex
+        || delta < -maxDecrease
+        || delta > maxIncrease) {
+      return false;
+    }
+    heap.putLong(
+        node, READ_STATE, encodeRange(fieldIndex, maxDecrease + delta, maxIncrease - delta));
+    return true;
+  }
+
+  private static long encodeRange(int fieldIndex, long maxDecrease, long maxIncrease) {
+    return IS_READ
+        | ((long) fieldIndex << FIELD_INDEX_SHIFT)
+        | (Math.min(maxDecrease, MAX_COUNTER_DELTA) << DECREASE_SHIFT)
+        | (Math.min(maxIncrease, MAX_COUNTER_DELTA) << INCREASE_SHIFT);
   }
 
   void setOutput(int writer, byte @Nullable [] output) {
@@ -135,7 +178,7 @@ final class AccessTable {
   }
 
   boolean isRead(int node) {
-    return heap.getInt(node, IS_READ) != 0;
+    return (heap.getLong(node, READ_STATE) & IS_READ) != 0;
   }
 
   byte @Nullable [] loadOutput(int writer) {

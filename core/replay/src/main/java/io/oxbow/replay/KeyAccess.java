@@ -2,6 +2,7 @@ package io.oxbow.replay;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
+import io.oxbow.engine.CounterRange;
 import io.oxbow.engine.RecordKey;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ final class KeyAccess {
 
   boolean isRead;
   boolean isWritten;
+
+  /** Null unless the execution traced the counter of this key, and found a range. */
+  @Nullable CounterRange counterRange;
 
   /** The value that the write leaves if {@link #isWritten}; null is a deletion. */
   byte @Nullable [] output;

@@ -46,6 +46,7 @@ final class ScopedPass {
   private final TailEdits edits;
   private final CommitRemoval commitRemoval;
   private final PhantomTracker phantoms;
+  private final CounterShifter shifter;
   private final TailTables tables;
   private final boolean isFullReplay;
   private Phase phase = Phase.REMOVING_COMMITS;
@@ -100,6 +101,7 @@ final class ScopedPass {
     keys = tables.keys();
     phantoms = new PhantomTracker(tables, view.getPublishedBase(), rebase);
     commitRemoval = new CommitRemoval(tables, rebase.committedVector(), phantoms);
+    shifter = new CounterShifter(view, tables);
     this.rebase = rebase;
     isFullReplay = rebase.isFullReplay();
     if (isFullReplay) {
@@ -237,8 +239,7 @@ final class ScopedPass {
     } else if (isInserted
         || isInSuffix
         || (writes.hasFlag(writeNode, UNEXECUTED) && view.isAppendedDuringRebase(visit.stamp))
-        || hasChangedInput(visit)
-        || phantoms.hasPhantom(visit)) {
+        || requiresExecution(visit)) {
       Execution execution = view.runWrite(writes.loadWrite(writeNode), visit, !isInserted);
       if (writes.updatePrediction(writeNode, Prediction.of(execution))) {
         writes.addModified(writeNode);
@@ -249,6 +250,15 @@ final class ScopedPass {
       visit.getAccesses().forEach(this::cacheBaseValue);
     }
     phantoms.finishVisit(visit, visit.stamp);
+  }
+
+  /** Returns false if the write's inputs are unchanged, or if a shift has made up for them. */
+  private boolean requiresExecution(Visit visit) {
+    if (!hasChangedInput(visit)) {
+      return phantoms.hasPhantom(visit);
+    }
+    KeyAccess counter = shifter.findChangedCounter(visit);
+    return counter == null || phantoms.hasPhantom(visit) || !shifter.tryShift(counter);
   }
 
   private void loadOldAccesses(Visit visit) {
@@ -283,6 +293,7 @@ final class ScopedPass {
       if (node != NULL && access.isWritten && accesses.isWriter(node)) {
         updateWriter(visit, access);
       } else if (node != NULL && access.isRead && !access.isWritten && !accesses.isWriter(node)) {
+        accesses.setReadState(node, access);
         propagateChange(visit, access);
       } else {
         node = replaceAccess(visit, access);
@@ -304,7 +315,7 @@ final class ScopedPass {
   /** Records an access that writes its key, as it did in the previous execution. */
   private void updateWriter(Visit visit, KeyAccess access) {
     int node = access.oldNode;
-    accesses.setRead(node, access.isRead);
+    accesses.setReadState(node, access);
     if (!accesses.matchesOutput(node, access.output)) {
       if (!isFullReplay) {
         accesses.invalidateNode(

@@ -161,6 +161,7 @@ public final class ScopedView extends AbstractView {
   void appendWrite(Stamp stamp, Write write, Execution execution) {
     AccessSet accessSet = Objects.requireNonNull(predictedAccesses);
     accessSet.addEffects(execution);
+    tables.hotKeys().recordAppend(accessSet.getAccesses());
     int writeNode = writes.addNode(stamp, write, 0);
     writes.updatePrediction(writeNode, Prediction.of(execution));
     int previous = NULL;

@@ -18,7 +18,8 @@ record TailTables(
     VersionTable versions,
     ValueTable passValues,
     RangeGuards guards,
-    RangeViews ranges) {
+    RangeViews ranges,
+    HotKeyDetector hotKeys) {
   static TailTables create(PageCache pages, PagedHeap heap) {
     // A write and its accesses are always visited together, so they share pages.
     BumpAllocator nodeAllocator = new BumpAllocator(heap);
@@ -35,7 +36,8 @@ record TailTables(
         versions,
         passValues,
         new RangeGuards(keys),
-        new RangeViews(writes, accesses, keys));
+        new RangeViews(writes, accesses, keys),
+        new HotKeyDetector());
   }
 
   void transferState(Archive archive) {

@@ -48,6 +48,12 @@ final class HealthMonitor {
     remainingDeposedTicks = DEPOSED_TICKS;
   }
 
+  /** Names the conditions that make this member count as lagging, for the log. */
+  String describeLag() {
+    return "sync_lag=%b apply_lag=%b slow_links=%b"
+        .formatted(syncLag.isLagging, applyLag.isLagging, remainingDeposedTicks > 0);
+  }
+
   MemberHealth getHealth() {
     if (isLagging()) {
       return MemberHealth.LAGGING;

@@ -84,7 +84,8 @@ final class ProgressSupervisor {
         && isLagging
         && Quorums.isQuorum(
             membership, peer -> reports.hasRecentReport(peer, Report::getCanLead))) {
-      deposeLeader(core, core.getTerm(), "it lags behind its followers");
+      deposeLeader(
+          core, core.getTerm(), "it lags behind its followers, with " + monitor.describeLag());
     }
   }
 

@@ -6,11 +6,13 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replay.ReplayCounters;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.site.node.SiteNode;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -44,16 +46,23 @@ final class HotKeyDrainTest {
 
     fleet.simulation.getNetwork().healAll();
     long receiptCount = 0;
+    long previousStock = 0;
     while (fleet.getStatus(NODE_A).tentativeCount() > 0) {
       assertThat(receiptCount).as("receipts during the drain").isLessThan(2_000);
       fleet.commitWrite("hq-1", createReceipt("hq", ++receiptCount, 1));
       fleet.simulation.runFor(10);
+      // The tail takes the whole initial stock, so what is left are the published receipts.
+      long stock = fleet.readStock(NODE_A, ReadView.TENTATIVE);
+      assertThat(stock).isBetween(previousStock, receiptCount);
+      previousStock = stock;
     }
     fleet.simulation.runFor(2_000);
 
     assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE)).isEqualTo(receiptCount);
-    assertThat(fleet.simulation.getNode(NODE_A).getMetrics().readGauge("site_replayed_writes"))
-        .isBetween(WRITE_COUNT / 2.0, 2.0 * WRITE_COUNT);
+    ReplayCounters counters =
+        ((SiteNode) fleet.cluster.findService(NODE_A)).readPublishedView().view().getCounters();
+    assertThat(counters.replayCount()).isBetween(WRITE_COUNT / 2L, 2L * WRITE_COUNT);
+    assertThat(counters.executionCount()).isLessThan(WRITE_COUNT + WRITE_COUNT / 100);
   }
 
   private void acceptReservations() {

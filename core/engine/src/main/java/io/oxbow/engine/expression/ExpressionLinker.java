@@ -32,9 +32,13 @@ public final class ExpressionLinker {
   private final List<Integer> constantReferences = new ArrayList<>();
   private final Map<String, Expression> constantsByEncoding = new TreeMap<>();
   private final Set<String> fieldNames = new TreeSet<>();
+  private final boolean isTracing;
+  private @Nullable String counterName;
   private int nodeCount;
 
-  public ExpressionLinker(int variableCount) {
+  /** With {@code isTracing}, the trees report to the {@link CounterTrace} of their frame. */
+  public ExpressionLinker(int variableCount, boolean isTracing) {
+    this.isTracing = isTracing;
     this.variableCount = variableCount;
     constantValues.writeRaw(Frame.PREDEFINED_VALUES);
   }
@@ -52,6 +56,11 @@ public final class ExpressionLinker {
   /** Returns the constant names of the fields that the linked expressions use. */
   public List<String> getFieldNames() {
     return List.copyOf(fieldNames);
+  }
+
+  /** Returns the first constant name of a field that is set to a sum or a difference, if any. */
+  public @Nullable String getCounterName() {
+    return counterName;
   }
 
   public ConstantPool buildConstantPool() {
@@ -101,9 +110,18 @@ public final class ExpressionLinker {
   }
 
   public Expression link(ValueNode node) {
+    return isTracing ? new TracedExpressions.Root(linkNode(node), false) : linkNode(node);
+  }
+
+  /** Links an expression whose value a statement only stores in a variable or a record. */
+  public Expression linkStored(ValueNode node) {
+    return isTracing ? new TracedExpressions.Root(linkNode(node), true) : linkNode(node);
+  }
+
+  private Expression linkNode(ValueNode node) {
     countNode();
     if (node.value() instanceof Long) {
-      return new Expression.Slot(linkSlot(node));
+      return traceNode(new Expression.Slot(linkSlot(node)), "slot");
     }
     String operator = getOperator(node);
     Expression expression = linkOperation(operator, node);
@@ -113,7 +131,26 @@ public final class ExpressionLinker {
       case "in" -> collectFieldNames(getOperands(node).getFirst());
       default -> {}
     }
-    return expression;
+    if (isTracing && counterName == null && operator.equals("set_field")) {
+      counterName = findCounterName(getOperands(node));
+    }
+    return traceNode(expression, operator);
+  }
+
+  private Expression traceNode(Expression expression, String operator) {
+    return isTracing
+        ? new TracedExpressions.Node(expression, CounterTrace.Use.fromOperator(operator))
+        : expression;
+  }
+
+  private static @Nullable String findCounterName(List<ValueNode> setFieldOperands) {
+    return setFieldOperands.get(1).value() instanceof List<?> name
+            && name.getFirst().equals("const")
+            && name.get(1) instanceof String text
+            && setFieldOperands.get(2).value() instanceof List<?> value
+            && List.of("+", "-").contains(value.getFirst())
+        ? text
+        : null;
   }
 
   /** Adds the strings of {@code operand}, which has been linked, if it is a constant or a list. */
@@ -170,7 +207,7 @@ public final class ExpressionLinker {
     List<ValueNode> operands = getOperands(node, arity);
     Expression[] linked = new Expression[operands.size()];
     for (int index = 0; index < linked.length; index++) {
-      linked[index] = link(operands.get(index));
+      linked[index] = linkNode(operands.get(index));
     }
     return linked;
   }
@@ -187,7 +224,7 @@ public final class ExpressionLinker {
         .forEach(
             (name, value) -> {
               operands.add(linkConstant(name));
-              operands.add(link(value));
+              operands.add(linkNode(value));
             });
     return new ContainerExpressions.Literal(
         Encoding.MAP, false, operands.toArray(Expression[]::new));
@@ -196,10 +233,10 @@ public final class ExpressionLinker {
   private Expression linkComprehension(String operator, ValueNode node) {
     boolean isCollect = operator.equals("collect");
     List<ValueNode> operands = getOperands(node, isCollect ? 4 : 3);
-    Expression range = link(operands.get(1));
+    Expression range = linkNode(operands.get(1));
     int nodeCountBeforeBody = nodeCount;
-    Expression predicate = link(operands.get(2));
-    Expression transform = isCollect ? link(operands.get(3)) : predicate;
+    Expression predicate = linkNode(operands.get(2));
+    Expression transform = isCollect ? linkNode(operands.get(3)) : predicate;
     Iteration iteration =
         new Iteration(linkSlot(operands.get(0)), range, nodeCount - nodeCountBeforeBody);
     return isCollect

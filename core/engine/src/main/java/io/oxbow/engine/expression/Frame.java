@@ -30,6 +30,7 @@ public final class Frame {
 
   private final RecordAccess records;
   private final WriteAccess write;
+  private final CounterTrace counterTrace = new CounterTrace();
   private byte[] bytes = new byte[INITIAL_BYTES];
   private int length;
   private int[] slots = new int[0];
@@ -69,6 +70,10 @@ public final class Frame {
 
   public RecordAccess getRecords() {
     return records;
+  }
+
+  public CounterTrace getCounterTrace() {
+    return counterTrace;
   }
 
   public WriteAccess getWrite() {

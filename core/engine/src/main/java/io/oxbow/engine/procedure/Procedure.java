@@ -49,7 +49,17 @@ public final class Procedure {
   private final Footprint footprint;
   private final byte @Nullable [] contestedProgram;
 
-  private Procedure(ValueNode program) {
+  private final byte[] encodedProgram;
+
+  /** Linked on first use. Threads may race, since the result is the same. */
+  private volatile @Nullable Procedure tracingCopy;
+
+  /** The encoded name of the field that a tracing copy follows; otherwise null. */
+  private final byte @Nullable [] counterName;
+
+  private Procedure(byte[] encodedProgram, boolean isTracing) {
+    this.encodedProgram = encodedProgram;
+    ValueNode program = ValueNode.decode("program", encodedProgram);
     program.getField("format").getLong(1, FORMAT_VERSION);
     role = parseRole(program);
     isOnlyScheduled = role.equals("SCHEDULER");
@@ -58,7 +68,8 @@ public final class Procedure {
     outputSlot = parameters.getNames().size();
     ExpressionLinker linker =
         new ExpressionLinker(
-            (int) program.getField("variable_count").getLong(outputSlot + 1L, MAX_VARIABLES));
+            (int) program.getField("variable_count").getLong(outputSlot + 1L, MAX_VARIABLES),
+            isTracing);
     preconditions =
         program.getField("preconditions").getElements().stream()
             .map(
@@ -71,6 +82,7 @@ public final class Procedure {
     body = Statement.linkBlock(program.getField("body"), linker, outputSlot);
     constants = linker.buildConstantPool();
     fieldNames = linker.getFieldNames();
+    counterName = linker.getCounterName() == null ? null : Values.fromJava(linker.getCounterName());
     footprint = new Footprint(parameters, program.getField("body").value());
     Object contested = program.getField("contested").value();
     contestedProgram = contested == null ? null : Values.fromJava(contested);
@@ -83,7 +95,7 @@ public final class Procedure {
     }
     ValueValidator.validate(program, 0, program.length, MAX_PROGRAM_DEPTH);
     try {
-      return new Procedure(ValueNode.decode("program", program));
+      return new Procedure(program, /* isTracing= */ false);
     } catch (InvalidFieldException e) {
       throw new MalformedDataException(String.valueOf(e.getMessage()), e);
     }
@@ -125,6 +137,24 @@ public final class Procedure {
   /** Returns the constant names of the fields that the procedure reads, sets or removes. */
   public List<String> getFieldNames() {
     return fieldNames;
+  }
+
+  /**
+   * Returns a copy that reports to its frame's counter trace, and otherwise runs alike on the same
+   * bound arguments.
+   */
+  public Procedure getTracingCopy() {
+    Procedure copy = tracingCopy;
+    if (copy == null) {
+      copy = new Procedure(encodedProgram, /* isTracing= */ true);
+      tracingCopy = copy;
+    }
+    return copy;
+  }
+
+  /** Returns null unless this is a tracing copy, and its program adds to some field. */
+  public byte @Nullable [] getCounterName() {
+    return counterName;
   }
 
   public Footprint getFootprint() {

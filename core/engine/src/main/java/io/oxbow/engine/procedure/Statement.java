@@ -58,14 +58,15 @@ sealed interface Statement {
     return switch (operator) {
       case "applied" -> new Finish(Completion.APPLIED);
       case "merged" -> new Finish(Completion.MERGED);
-      case "set" -> new Assignment(linker.linkSlot(operands.get(0)), linker.link(operands.get(1)));
+      case "set" ->
+          new Assignment(linker.linkSlot(operands.get(0)), linker.linkStored(operands.get(1)));
       case "observe" ->
           new Observation(linker.linkSlot(operands.get(0)), linker.link(operands.get(1)));
       case "put", "delete" ->
           new Store(
               linker.link(operands.get(0)),
               linker.link(operands.get(1)),
-              arity == 3 ? linker.link(operands.get(2)) : null);
+              arity == 3 ? linker.linkStored(operands.get(2)) : null);
       case "if" ->
           new Branch(
               linker.link(operands.get(0)),

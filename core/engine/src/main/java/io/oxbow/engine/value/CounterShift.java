@@ -1,0 +1,93 @@
+package io.oxbow.engine.value;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The addition of a number to one int field of a record, the <em>counter</em>. Immutable. */
+public final class CounterShift {
+  public static final int NO_FIELD = -1;
+
+  /** The field's name as an encoded string. */
+  private final byte[] name;
+
+  private final long delta;
+
+  public CounterShift(byte[] name, long delta) {
+    this.name = name;
+    this.delta = delta;
+  }
+
+  /** Returns the shift that turns one row into the other, or null if there is none. */
+  public static @Nullable CounterShift findShift(byte @Nullable [] from, byte @Nullable [] to) {
+    if (from == null || to == null || from[0] != Encoding.MAP || to[0] != Encoding.MAP) {
+      return null;
+    }
+    int offset = Encoding.getContentStart(to, 0) - Encoding.getContentStart(from, 0);
+    for (int key = Encoding.getContentStart(from, 0); key < from.length; ) {
+      int value = Encoding.getEnd(from, key);
+      int end = Encoding.getEnd(from, value);
+      if (!containsRange(to, key + offset, from, key, end)) {
+        if (!containsRange(to, key + offset, from, key, value)
+            || !Encoding.isInt(from[value])
+            || !Encoding.isInt(to[value + offset])) {
+          return null;
+        }
+        long delta = Encoding.readInt(to, value + offset) - Encoding.readInt(from, value);
+        CounterShift shift = new CounterShift(Arrays.copyOfRange(from, key, value), delta);
+        return Arrays.equals(shift.applyTo(from), to) ? shift : null;
+      }
+      key = end;
+    }
+    return null;
+  }
+
+  /**
+   * Returns the index of the field with the encoded {@code name} in a map, or {@link #NO_FIELD}.
+   */
+  public static int findFieldIndex(byte[] record, byte[] name) {
+    int index = 0;
+    for (int key = Encoding.getContentStart(record, 0); key < record.length; index++) {
+      if (containsRange(record, key, name, 0, name.length)) {
+        return index;
+      }
+      key = Encoding.getEnd(record, Encoding.getEnd(record, key));
+    }
+    return NO_FIELD;
+  }
+
+  public long getDelta() {
+    return delta;
+  }
+
+  public int findFieldIndex(byte[] record) {
+    return findFieldIndex(record, name);
+  }
+
+  /** Returns a shifted copy of {@code record}, a map in which the counter is an int. */
+  public byte[] applyTo(byte[] record) {
+    int contentStart = Encoding.getContentStart(record, 0);
+    int key = contentStart;
+    while (!containsRange(record, key, name, 0, name.length)) {
+      key = Encoding.getEnd(record, Encoding.getEnd(record, key));
+    }
+    int value = key + name.length;
+    int valueEnd = Encoding.getEnd(record, value);
+    byte[] number = new byte[Encoding.MAX_HEADER_BYTES];
+    int numberLength = Encoding.writeInt(number, 0, Encoding.readInt(record, value) + delta);
+    int suffixLength = record.length - valueEnd;
+    int contentLength = value - contentStart + numberLength + suffixLength;
+    byte[] header = new byte[Encoding.MAX_HEADER_BYTES];
+    int headerLength = Encoding.writeHeader(header, 0, Encoding.MAP, contentLength);
+    byte[] shifted = Arrays.copyOf(header, headerLength + contentLength);
+    int numberStart = headerLength + value - contentStart;
+    System.arraycopy(record, contentStart, shifted, headerLength, value - contentStart);
+    System.arraycopy(number, 0, shifted, numberStart, numberLength);
+    System.arraycopy(record, valueEnd, shifted, numberStart + numberLength, suffixLength);
+    return shifted;
+  }
+
+  private static boolean containsRange(byte[] buffer, int offset, byte[] part, int start, int end) {
+    int bufferEnd = offset + end - start;
+    return bufferEnd <= buffer.length && Arrays.equals(buffer, offset, bufferEnd, part, start, end);
+  }
+}

@@ -1,0 +1,75 @@
+package io.oxbow.replay;
+
+import static io.oxbow.replay.memory.PagedHeap.NULL;
+
+import io.oxbow.engine.value.CounterShift;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays writes without executing them, if only a counter that they read has changed, and only
+ * within its {@link io.oxbow.engine.CounterRange}. Owned by the view's thread.
+ *
+ * <p>A shift turns a write's recorded execution into the one for another input, so it keeps the
+ * invariant of {@link ScopedPass} at any time. It therefore follows the key's chain ahead of the
+ * visit queue, up to an access that has a pending change or needs an execution.
+ */
+final class CounterShifter {
+  /** About as costly as one execution. */
+  private static final int MAX_SHIFTS_PER_STEP = 16;
+
+  private final AbstractView view;
+  private final AccessTable accesses;
+  private final KeyTable keys;
+
+  CounterShifter(AbstractView view, TailTables tables) {
+    this.view = view;
+    accesses = tables.accesses();
+    keys = tables.keys();
+  }
+
+  /** Returns the only access of {@code visit} whose input has changed, if it has a range. */
+  @Nullable KeyAccess findChangedCounter(AccessSet visit) {
+    KeyAccess changed = null;
+    for (KeyAccess access : visit.getAccesses()) {
+      if (access.hasOldInput && !Arrays.equals(access.oldInput, visit.getInput(access))) {
+        if (changed != null || !accesses.hasCounterRange(access.oldNode)) {
+          return null;
+        }
+        changed = access;
+      }
+    }
+    return changed;
+  }
+
+  /** Shifts {@code access} and its successors, or returns false if its write must run. */
+  boolean tryShift(KeyAccess access) {
+    CounterShift shift = CounterShift.findShift(access.oldInput, access.input);
+    if (shift == null) {
+      return false;
+    }
+    byte[] oldValue = Objects.requireNonNull(access.oldInput);
+    int node = access.oldNode;
+    int shiftCount = 0;
+    while (node != NULL
+        && shiftCount < MAX_SHIFTS_PER_STEP
+        && !accesses.hasObservedInput(node)
+        && accesses.tryShiftRange(node, shift.findFieldIndex(oldValue), shift.getDelta())) {
+      if (accesses.isWriter(node)) {
+        oldValue = Objects.requireNonNull(accesses.loadOutput(node));
+        if (accesses.getLastWriter(access.keyNode) == node) {
+          keys.freezeNode(access.keyNode);
+        }
+        accesses.setOutput(node, shift.applyTo(oldValue));
+      }
+      shiftCount++;
+      node = accesses.findNextOfKey(node);
+    }
+    if (shiftCount > 0) {
+      view.countShiftedWrites(shiftCount);
+      accesses.invalidateNode(node, oldValue);
+    }
+    return shiftCount > 0;
+  }
+}

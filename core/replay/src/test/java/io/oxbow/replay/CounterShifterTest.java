@@ -1,0 +1,173 @@
+package io.oxbow.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.CounterRange;
+import io.oxbow.engine.CounterReader;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.value.Values;
+import io.oxbow.testkit.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares a view that shifts counters with the textbook view, on seeded histories of a hot key.
+ */
+final class CounterShifterTest {
+  private static final RecordKey HOT_KEY = RecordKey.of("p", "hot");
+  private static final RecordKey FLAG_KEY = RecordKey.of("p", "flag");
+  private static final int SEED_COUNT = Integer.getInteger("replay.seeds", 64);
+  private static final long LOCAL_ORIGIN = 1;
+  private static final long MAX_SHIFT = 1 << 30;
+
+  private final NavigableMap<Stamp, Write> tail = new TreeMap<>();
+  private SplittableRandom random;
+  private ScopedView view;
+  private TextbookView oracle;
+  private MapBase base;
+  private long sequence;
+  private long timestamp;
+
+  @Test
+  void shiftedViewEqualsTextbookReplay() {
+    long replayCount = 0;
+    long executionCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      openViews(seed);
+      for (int round = 0; round < 20; round++) {
+        appendWrites(random.nextInt(40));
+        rebaseViews();
+      }
+      replayCount += view.getCounters().replayCount();
+      executionCount += view.getCounters().executionCount();
+      view.close();
+    }
+    assertThat(executionCount).isLessThan(replayCount / 2);
+  }
+
+  private void openViews(long seed) {
+    random = new SplittableRandom(seed);
+    tail.clear();
+    base = new MapBase();
+    base.putRecord(HOT_KEY, createRecord(random.nextLong(400), 0));
+    view =
+        new ScopedView(
+            CounterShifterTest::runWrite,
+            base,
+            (_, _, _) -> {},
+            new SimulatedDisk(seed),
+            ReplaySettings.DEFAULTS);
+    oracle = new TextbookView(CounterShifterTest::runWrite, base, (_, _, _) -> {});
+  }
+
+  private void appendWrites(int count) {
+    for (int index = 0; index < count; index++) {
+      Stamp stamp = new Stamp(++timestamp, LOCAL_ORIGIN, 0);
+      Write write = RandomProgram.createWrite(++sequence);
+      tail.put(stamp, write);
+      for (TentativeView each : List.of(view, oracle)) {
+        var _ = each.predict(write);
+        each.appendPredicted(stamp, write);
+      }
+    }
+  }
+
+  private void rebaseViews() {
+    base = base.createSuccessor();
+    VersionVector committed = VersionVector.EMPTY;
+    for (int count = random.nextInt(10); count > 0 && !tail.isEmpty(); count--) {
+      Map.Entry<Stamp, Write> first = tail.pollFirstEntry();
+      base.applyEffects(runWrite(first.getValue(), base));
+      committed = committed.advance(first.getKey().originId(), first.getKey().timestamp());
+    }
+    Map<String, Object> hot = Values.toJavaMap(base.read(HOT_KEY));
+    long other = (Long) hot.get("other") + (random.nextInt(12) == 0 ? 1 : 0);
+    base.putRecord(HOT_KEY, createRecord((Long) hot.get("n") + random.nextInt(-9, 20), other));
+    if (random.nextInt(8) == 0) {
+      base.putRecord(FLAG_KEY, random.nextBoolean() ? null : createRecord(0, 0));
+    }
+    List<Rebase.Insertion> insertions = new ArrayList<>();
+    List<Stamp> removals = new ArrayList<>();
+    if (tail.size() > 1 && random.nextBoolean()) {
+      List<Stamp> stamps = List.copyOf(tail.keySet());
+      // Each inserted write has an origin of its own, which sorts before the local one.
+      Stamp stamp =
+          new Stamp(stamps.get(random.nextInt(stamps.size())).timestamp(), - ++sequence, 0);
+      insertions.add(new Rebase.Insertion(stamp, RandomProgram.createWrite(sequence)));
+      tail.put(stamp, insertions.getFirst().write());
+      removals.add(stamps.get(random.nextInt(stamps.size())));
+      tail.remove(removals.getFirst());
+    }
+    Rebase rebase = new Rebase(base, base.getChanges(), false, committed, removals, insertions);
+    view.beginRebase(rebase);
+    oracle.beginRebase(rebase);
+    while (!view.stepRebase(random.nextInt(1, 12))) {
+      appendWrites(random.nextInt(4) / 3);
+      assertThat(view.get(HOT_KEY)).isEqualTo(oracle.get(HOT_KEY));
+    }
+    assertThat(oracle.stepRebase(Integer.MAX_VALUE)).isTrue();
+    for (RecordKey key : List.of(HOT_KEY, FLAG_KEY)) {
+      assertThat(view.get(key)).isEqualTo(oracle.get(key));
+    }
+    for (Stamp stamp : tail.keySet()) {
+      assertThat(view.getPrediction(stamp)).as("%s", stamp).isEqualTo(oracle.getPrediction(stamp));
+    }
+  }
+
+  /** Most writes add to the counter if it stays above 0. The others read or change it otherwise. */
+  private static Execution runWrite(Write write, RecordReader reader) {
+    SplittableRandom choices = new SplittableRandom(write.getSequence());
+    int kind = choices.nextInt(200);
+    SequencedMap<RecordKey, byte[]> effects = new LinkedHashMap<>();
+    if (kind == 0) {
+      effects.put(HOT_KEY, createRecord(choices.nextLong(300), 0));
+      return Execution.createSuccess(Outcome.APPLIED, null, effects);
+    }
+    Map<String, Object> hot = Values.toJavaMap(reader.read(HOT_KEY));
+    long counter = (Long) hot.get("n");
+    long other = (Long) hot.get("other");
+    if (kind < 6) {
+      effects.put(FLAG_KEY, counter % 2 == 0 ? null : createRecord(0, 0));
+      return Execution.createSuccess(Outcome.APPLIED, Values.fromJava(counter), effects);
+    }
+    long change = kind < 12 && reader.read(FLAG_KEY) != null ? 7 : choices.nextInt(-5, 6);
+    long sum = counter + change;
+    if (kind == 12) {
+      // Its counter is the other field, so no shift of the usual one applies.
+      effects.put(HOT_KEY, createRecord(counter / 2, other));
+      reportRange(reader, new CounterRange(1, MAX_SHIFT, MAX_SHIFT));
+      return Execution.createSuccess(Outcome.APPLIED, null, effects);
+    }
+    if (sum >= 0 && kind < 180) {
+      effects.put(HOT_KEY, createRecord(sum, other));
+    }
+    reportRange(
+        reader,
+        sum >= 0 ? new CounterRange(0, sum, MAX_SHIFT) : new CounterRange(0, MAX_SHIFT, -sum - 1));
+    return Execution.createSuccess(
+        sum >= 0 ? Outcome.APPLIED : Outcome.MERGED, Values.fromJava(other), effects);
+  }
+
+  private static void reportRange(RecordReader reader, CounterRange range) {
+    if (reader instanceof CounterReader counters && HOT_KEY.equals(counters.getCounterKey())) {
+      counters.acceptCounterRange(range);
+    }
+  }
+
+  private static byte[] createRecord(long counter, long other) {
+    return Values.fromJava(Map.of("n", counter, "other", other));
+  }
+}

@@ -1,0 +1,50 @@
+# Rebasing a tail on a hot key
+
+## Two problems
+
+`bench replay --tail 400000 --shape hot-key` was 5.1 to 6.5 s stale, against a target of 2 s and 4.0 to 4.2 s with 0.1.0. And the system test of a recovery, scaled up to batches of
+500 writes on one record, left sites with 500,000 to 1,200,000 tentative writes after two minutes. The guess was that both had one cause. They did not.
+
+## The drain was quadratic
+
+The benchmark gives each rebase every frame that has arrived. A site node gave it at most one queue of changes, 16 MiB or about 100,000 reservations, and each rebase replayed
+the rest of the tail. The queue's limit exists because the changes are on the heap.
+
+| Option | Outcome |
+| --- | --- |
+| A larger queue | Not built. The heap would grow with the tail. |
+| Keep the changes in paged memory | Not built. It writes every change once more, also when nothing is replayed. |
+| Drop the changes of a full queue, and read the tail's keys from the store, as after a snapshot | Chosen, if a rebase replays at least half of the remaining tail. The reads then cost no more than the replays do. |
+
+`HotKeyDrainTest` has 40,000 writes and a queue of 128 KiB. This change alone took its replays from 132,208 to 48,488.
+
+A profile of the system test showed two more things. A node that could not append a received entry during a rebase read it from the log again at every step, which took 10% of its loop;
+it now remembers that. And most of the two minutes was the test's own making: its nodes run without the optimizing compiler, got an eighth of a core each, and its scanners write as fast as they can.
+
+## Staleness
+
+A frame waits for two passes, so 2 s at half a core allows about 1.2 µs a replay ([replay.md](replay.md#the-miss-staleness-on-a-hot-key)). A replay took 4.6 µs: 55% in the executor, whose share has grown
+with the freight procedures, 8% for loading the write, and the rest flat.
+
+| Option | Outcome |
+| --- | --- |
+| Skip the validation and binding of arguments in a replay | Not built. They are 17% of the profile. |
+| Abandon a pass when a newer frame arrives | Not built. One pass alone takes longer than 2 s, and a steady feed would starve it. |
+| Let a procedure declare that it commutes | Not built. A wrong declaration gives wrong answers, and a reservation commutes only while the stock lasts. |
+| Trace how an execution uses the counter, and shift its result without executing it | Chosen. |
+
+The trace wraps a second copy of the procedure's expression tree, so the ordinary copy, and the commit group, pay nothing. It allows a few operators and gives up on every other, so it
+needs no change when an operator is added. The range fits in the spare bytes of an access's node.
+
+Shifting alone would leave the visit queue and the access set of each write, which are 1.7 µs. A shift is valid in any order, though, so it follows the key's chain directly, at 0.35 µs a write.
+The two steps were not measured apart.
+
+Tracing makes an append slower, so only a key that most recent appends write is traced.
+
+## Left open
+
+- A tail that is spread over several contended keys is still executed again, and is as stale as before.
+- A shift does not help while the counter stays near a threshold. In the recovery test the stock stays below 5, so another site's write changes the outcome of a third of the tail.
+- A conflict whose reason names the counter, as `insufficient_stock` does, runs again.
+- The simulator's workloads have no dominant key, so its seeds do not shift. `CounterRangeTest`, `CounterShifterTest` and `HotKeyDrainTest` do.
+  With a detector that traces every stock record, a planted double shift failed 5 of 8 seeds.

@@ -14,8 +14,10 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int SEED_COUNT = 40;
 
-  /** A running seed holds about 100 MB of the heap. */
-  private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
+  /** A seed holds up to 600 MB, and other test classes run at the same time. */
+  private static final int THREAD_COUNT =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() >> 30, 1, Runtime.getRuntime().availableProcessors());
 
   @Test
   void fixedSeedsKeepEveryPromiseAndReachTheRarePaths() {

@@ -1,5 +1,6 @@
 package io.oxbow.freight;
 
+import io.oxbow.engine.ContestedRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.Caller;
@@ -102,6 +103,12 @@ final class FreightStore {
     Execution execution = applyWrite(write);
     acceptedWrites.add(write.withPrediction(execution));
     return execution;
+  }
+
+  /** Returns the contested keys of the last write. */
+  List<String> listContestedKeys() {
+    return new ContestedRecords()
+        .listKeys(catalog, acceptedWrites.getLast()).stream().map(RecordKey::getKey).toList();
   }
 
   private Execution applyWrite(Write write) {

@@ -52,6 +52,20 @@ final class SearchTest {
   }
 
   @Test
+  void contestedRecordsAreThoseOfThePrediction() throws WriteRefusedException {
+    store.registerPalletIndex();
+    createPallet("P1", "A", "2027-01-01T00:00:00Z");
+    store.assertApplied("reserve_oldest_pallet", RESERVE);
+    assertThat(store.listContestedKeys()).containsExactly("pallet/P1");
+    store.assertApplied(
+        "book_next_slot", WINDOW + "'booking_id': 'b', 'minutes': 150, 'docks': ['D1']");
+    assertThat(store.listContestedKeys())
+        .containsExactly("dock/D1/2027-03-01", "dock/D1/2027-03-02");
+    store.assertVerdict("reserve_oldest_pallet", RESERVE, "no_free_pallet");
+    assertThat(store.listContestedKeys()).isEmpty();
+  }
+
+  @Test
   void nextSlotIsTheEarliestOnAnyDock() throws WriteRefusedException {
     store.assertVerdict(
         "book_next_slot", WINDOW + "'booking_id': 'b', 'minutes': 1", "no_free_slot");

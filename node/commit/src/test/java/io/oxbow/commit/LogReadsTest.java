@@ -1,5 +1,7 @@
 package io.oxbow.commit;
 
+import io.oxbow.service.SiteChange;
+import io.oxbow.service.ChangeWindow;
 import static io.oxbow.commit.CommitRulesTest.createReceipt;
 import static io.oxbow.commit.WriteLogTest.addReceipts;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -130,6 +132,38 @@ final class LogReadsTest {
                             .getMember("hq-1")
                             .listChanges(context, "globl", 0, 10, 0, responder))))
         .allSatisfy(reply -> assertThat(reply.refusal().code()).isEqualTo(ErrorCode.NOT_FOUND));
+  }
+
+  @Test
+  void siteChangesAreEachSitesLastInsideTheWindow() {
+    TestGroup group = new TestGroup(3, settings);
+    ScriptedSite site = group.addSite("site-1");
+    group.runAdminWrite("receive_stock", Map.of("partition", "global", "sku", "A", "quantity", 1));
+    addReceipts(group, site, 1, 50);
+    group.waitUntilReady();
+    List<Long> csns =
+        readHistory(group, "hq-1", new HistoryRequest(STOCK, Long.MAX_VALUE, 100))
+            .value()
+            .writes()
+            .stream()
+            .map(logged -> logged.verdict().csn())
+            .toList();
+    SiteChange headquarters = new SiteChange("hq", "receive_stock", csns.getLast());
+    List<ChangeWindow> windows =
+        List.of(
+            new ChangeWindow(STOCK, 0, csns.getFirst()),
+            new ChangeWindow(STOCK, csns.getLast(), csns.getFirst()),
+            new ChangeWindow(STOCK, 0, csns.getLast()));
+    RequestContext context = new RequestContext(TestGroup.ADMIN, SessionToken.EMPTY);
+
+    List<List<SiteChange>> changes =
+        group
+            .<List<List<SiteChange>>>call(
+                responder -> group.getMember("hq-2").listSiteChanges(context, windows, responder))
+            .value();
+
+    SiteChange last = new SiteChange("site-1", "receive_stock", csns.get(1));
+    assertThat(changes).containsExactly(List.of(last, headquarters), List.of(last), List.of());
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.oxbow.server;
 
+import io.oxbow.service.SiteChange;
+import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -55,6 +57,36 @@ final class ExceptionApiTest extends FleetTestBase {
         .isEqualTo("Rejected, and nothing was changed: P1 is held. The winner was site-002.");
     assertThat(groups.at("/1/first/explanation/happened").asText())
         .startsWith("Done with an alternative (pallet P3), because pallet P2 was not available");
+  }
+
+  @Test
+  void shortageNamesAWinnerOnlyIfOneOtherSiteChangedTheRecord() throws Exception {
+    addShortage(5, "stock/A");
+    addShortage(6, "stock/B");
+    assertThat(fetchJson(supervisor, "?after=4").at("/exceptions/0/explanation/happened").asText())
+        .as("while the commit group does not answer")
+        .isEqualTo("Rejected, and nothing was changed: none left.");
+
+    SiteChange own = new SiteChange(TestFleet.SITE, "reserve_stock", 4);
+    SiteChange other = new SiteChange("site-002", "reserve_stock", 2);
+    service.siteChanges =
+        Map.of(
+            "stock/A", List.of(own, other),
+            "stock/B", List.of(new SiteChange("hq", "receive_stock", 3), other));
+    JsonNode entries = fetchJson(supervisor, "?after=4").path("exceptions");
+
+    assertThat(entries.at("/0/explanation/winning_site").asText()).isEqualTo("site-002");
+    assertThat(entries.at("/1/explanation").has("winning_site")).isFalse();
+    assertThat(entries.at("/1/explanation/happened").asText())
+        .endsWith(
+            "Before that, headquarters changed stock/B (receive_stock, CSN 3); site-002 changed"
+                + " stock/B (reserve_stock, CSN 2).");
+  }
+
+  @Test
+  void metricHasANumberFromTheFirstScrape() throws Exception {
+    assertThat(supervisor.get("/metrics").response().body())
+        .containsPattern("oxbow_open_exceptions \\d");
   }
 
   @Test
@@ -120,6 +152,19 @@ final class ExceptionApiTest extends FleetTestBase {
   private static WriteRequest createCall(long sequence, String procedure, String palletId) {
     return WriteRequest.createCall("s", sequence, procedure, Map.of("pallet_id", palletId))
         .withVersion(1);
+  }
+
+  private void addShortage(long sequence, String key) {
+    Caller caller = new Caller("ana", "id", Role.SCANNER, TestFleet.SITE);
+    Write write = Write.create(createCall(sequence, "reserve", "P"), caller, TestFleet.SITE, 1000);
+    Execution prediction = Execution.createSuccess(Outcome.APPLIED, null, new LinkedHashMap<>());
+    Map<String, ?> details = Map.of("partition", "global", "key", key);
+    byte[] reason = Execution.createConflict("shortage", "none left", details).getDetail();
+    service.exceptions.add(
+        new ExceptionRecord(
+            write.withPrediction(prediction),
+            new Verdict(sequence, sequence, Outcome.CONFLICT, reason, 0),
+            List.of()));
   }
 
   private void addException(WriteRequest request, Outcome outcome, byte[] detail) {

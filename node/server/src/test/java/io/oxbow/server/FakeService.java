@@ -1,5 +1,7 @@
 package io.oxbow.server;
 
+import io.oxbow.service.SiteChange;
+import io.oxbow.service.ChangeWindow;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
@@ -52,6 +54,10 @@ final class FakeService implements NodeService {
   final List<WriteSubmission> submissions = new CopyOnWriteArrayList<>();
   final List<Consumer<WriteStatus>> predictionListeners = new CopyOnWriteArrayList<>();
   final List<ExceptionRecord> exceptions = new CopyOnWriteArrayList<>();
+
+  /** By record key. While it is null, the search never answers. */
+  volatile Map<String, List<SiteChange>> siteChanges;
+
   volatile RequestContext lastContext;
   volatile ScanRequest lastScan;
   volatile byte[] scanValue;
@@ -243,6 +249,20 @@ final class FakeService implements NodeService {
     }
     scan.runStep(new FixedStateView(records), _ -> null, Integer.MAX_VALUE);
     responder.respond(scan, token);
+  }
+
+  @Override
+  public void listSiteChanges(
+      RequestContext context,
+      List<ChangeWindow> windows,
+      Responder<List<List<SiteChange>>> responder) {
+    if (siteChanges != null) {
+      responder.respond(
+          windows.stream()
+              .map(window -> siteChanges.getOrDefault(window.key().getKey(), List.of()))
+              .toList(),
+          context.token());
+    }
   }
 
   @Override

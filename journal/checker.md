@@ -41,3 +41,18 @@ The driver costs about 100 µs of CPU per operation at 6,700 operations/s on one
 6 cores, extrapolated. It runs on ZGC, and reports its own lag beside every latency.
 
 Heal time is detected with one look-up per session and node, not from the verdict streams: delivering 48 million verdicts as JSON would compete with the healing that is being timed.
+
+## Owners, indexes, watches and scheduled calls in torture
+
+The history's model runs only the writes that clients sent, so it cannot follow a scheduled call, and it keeps no predictions. Instead of extending it, each replica set has
+a partition with one writer, who can compute every answer (`DepotWriter`). The indexes also cover the main workload's pallets, so the nodes' digests compare their entries.
+
+A run of 100 s on four sites checked 2,033 predictions of site scope, 2,669 look-ups, 5,964 updates of watches and 891 holds, of which 710 expired, and found no violation.
+A run of 40 s with four planted bugs caught each:
+
+| Planted bug | Violations |
+| --- | --- |
+| The scope ignores what pending writes of fleet scope could change | 3 of `OwnedOutcomeStands` |
+| A hold expires without waiting for the seal | 5 of `OwnedOutcomeStands` |
+| Watches miss one key | Over 1,000 of `ConsistentView` |
+| One pallet's old index entries stay | 462 of `ConsistentView` |

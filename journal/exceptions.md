@@ -58,6 +58,17 @@ A rejection names its record. For other outcomes the procedure declares it, as a
 another site's receipt can follow the winner's reservation. The text therefore lists each site that changed the record, and names a winner only if there is one.
 The price is that a site needs its uplink for the first showing, and that the answer ends with the log's retention.
 
+## Bulk changes
+
+Each request scans the list from its start, because a group's id depends on the entries before it. With at most 5,000 entries a request, resolving 100,000 took twenty scans.
+
+| Entries in a request (`warehouse_timings.py`, one run each at a load average of 60 to 80) | Resolving 100,000 | Reopening them |
+| --- | --- | --- |
+| 5,000 | 9.0 s | 7.2 s |
+| 50,000, chosen | 3.2 s | 2.4 s |
+
+A cursor would make the cost linear, but not with the filter `group`, which is what the page sends.
+
 ## Session guarantees
 
 A site node scanned its list without waiting for the request's token, so a resolution made at one node could look undone at another. The simulator's `ExceptionResolver` checks this now.

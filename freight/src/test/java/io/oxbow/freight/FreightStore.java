@@ -1,10 +1,10 @@
 package io.oxbow.freight;
 
-import io.oxbow.engine.ContestedRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ContestedRecords;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;

@@ -1,7 +1,5 @@
 package io.oxbow.commit;
 
-import io.oxbow.service.SiteChange;
-import io.oxbow.service.ChangeWindow;
 import static io.oxbow.commit.CommitRulesTest.createReceipt;
 import static io.oxbow.commit.WriteLogTest.addReceipts;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,12 +13,14 @@ import io.oxbow.replication.Entry;
 import io.oxbow.replication.Verdict;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.ChangeWindow;
 import io.oxbow.service.HistoryPage;
 import io.oxbow.service.HistoryRequest;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.SiteChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

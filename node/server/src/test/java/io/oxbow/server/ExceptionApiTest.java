@@ -1,7 +1,5 @@
 package io.oxbow.server;
 
-import io.oxbow.service.SiteChange;
-import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +14,8 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.replication.Dependencies;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.Verdict;
+import io.oxbow.service.SiteChange;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;

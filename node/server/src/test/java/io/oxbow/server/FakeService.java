@@ -1,7 +1,5 @@
 package io.oxbow.server;
 
-import io.oxbow.service.SiteChange;
-import io.oxbow.service.ChangeWindow;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
@@ -16,6 +14,7 @@ import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.ChangeWindow;
 import io.oxbow.service.DryRun;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
@@ -30,6 +29,7 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.SiteChange;
 import io.oxbow.service.Waiters;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;

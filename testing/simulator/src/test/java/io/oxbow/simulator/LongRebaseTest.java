@@ -2,15 +2,21 @@ package io.oxbow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.ReadView;
+import io.oxbow.service.RecordResult;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.simulator.SimulatedCluster.Answer;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
 import io.oxbow.site.replica.ViewInputs;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -46,13 +52,7 @@ final class LongRebaseTest extends SessionTestBase {
 
   @Test
   void sessionWhoseWritesAreBeingInsertedGetsDeferredAcknowledgements() {
-    isolateNodes(SITE_NODES);
-    isolateNodes(List.of(NODE_B));
-    scanner.logWrite(NODE_B, createReceipt("s", 1, 1));
-    logCostlyWrites();
-    cluster.getSimulation().getNetwork().healAll();
-    cluster.getSimulation().getNetwork().isolate(SITE_NODES);
-    waitUntilReplaying();
+    startInsertion();
 
     List<WriteStatus> statuses =
         List.of(
@@ -86,6 +86,41 @@ final class LongRebaseTest extends SessionTestBase {
     scanner.logWrite(NODE_A, createReceipt("s", 2, 10));
     cluster.getSimulation().runFor(1000);
     assertThat(readStock(NODE_A)).isEqualTo(11L);
+  }
+
+  @Test
+  void tokenWithoutAMarkForAnUnexecutedWriteRequiresItsCommit() {
+    startInsertion();
+    WriteRequest[] batch = new WriteRequest[SessionToken.MAX_MARKS + 1];
+    Arrays.setAll(batch, index -> WriteRequest.createCall("other-" + index, 1, "noop", Map.of()));
+    batch[0] = createReceipt("s", 2, 10);
+    scanner.token = SessionToken.EMPTY;
+    scanner.submitWrites(NODE_A, 0, batch);
+    assertThat(readView().view().isRebasing()).isTrue();
+
+    Answer<RecordResult> answer =
+        scanner.sendRequest(
+            NODE_A,
+            (service, responder) ->
+                service.getRecord(
+                    scanner.getContext(),
+                    RecordKey.of(PARTITION, "stock/A"),
+                    ReadView.TENTATIVE,
+                    responder));
+    assertRefused(answer.refusal(), ErrorCode.SESSION_AHEAD);
+    healNetwork();
+    assertThat(readStock(NODE_A)).isEqualTo(11L);
+  }
+
+  /** Lets node A of a cut site insert the first write of session s before the costly writes. */
+  private void startInsertion() {
+    isolateNodes(SITE_NODES);
+    isolateNodes(List.of(NODE_B));
+    scanner.logWrite(NODE_B, createReceipt("s", 1, 1));
+    logCostlyWrites();
+    cluster.getSimulation().getNetwork().healAll();
+    cluster.getSimulation().getNetwork().isolate(SITE_NODES);
+    waitUntilReplaying();
   }
 
   private void logCostlyWrites() {

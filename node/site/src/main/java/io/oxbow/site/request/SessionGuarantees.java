@@ -1,7 +1,10 @@
 package io.oxbow.site.request;
 
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
+import io.oxbow.replay.Prediction;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SessionToken.Mark;
 import io.oxbow.site.replica.PublishedView;
@@ -119,6 +122,18 @@ public final class SessionGuarantees {
         || published.readAwaitedCsn(mark.session(), mark.writtenSequence()) != 0;
   }
 
+  /** Returns whether only the running rebase will show the last write of {@code mark}. */
+  private boolean isUnexecuted(SessionToken token, Mark mark) {
+    SessionState session = published.getSession(mark.session());
+    Stamp stamp = session.isInserting() ? session.findStamp(mark.writtenSequence()) : null;
+    if (stamp == null) {
+      return session.isDecidedInRebase(mark.writtenSequence())
+          && token.getVerdictSequence(mark.session()) < mark.writtenSequence();
+    }
+    Prediction prediction = published.findPrediction(stamp);
+    return prediction == null || prediction.outcome() == Outcome.DEFERRED;
+  }
+
   private boolean isHeld(Mark mark) {
     SessionState session = published.getSession(mark.session());
     return mark.isCommitted()
@@ -127,11 +142,11 @@ public final class SessionGuarantees {
 
   /** Covers the writes of {@code mark} by the view's vector, which keeps the token small. */
   private SessionToken replaceByVector(SessionToken token, Mark mark) {
-    // Until a rebase has run the session's writes, it is unknown whether it defers one.
-    boolean isInserting = published.getSession(mark.session()).isInserting();
+    // Until a rebase has run the write, it is unknown whether it defers it.
+    boolean isUnexecuted = isUnexecuted(token, mark);
     VersionVector viewVector =
-        isInserting ? published.getTargetVector() : published.getPublishedVector();
-    boolean deferred = isInserting || hasDeferredWrite(mark);
+        isUnexecuted ? published.getTargetVector() : published.getPublishedVector();
+    boolean deferred = isUnexecuted || hasDeferredWrite(mark);
     List<Mark> marks = new ArrayList<>(token.marks());
     marks.removeIf(
         other ->

@@ -137,6 +137,29 @@ final class UplinkProgressTest {
   }
 
   @Test
+  void longPollLeavesAMemberThatBeginsToLag() {
+    String member =
+        SimulatedCluster.COMMIT_NODES.stream()
+            .filter(name -> !fleet.getStatus(name).leader())
+            .findFirst()
+            .orElseThrow();
+    List<SimulatedCluster.Answer<WriteStatus>> answers = new ArrayList<>();
+    fleet.cluster.<WriteStatus>sendRequest(
+        member,
+        RecoveryCluster.TIMEOUT_MILLIS,
+        (service, responder) -> service.getWrite(NodePair.CONTEXT, "s", 2, 30_000, responder),
+        answers::add);
+    fleet.simulation.getNode(member).setDiskBlocked(true);
+
+    fleet.submitWrite(NODE_A, createReceipt("s", 1, 5), 0);
+    fleet.simulation.runFor(3000);
+
+    assertThat(answers)
+        .singleElement()
+        .matches(answer -> answer.refusal().code() == ErrorCode.NOT_READY);
+  }
+
+  @Test
   void disconnectedSiteSaysWhy() {
     fleet.cutSite(SITE);
     fleet.simulation.runFor(30_000);

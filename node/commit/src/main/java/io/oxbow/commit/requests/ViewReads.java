@@ -157,7 +157,9 @@ public final class ViewReads {
     List<PendingRead<?>> candidates = waiting;
     waiting = new ArrayList<>();
     for (PendingRead<?> read : candidates) {
-      if (index > read.attemptedIndex || nowMillis >= read.nextDeadlineMillis) {
+      if (!readiness.acceptsRequests()) {
+        read.finish(Answer.createRefusal(createNotReady()));
+      } else if (index > read.attemptedIndex || nowMillis >= read.nextDeadlineMillis) {
         read.attempt();
       } else {
         read.park();

@@ -61,6 +61,7 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
             .toList();
     SiteIdentity identity = new SiteIdentity(self.name(), self.site(), peers, commitNodeNames);
     SiteNode node = new SiteNode(environment, disk, identity, siteSettings);
+    ThreadPriority.lowerStoreThreads();
     return new NodeServer.RunningRole(
         node, (command, _, responder) -> node.runAdminCommand(command, responder));
   }

@@ -23,6 +23,7 @@ public final class ThreadPriority {
 
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
   private static final String OPTIMIZING_COMPILER_NAME = "C2 Compiler";
+  private static final String STORE_THREAD_PREFIX = "rocksdb:";
 
   private static final MethodHandle SET_PRIORITY = linkSetPriority();
 
@@ -39,6 +40,14 @@ public final class ThreadPriority {
    */
   public static void lowerOptimizingCompiler() {
     visitThreads(OPTIMIZING_COMPILER_NAME, ThreadPriority::lowerThread);
+  }
+
+  /**
+   * Lets requests go before the flushes and compactions of the stores that are open. RocksDB's own
+   * option would leave them almost no share of a saturated core. See journal/storm-regression.md.
+   */
+  public static void lowerStoreThreads() {
+    visitThreads(STORE_THREAD_PREFIX, ThreadPriority::lowerThread);
   }
 
   /** Gives {@code action} the kernel's id of each thread whose name has {@code namePrefix}. */

@@ -107,7 +107,7 @@ final class Components implements AutoCloseable {
         new FrameApplier(
             storage.getStore(),
             commitLog,
-            storeLoop,
+            new FrameApplier.Executors(storeLoop, environment.createBackgroundPool("store-backlog", 1)),
             mainLoop,
             settings.siteRebaseBytes(),
             environment.getMetrics(),

@@ -35,12 +35,15 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies durable frames to the committed store on the store loop, and queues the resulting
- * prefixes until a rebase takes them. Frames wait in the log, not in memory, while the queue is
+ * Applies durable frames to the committed store, one batch at a time on another thread, and queues
+ * the resulting prefixes until a rebase takes them. Frames wait in the log, not in memory, while the queue is
  * full. Owned by the main loop.
  */
 public final class FrameApplier {
   private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** Applying this much takes milliseconds, for which no acknowledgement should wait. */
+  private static final int MIN_BACKGROUND_BATCH_BYTES = 32 << 10;
 
   /** About the size of one entry of a batch's {@code verdictSequences}. */
   private static final long HEAP_BYTES_PER_SESSION = 160;
@@ -70,9 +73,12 @@ public final class FrameApplier {
     }
   }
 
+  /** Where batches are applied: small ones on {@code storeLoop}, large ones at low priority. */
+  public record Executors(Executor storeLoop, Executor background) {}
+
   private final CommittedStore store;
   private final CommitLog commitLog;
-  private final Executor storeLoop;
+  private final Executors executors;
   private final EventLoop mainLoop;
   private final long maxQueuedBytes;
   private final Runnable onApplied;
@@ -87,14 +93,14 @@ public final class FrameApplier {
   public FrameApplier(
       CommittedStore store,
       CommitLog commitLog,
-      Executor storeLoop,
+      Executors executors,
       EventLoop mainLoop,
       long maxQueuedBytes,
       Metrics metrics,
       Runnable onApplied) {
     this.store = store;
     this.commitLog = commitLog;
-    this.storeLoop = storeLoop;
+    this.executors = executors;
     this.mainLoop = mainLoop;
     this.maxQueuedBytes = maxQueuedBytes;
     this.onApplied = onApplied;
@@ -139,7 +145,9 @@ public final class FrameApplier {
     applying = true;
     CommittedPrefix previous = latest;
     List<Frame> frames = readFrames();
-    storeLoop.execute(
+    boolean isLarge = frames.stream().mapToLong(Frame::getSerializedSize).sum() >= MIN_BACKGROUND_BATCH_BYTES;
+    Executor executor = isLarge ? executors.background() : executors.storeLoop();
+    executor.execute(
         () -> {
           Batch batch = applyFrames(previous, frames);
           mainLoop.execute(
@@ -263,7 +271,7 @@ public final class FrameApplier {
     return frames;
   }
 
-  /** Runs on the store loop. It uses only the immutable fields of {@code previous}. */
+  /** Runs off the main loop. It uses only the immutable fields of {@code previous}. */
   private Batch applyFrames(CommittedPrefix previous, List<Frame> frames) {
     List<Effect> effects = decodeLastEffects(frames);
     store.apply(

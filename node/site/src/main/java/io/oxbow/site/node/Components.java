@@ -107,7 +107,8 @@ final class Components implements AutoCloseable {
         new FrameApplier(
             storage.getStore(),
             commitLog,
-            new FrameApplier.Executors(storeLoop, environment.createBackgroundPool("store-backlog", 1)),
+            new FrameApplier.Executors(
+                storeLoop, environment.createBackgroundPool("store-backlog", 1)),
             mainLoop,
             settings.siteRebaseBytes(),
             environment.getMetrics(),

@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies durable frames to the committed store, one batch at a time on another thread, and queues
- * the resulting prefixes until a rebase takes them. Frames wait in the log, not in memory, while the queue is
- * full. Owned by the main loop.
+ * the resulting prefixes until a rebase takes them. Frames wait in the log, not in memory, while
+ * the queue is full. Owned by the main loop.
  */
 public final class FrameApplier {
   private static final int MAX_BATCH_BYTES = 256 << 10;
@@ -145,7 +145,8 @@ public final class FrameApplier {
     applying = true;
     CommittedPrefix previous = latest;
     List<Frame> frames = readFrames();
-    boolean isLarge = frames.stream().mapToLong(Frame::getSerializedSize).sum() >= MIN_BACKGROUND_BATCH_BYTES;
+    boolean isLarge =
+        frames.stream().mapToLong(Frame::getSerializedSize).sum() >= MIN_BACKGROUND_BATCH_BYTES;
     Executor executor = isLarge ? executors.background() : executors.storeLoop();
     executor.execute(
         () -> {

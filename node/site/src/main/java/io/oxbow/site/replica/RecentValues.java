@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A write-through cache of the records that the last frames changed, which the next writes read
- * most. All prefixes that frames derive from one loaded prefix share it. {@link FrameApplier} adds a
- * batch's effects before its prefix exists, and the main loop reads. Thread-safe.
+ * most. All prefixes that frames derive from one loaded prefix share it. {@link FrameApplier} adds
+ * a batch's effects before its prefix exists, and the main loop reads. Thread-safe.
  *
  * <p>Values are appended to one array, which starts again when it is full, so the collector sees no
  * object for them. A hash slot names only the last value that was added for any of its keys.

@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Each session's recent rejections, which spares {@code requires} a seek in the store. All prefixes
- * that frames derive from one loaded prefix share an index. {@link FrameApplier} adds a frame's runs
- * before its prefix exists, and the main loop queries.
+ * that frames derive from one loaded prefix share an index. {@link FrameApplier} adds a frame's
+ * runs before its prefix exists, and the main loop queries.
  */
 final class RejectionIndex {
   static final int MAX_SESSION_COUNT = 4096;

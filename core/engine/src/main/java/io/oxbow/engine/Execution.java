@@ -17,6 +17,9 @@ public final class Execution {
   /** The reason code of a write that exceeds the rights of its site or credential. */
   public static final String FORBIDDEN = "forbidden";
 
+  static final String UNKNOWN_INDEX = "unknown_index";
+  static final String INDEX_NOT_READY = "index_not_ready";
+
   private static final RecordKey[] NO_KEYS = {};
   private static final byte[][] NO_VALUES = {};
 
@@ -158,8 +161,18 @@ public final class Execution {
 
   /** Returns whether the reason is {@link #FORBIDDEN}, which at accept time is a refusal. */
   public boolean isForbidden() {
+    return FORBIDDEN.equals(getReasonCode());
+  }
+
+  /** Returns whether the write was rejected for lack of an index, which the commit group builds. */
+  public boolean lacksIndex() {
+    Object code = getReasonCode();
+    return UNKNOWN_INDEX.equals(code) || INDEX_NOT_READY.equals(code);
+  }
+
+  private @Nullable Object getReasonCode() {
     byte[] reason = getReason();
-    return reason != null && FORBIDDEN.equals(Values.toJavaMap(reason).get("code"));
+    return reason == null ? null : Values.toJavaMap(reason).get("code");
   }
 
   public int getEffectCount() {

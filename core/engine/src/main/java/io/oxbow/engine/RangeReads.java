@@ -69,10 +69,10 @@ final class RangeReads {
     byte[] stored = reader.read(IndexRecord.createKey(name));
     IndexRecord index = catalog.getIndex(name);
     if (index == null || index.state() == IndexRecord.State.DROPPING) {
-      throw new AbortException("unknown_index", "index '" + name + "' is not registered");
+      throw new AbortException(Execution.UNKNOWN_INDEX, "index '" + name + "' is not registered");
     }
     if (index.state() != IndexRecord.State.READY || !Arrays.equals(stored, index.encoded())) {
-      throw new AbortException("index_not_ready", "index '" + name + "' is still being built");
+      throw new AbortException(Execution.INDEX_NOT_READY, "index '" + name + "' is still being built");
     }
     return index;
   }

@@ -78,6 +78,17 @@ class OwnedPartitionTest extends FreightFleetTestBase {
   }
 
   @Test
+  void rejectionForLackOfAnIndexHasFleetScope() {
+    setOwnedPartitions(List.of(SITE));
+    cutSite();
+    WriteStatus prediction =
+        submitCall(NODE_A, "reserve_oldest_pallet", OWN + "'sku':'red','holder':'ana'");
+
+    assertThat(getCode(prediction)).isEqualTo("unknown_index");
+    assertThat(prediction.hasSiteScope()).isFalse();
+  }
+
+  @Test
   void orderThatFailsAtASharedLineTaintsItsOwnedLineUntilItCommits() {
     setOwnedPartitions(List.of(SITE));
     cutSite();

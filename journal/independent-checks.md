@@ -103,13 +103,18 @@ Each fault lay between two features that had passed their own tests.
 | The first upgrade under load | The member that had taken the backup stopped as damaged, a minute after the upgrade | The others replayed commands of 0.1.0 that it had flushed, and wrote session marks for them. The fixture has one member and one site, so it needs no marks | A command of version 1 writes none. `CommandVersionTest` |
 | 16 of 2,081 overturned predictions | A scanner was told "applied", the write was rejected, and no list had it | After a failover two nodes held the write. The copy that committed had predicted the rejection, and the other copy's prediction was ignored. The simulator exempts writes that were sent twice | A duplicate whose prediction differs lists the write. `CommitRulesTest` |
 | 2 picks, in the fourth restore | An expiry rejected a pick that the site had acknowledged | The recovery ran the seal markers of the lost history. Their round numbers were those that the new notice waited for, so the seal ended before the site had seen the notice | A marker from before a restore does not count. `CutoffRuleTest` |
+| Reading `CommandPass.rewriteSession` | A member that confirmed a provisional pass stored another reason than one that ran a final pass | The rewrite reached a dependency on another session for the first time, and read that session's record as of the command's end | That needs a final pass. `ProvisionalPassTest` |
+| 2 exceptions, each retried at two nodes at once | A retry took effect twice | Its check, write and resolution are three writes, and another node's committed between them | The check locks the exception, and a fourth write unlocks it. `ResolvedExceptionsTest` |
+| 1 prediction of site scope | A firm `index_not_ready` was later applied | The index's state is not among the keys that decide the scope | Such a rejection has fleet scope. `OwnedPartitionTest` |
+
+A retry as one nested call would need no lock, but a nested call cannot observe, so a retried pick would lose its check of the holding. A node that fails within a retry can leave the lock behind, which refuses further retries.
 
 A duplicate's exception takes the verdict's CSN, not the duplicate's. With the duplicate's, a third copy would list the write again, and a supervisor could retry it twice. The cost is that it can appear behind a reader's cursor.
 
 To look for other differences in replay, one member flushed 7,002 commits as 0.1.0, and another replayed them all as this release. They had every built-in procedure of 0.1.0, duplicates, dependencies, revocations and expired verdicts.
 All 2,665 rows were then equal byte for byte, apart from 57 that two later expiry steps had deleted.
 
-It left one weakness: a reservation whose principal is revoked no longer expires, because a scheduled call needs its principal's rights. The site gets an exception for each.
+It left two weaknesses. A binding conflict does not bind a second copy that a failover left at another node; that happened once, and the write was listed. And a reservation whose principal is revoked no longer expires, because a scheduled call needs its principal's rights. The site gets an exception for each.
 
 ### Changed tests
 

@@ -93,6 +93,7 @@ abstract class BuiltInProcedure {
               new ExceptionProcedures.Resolve(),
               new ExceptionProcedures.Reopen(),
               new ExceptionProcedures.CheckOpen(),
+              new ExceptionProcedures.EndRetry(),
               new CatalogProcedures.RegisterProcedure(),
               new CatalogProcedures.SetVersionState("open_procedure_version", true),
               new CatalogProcedures.SetVersionState("close_procedure_version", false),

@@ -3,6 +3,8 @@ package io.oxbow.engine;
 import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -16,12 +18,16 @@ public final class ExceptionProcedures {
   public static final String RESOLVE = "resolve_exceptions";
   public static final String REOPEN = "reopen_exceptions";
   public static final String CHECK_OPEN = "check_exception_open";
+  public static final String END_RETRY = "end_exception_retry";
 
   public static final int MAX_CSN_COUNT = 500;
   public static final int MAX_NOTE_BYTES = 500;
 
   /** The most bytes of exception records that one write resolves. */
   public static final int MAX_READ_BYTES = 8 << 20;
+
+  /** The first byte of the key of an exception's retry lock, whose value is the retry's session. */
+  private static final byte RETRY_LOCK_KEY_TAG = 'l';
 
   private static final String CSN_PARAMETER = "\"csn\": {\"type\": \"int\", \"min\": 1}";
   private static final String CSNS_PARAMETER =
@@ -158,23 +164,63 @@ public final class ExceptionProcedures {
     }
   }
 
-  /** Is rejected unless the exception is open. A retry requires it, and thus takes effect once. */
+  /**
+   * Is rejected unless the exception is open. A retry requires it, and thus takes effect once.
+   * Another node's writes can commit between those of a retry, so with {@code retry_session} it
+   * also locks the exception against other retries until {@link EndRetry}.
+   */
   static final class CheckOpen extends ListProcedure {
     CheckOpen() {
-      super(CHECK_OPEN, CSN_PARAMETER);
+      super(
+          CHECK_OPEN,
+          CSN_PARAMETER + ", \"retry_session\": {\"type\": \"name\", \"optional\": true}");
     }
 
     @Override
     Execution executeOnList(String replicaSet, Write write, RecordReader reader) {
-      long csn = getCsn(decodeArguments(write).getField("csn"));
-      return reader.read(createResolutionKey(replicaSet, csn)) == null
-              && reader.read(createExceptionKey(replicaSet, csn)) != null
-          ? Execution.NO_CHANGE
+      ValueNode arguments = decodeArguments(write);
+      long csn = getCsn(arguments.getField("csn"));
+      if (reader.read(createResolutionKey(replicaSet, csn)) != null
+          || reader.read(createExceptionKey(replicaSet, csn)) == null) {
+        return Execution.createConflict(
+            "exception_not_open",
+            "exception " + csn + " was already resolved, so its write is not retried",
+            Map.of("csn", csn));
+      }
+      ValueNode session = arguments.getField("retry_session");
+      if (!session.isPresent()) {
+        return Execution.NO_CHANGE;
+      }
+      RecordKey lockKey = createRetryLockKey(replicaSet, csn);
+      byte[] lock = reader.read(lockKey);
+      return lock == null
+          ? Execution.createApplied(null, lockKey, Values.fromJava(session.getString()))
           : Execution.createConflict(
-              "exception_not_open",
-              "exception " + csn + " was already resolved, so its write is not retried",
-              Map.of("csn", csn));
+              "retry_running",
+              "another retry of exception " + csn + " has not ended",
+              Map.of("csn", csn, "retry_session", ValueNode.decode("lock", lock).getString()));
     }
+  }
+
+  /** Removes the lock that {@link CheckOpen} took for {@code retry_session}, if it took one. */
+  static final class EndRetry extends ListProcedure {
+    EndRetry() {
+      super(END_RETRY, CSN_PARAMETER + ", \"retry_session\": \"name\"");
+    }
+
+    @Override
+    Execution executeOnList(String replicaSet, Write write, RecordReader reader) {
+      ValueNode arguments = decodeArguments(write);
+      RecordKey lockKey = createRetryLockKey(replicaSet, getCsn(arguments.getField("csn")));
+      byte[] ownLock = Values.fromJava(arguments.getField("retry_session").getString());
+      return Arrays.equals(reader.read(lockKey), ownLock)
+          ? Execution.createApplied(null, lockKey, null)
+          : Execution.NO_CHANGE;
+    }
+  }
+
+  private static RecordKey createRetryLockKey(String replicaSet, long csn) {
+    return ExceptionResolution.createKey(replicaSet, RETRY_LOCK_KEY_TAG, csn);
   }
 
   private static long getCsn(ValueNode argument) {

@@ -72,7 +72,8 @@ final class RangeReads {
       throw new AbortException(Execution.UNKNOWN_INDEX, "index '" + name + "' is not registered");
     }
     if (index.state() != IndexRecord.State.READY || !Arrays.equals(stored, index.encoded())) {
-      throw new AbortException(Execution.INDEX_NOT_READY, "index '" + name + "' is still being built");
+      throw new AbortException(
+          Execution.INDEX_NOT_READY, "index '" + name + "' is still being built");
     }
     return index;
   }

@@ -16,6 +16,7 @@ import java.util.Arrays;
  * <ul>
  *   <li>{@code "blocks/" site}: the site's {@link io.oxbow.engine.DeviceBlocks}.
  *   <li>{@code 'e' csn}: an {@link ExceptionRecord}.
+ *   <li>{@code 'l' csn}: the session of the retry that has locked that exception.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.
  *   <li>{@code 'r' csn}: that exception's {@link ExceptionResolution}.
  *   <li>{@code 'v' session 0x00 lastSequence}: a {@link VerdictRun}.

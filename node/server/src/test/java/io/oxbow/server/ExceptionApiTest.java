@@ -139,7 +139,12 @@ final class ExceptionApiTest extends FleetTestBase {
     List<WriteRequest> writes = service.submissions.stream().map(each -> each.request()).toList();
     assertThat(writes)
         .extracting(write -> write.procedure() + write.requires())
-        .containsExactly("check_exception_open[]", "claim_pallet[1]", "resolve_exceptions[2]");
+        .containsExactly(
+            "check_exception_open[]",
+            "claim_pallet[1]",
+            "resolve_exceptions[2]",
+            "end_exception_retry[]");
+    assertThat(writes.getLast().args()).isEqualTo(writes.getFirst().args());
 
     addException(
         WriteRequest.createCall(writes.getFirst().session(), 5, "claim_pallet", Map.of())

@@ -10,6 +10,7 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,19 @@ final class ResolvedExceptionsTest extends SessionTestBase {
   }
 
   @Test
+  void retryLocksItsExceptionUntilItEnds() {
+    createExceptions(CommitSettings.DEFAULTS);
+
+    assertThat(decideRetryStep("first", 1, ExceptionProcedures.CHECK_OPEN).isRejected()).isFalse();
+    decideRetryStep("second", 1, ExceptionProcedures.END_RETRY);
+    assertThat(getCode(decideRetryStep("second", 2, ExceptionProcedures.CHECK_OPEN).detail()))
+        .isEqualTo("retry_running");
+    assertThat(listStates(NODE_A)).containsExactly("open", "open", "open");
+    decideRetryStep("first", 2, ExceptionProcedures.END_RETRY);
+    assertThat(decideRetryStep("second", 3, ExceptionProcedures.CHECK_OPEN).isRejected()).isFalse();
+  }
+
+  @Test
   void onlyExceptionsThatStayResolvedExpire() {
     RetentionSettings retention =
         new RetentionSettings(600_000, 600_000, RETENTION_MILLIS, 600_000, 200, 2);
@@ -84,6 +98,11 @@ final class ResolvedExceptionsTest extends SessionTestBase {
     healNetwork();
     csns = scanner.listExceptions(NODE_A).stream().map(each -> each.verdict().csn()).toList();
     assertThat(csns).hasSize(3);
+  }
+
+  private WriteStatus decideRetryStep(String session, long sequence, String procedure) {
+    Map<String, ?> args = Map.of("csn", csns.get(0), "retry_session", session);
+    return scanner.decideWrite(NODE_A, WriteRequest.createCall(session, sequence, procedure, args));
   }
 
   private static WriteRequest createResolution(String session, String note, Long... resolvedCsns) {

@@ -150,14 +150,16 @@ final class ExceptionEndpoints {
 
   /**
    * The repeated write runs only while the exception is open, and resolves it only if it succeeds.
-   * A predicted conflict is binding, so that the supervisor's answer is final.
+   * A predicted conflict is binding, so that the supervisor's answer is final. The last write has a
+   * session of its own, so that it also runs after a refusal of the repeated write.
    */
   private static List<WriteRequest> createRetryWrites(ExceptionEntry entry, String note) {
     long csn = entry.listed().getCsn();
     Write write = entry.write();
     String session = entry.createRetrySession();
+    Map<String, ?> lock = Map.of("csn", csn, "retry_session", session);
     return List.of(
-        WriteRequest.createCall(session, 1, ExceptionProcedures.CHECK_OPEN, Map.of("csn", csn)),
+        WriteRequest.createCall(session, 1, ExceptionProcedures.CHECK_OPEN, lock),
         WriteRequest.createCall(session, 2, write.getProcedure(), write.getArgs())
             .withRequires(List.of(1L))
             .withRejectOnPredictedConflict(true),
@@ -166,7 +168,8 @@ final class ExceptionEndpoints {
                 3,
                 ExceptionProcedures.RESOLVE,
                 Map.of("csns", List.of(csn), "note", note, "retry_session", session))
-            .withRequires(List.of(2L)));
+            .withRequires(List.of(2L)),
+        WriteRequest.createCall(session + ".end", 1, ExceptionProcedures.END_RETRY, lock));
   }
 
   private void changeExceptions(

@@ -73,7 +73,9 @@ final class ConflictScopes {
     if (isBindingConflict) {
       return execution;
     }
-    return execution.getOutcome() != Outcome.DEFERRED && hasSiteScope(usedKeys) && !execution.lacksIndex()
+    return execution.getOutcome() != Outcome.DEFERRED
+            && hasSiteScope(usedKeys)
+            && !execution.lacksIndex()
         ? execution.withEffectIfAbsent(
             VirtualRecords.createSiteScopeKey(write.getSessionKey(), write.getSequence()),
             VirtualRecords.PRESENT)

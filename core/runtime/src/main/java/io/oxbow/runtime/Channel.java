@@ -8,7 +8,7 @@ public enum Channel {
   CATCH_UP(2),
   /** Between the nodes of one replica set. */
   PEER(3),
-  /** To the commit leader: upload blocks and credits. */
+  /** To any commit node, and from it to the leader: upload blocks and credits. */
   UPLOAD(4),
   /** To any commit node: frames, snapshots and queries. */
   FEED(5),

@@ -81,9 +81,8 @@ public final class CommitReads implements ReadService {
       Responder<WriteStatus> responder) {
     BiPredicate<Verdict, String> isReadable = createDetailFilter(context);
     SessionKey key = SessionKey.of(context.caller().principal(), session);
-    reads.read(
-        SessionToken.fromCsn(context.token().csn()),
-        false,
+    readAtTokenCsn(
+        context,
         waitMillis,
         responder,
         (state, token, mayWait) -> {
@@ -114,9 +113,8 @@ public final class CommitReads implements ReadService {
   public void getSession(
       RequestContext context, String session, Responder<SessionStatus> responder) {
     SessionKey key = SessionKey.of(context.caller().principal(), session);
-    reads.read(
-        SessionToken.fromCsn(context.token().csn()),
-        false,
+    readAtTokenCsn(
+        context,
         0,
         responder,
         (state, token, mayWait) -> {
@@ -138,9 +136,8 @@ public final class CommitReads implements ReadService {
       Responder<List<WriteStatus>> responder) {
     BiPredicate<Verdict, String> isReadable = createDetailFilter(context);
     SessionKey key = SessionKey.of(context.caller().principal(), session);
-    reads.read(
-        SessionToken.fromCsn(context.token().csn()),
-        false,
+    readAtTokenCsn(
+        context,
         waitMillis,
         responder,
         (state, token, mayWait) -> {
@@ -218,6 +215,12 @@ public final class CommitReads implements ReadService {
             scan.runStep(state, _ -> null, EXCEPTION_STEP_RECORD_COUNT)
                 ? Answer.createResponse(scan, viewToken)
                 : _ -> scanExceptions(token, scan, responder));
+  }
+
+  /** Reads a view that covers the token's CSN, without waiting for the token's tentative writes. */
+  private <T> void readAtTokenCsn(
+      RequestContext context, long waitMillis, Responder<T> responder, ViewReads.Reader<T> reader) {
+    reads.read(SessionToken.fromCsn(context.token().csn()), false, waitMillis, responder, reader);
   }
 
   private static RecordReader createRowReader(StateView state) {

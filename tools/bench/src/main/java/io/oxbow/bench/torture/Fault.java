@@ -1,5 +1,6 @@
 package io.oxbow.bench.torture;
 
+import java.util.Arrays;
 import java.util.List;
 
 /** What a {@link ClusterFaultInjector} can do to a site or to the commit group. */
@@ -24,20 +25,7 @@ enum Fault {
   static final List<Fault> UPLINK_FAULTS =
       List.of(CUT_UPLINK, CUT_UPLINK, FLAP_UPLINK, SLOW_UPLINK);
   static final List<Fault> NODE_FAULTS =
-      List.of(
-          CUT_NODE,
-          DELAY_NODE,
-          PAUSE_NODE,
-          KILL_NODE,
-          KILL_TWO_NODES,
-          KILL_ALL_NODES,
-          WIPE_NODE,
-          OLD_DISK,
-          DAMAGE_FILE,
-          BLOCK_DISK,
-          SLOW_NODE,
-          CUT_ONE_WAY,
-          SPLIT_TWO_NODES);
+      Arrays.stream(values()).filter(fault -> !UPLINK_FAULTS.contains(fault)).toList();
 
   /** Names what this fault hits, given the site and its two chosen nodes. */
   String describeTarget(String site, List<String> chosenNodes) {

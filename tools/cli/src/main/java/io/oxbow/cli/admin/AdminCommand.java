@@ -21,11 +21,11 @@ import picocli.CommandLine.Command;
       GroupCommands.ReplaceMember.class,
       GroupCommands.OverrideRestartRule.class,
       GroupCommands.OverridePeerWait.class,
-      GroupCommands.Backup.class,
-      GroupCommands.Restore.class,
+      BackupCommands.Backup.class,
+      BackupCommands.Restore.class,
       RecoveryCommands.Recover.class,
       RecoveryCommands.Report.class,
-      GroupCommands.AuthorizeHistory.class,
+      BackupCommands.AuthorizeHistory.class,
       AotCacheCommand.class,
       StatusCommand.class
     })

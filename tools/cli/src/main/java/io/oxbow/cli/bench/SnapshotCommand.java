@@ -2,18 +2,15 @@ package io.oxbow.cli.bench;
 
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.scenario.LoadPlan;
-import io.oxbow.bench.scenario.LocalRun;
 import io.oxbow.bench.scenario.SnapshotBenchmark;
-import io.oxbow.bench.scenario.StormSteps;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "snapshot", description = "Times a site's return from behind the truncation point.")
-final class SnapshotCommand extends ReportCommand {
+final class SnapshotCommand extends LocalBenchmarkCommand {
   private static final Map<String, String> SETTINGS = Map.of("log.retention_bytes", "4194304");
 
   @Option(names = "--sites", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
@@ -28,17 +25,14 @@ final class SnapshotCommand extends ReportCommand {
   @Option(names = "--heal-timeout", paramLabel = "DURATION", description = "Default: 30m.")
   Duration healTimeout = Duration.ofMinutes(30);
 
-  @Mixin LoadOptions loadOptions = new LoadOptions();
-  @Mixin LocalOptions localOptions = new LocalOptions();
+  @Override
+  Map<String, String> getNodeSettings() {
+    return SETTINGS;
+  }
 
   @Override
   BenchmarkReport createReport() throws IOException {
     LoadPlan load = loadOptions.createPlan(siteCount, new WorkloadOptions());
-    return LocalRun.runBenchmark(
-        "snapshot",
-        localOptions.createSetup(SETTINGS),
-        load,
-        StormSteps.REFETCHED_VERDICT_COUNT,
-        new SnapshotBenchmark(load, recordCount, healTimeout));
+    return runScript(load, new SnapshotBenchmark(load, recordCount, healTimeout));
   }
 }

@@ -2,14 +2,11 @@ package io.oxbow.cli.bench;
 
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.scenario.LoadPlan;
-import io.oxbow.bench.scenario.LocalRun;
 import io.oxbow.bench.scenario.SteadyBenchmark;
 import io.oxbow.bench.scenario.SteadyBenchmark.Part;
-import io.oxbow.bench.scenario.StormSteps;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
-import java.util.Map;
 import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,7 +16,7 @@ import picocli.CommandLine.Option;
     name = "steady",
     description =
         "Measures latency at peak load, the effect of a failed node, and a site's capacity.")
-final class SteadyCommand extends ReportCommand {
+final class SteadyCommand extends LocalBenchmarkCommand {
   @Option(names = "--sites", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int siteCount = 12;
 
@@ -34,17 +31,10 @@ final class SteadyCommand extends ReportCommand {
   Set<Part> parts = EnumSet.allOf(Part.class);
 
   @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
-  @Mixin LoadOptions loadOptions = new LoadOptions();
-  @Mixin LocalOptions localOptions = new LocalOptions();
 
   @Override
   BenchmarkReport createReport() throws IOException {
     LoadPlan load = loadOptions.createPlan(siteCount, workloadOptions);
-    return LocalRun.runBenchmark(
-        "steady",
-        localOptions.createSetup(Map.of()),
-        load,
-        StormSteps.REFETCHED_VERDICT_COUNT,
-        new SteadyBenchmark(load, duration, parts));
+    return runScript(load, new SteadyBenchmark(load, duration, parts));
   }
 }

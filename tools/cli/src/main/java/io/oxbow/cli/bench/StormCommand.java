@@ -2,17 +2,14 @@ package io.oxbow.cli.bench;
 
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.scenario.LoadPlan;
-import io.oxbow.bench.scenario.LocalRun;
 import io.oxbow.bench.scenario.StormBenchmark;
-import io.oxbow.bench.scenario.StormSteps;
 import java.io.IOException;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "storm", description = "Times how cut sites with long backlogs heal under load.")
-final class StormCommand extends ReportCommand {
+final class StormCommand extends LocalBenchmarkCommand {
   @Option(names = "--sites", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int siteCount = 12;
 
@@ -23,17 +20,11 @@ final class StormCommand extends ReportCommand {
 
   @Mixin StormOptions stormOptions = new StormOptions();
   @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
-  @Mixin LoadOptions loadOptions = new LoadOptions();
-  @Mixin LocalOptions localOptions = new LocalOptions();
 
   @Override
   BenchmarkReport createReport() throws IOException {
     LoadPlan load = loadOptions.createPlan(siteCount, workloadOptions);
-    return LocalRun.runBenchmark(
-        "storm",
-        localOptions.createSetup(Map.of()),
-        load,
-        StormSteps.REFETCHED_VERDICT_COUNT,
-        new StormBenchmark(load, stormOptions.createPlan(siteCount), isLeaderKilled, false));
+    return runScript(
+        load, new StormBenchmark(load, stormOptions.createPlan(siteCount), isLeaderKilled, false));
   }
 }

@@ -2,7 +2,6 @@ package io.oxbow.cli.bench;
 
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.scenario.LoadPlan;
-import io.oxbow.bench.scenario.LocalRun;
 import io.oxbow.bench.torture.TortureScript;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,7 +14,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "torture",
     description = "Injects seeded faults under load, and checks the history.")
-public final class TortureCommand extends ReportCommand {
+public final class TortureCommand extends LocalBenchmarkCommand {
   /** A cut of a few seconds is enough to fall behind the truncation point. */
   private static final Map<String, String> SETTINGS =
       Map.of(
@@ -44,17 +43,20 @@ public final class TortureCommand extends ReportCommand {
   Duration duration = Duration.ofMinutes(3);
 
   @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
-  @Mixin LoadOptions loadOptions = new LoadOptions();
-  @Mixin LocalOptions localOptions = new LocalOptions();
+
+  @Override
+  Map<String, String> getNodeSettings() {
+    return SETTINGS;
+  }
+
+  @Override
+  long getRefetchedVerdictCount() {
+    return Long.MAX_VALUE;
+  }
 
   @Override
   BenchmarkReport createReport() throws IOException {
     LoadPlan load = loadOptions.createPlan(siteCount, workloadOptions);
-    return LocalRun.runBenchmark(
-        "torture",
-        localOptions.createSetup(SETTINGS),
-        load,
-        Long.MAX_VALUE,
-        new TortureScript(load, duration));
+    return runScript(load, new TortureScript(load, duration));
   }
 }

@@ -39,6 +39,8 @@ class SimulationTest {
         List.of(
             "verdicts",
             "commit_installed_writes",
+            "commit_confirmed_passes",
+            "commit_rewritten_sessions",
             "commit_audited_hints",
             "exclusive_reads",
             "goods_totals",

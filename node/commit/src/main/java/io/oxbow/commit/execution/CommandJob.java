@@ -135,7 +135,7 @@ final class CommandJob {
     pass.run(sections);
     long chargedBytes = remainingBytes - records.getBudget().getRemainingBytes();
     provisional =
-        pass.hasVerdicts()
+        pass.getRecorder().hasVerdicts()
             ? new ProvisionalPass(pass, applied.catalog(), startCsn, chargedBytes)
             : null;
   }
@@ -146,8 +146,7 @@ final class CommandJob {
         runner,
         new StepBudget(/* isEnforced= */ formatVersion > 1),
         sessions,
-        hasVerdicts ? new VerdictWriter(state, records, timeMillis, formatVersion) : null,
-        catalog,
+        new DecisionRecorder(records, sessions, hasVerdicts ? new VerdictWriter(state, records, timeMillis, formatVersion) : null, catalog),
         startCsn);
   }
 
@@ -188,7 +187,7 @@ final class CommandJob {
         && provisional.confirm(state.getApplied(), records, runner, hintedBlocks)) {
       pass = provisional.pass();
       metrics.confirmedPasses().increment();
-      metrics.rewrittenSessions().add(pass.getRewrittenSessionCount());
+      metrics.rewrittenSessions().add(pass.getRecorder().getRewrittenSessionCount());
     } else {
       hintedBlocks.forEach(HintedBlock::prefetchResults);
       resetFinalPass();
@@ -207,7 +206,7 @@ final class CommandJob {
     }
     metrics.restartedPasses().add(restartCount);
     records.install(generation);
-    metrics.hintedReads().add(records.getHintedReadCount());
+    hintedBlocks.forEach(block -> metrics.hintedReads().add(block.getSavedReadCount()));
 
     metrics.executions().add(runner.getExecutionCount());
     metrics.serialExecutions().add(runner.getExecutionCount() - speculativeExecutionCount);

@@ -42,27 +42,12 @@ import org.slf4j.LoggerFactory;
  * ProvisionalPass} until it meets something that only the final pass can decide.
  */
 final class CommandPass {
-  /**
-   * A write that a provisional pass gave a verdict.
-   *
-   * @param isExecuted false if a hint or a rejected dependency decided it
-   */
-  record DecidedWrite(Source source, CommandWrite write, long csn, boolean isExecuted) {}
-
   private static final Logger LOG = LoggerFactory.getLogger(CommandPass.class);
-  private static final ExceptionCause LATE_WRITE =
-      ExceptionCause.create(
-          "late_write", "the write ran after a later write had skipped it", Map.of());
-
   private final WorkingSet records;
   private final CommandWriteRunner runner;
   private final StepBudget steps;
   private final CommandSessions sessions;
-
-  /** Null in a speculative pass that is not, or no longer, provisional. */
-  private @Nullable VerdictWriter verdicts;
-
-  private final List<DecidedWrite> executedWrites = new ArrayList<>();
+  private final DecisionRecorder recorder;
 
   private final List<SectionResult> sectionResults = new ArrayList<>();
   private final List<DirectResult> directResults = new ArrayList<>();
@@ -71,27 +56,23 @@ final class CommandPass {
   /** The hint of the block that is running, if it has one. */
   private @Nullable HintedBlock hint;
 
-  private Catalog catalog;
   private long csn;
   private long maxCsn = Long.MAX_VALUE;
   private int verdictCount;
   private int duplicateCount;
-  private int rewrittenSessionCount;
 
   CommandPass(
       WorkingSet records,
       CommandWriteRunner runner,
       StepBudget steps,
       CommandSessions sessions,
-      @Nullable VerdictWriter verdicts,
-      Catalog catalog,
+      DecisionRecorder recorder,
       long csn) {
     this.records = records;
     this.runner = runner;
     this.steps = steps;
     this.sessions = sessions;
-    this.verdicts = verdicts;
-    this.catalog = catalog;
+    this.recorder = recorder;
     this.csn = csn;
   }
 
@@ -100,30 +81,21 @@ final class CommandPass {
     maxCsn = limit;
   }
 
-  int getRewrittenSessionCount() {
-    return rewrittenSessionCount;
-  }
-
-  boolean hasVerdicts() {
-    return verdicts != null;
-  }
-
-  /** Returns the writes that a provisional pass has run, in order. */
-  List<DecidedWrite> getExecutedWrites() {
-    return executedWrites;
+  DecisionRecorder getRecorder() {
+    return recorder;
   }
 
   CommandOutcome createOutcome() {
     return new CommandOutcome(
         csn,
-        catalog,
+        recorder.getCatalog(),
         verdictCount,
         duplicateCount,
         records.getStoreReadCount(),
         sectionResults,
         directResults,
         decodedSections,
-        Objects.requireNonNull(verdicts).getDerivableRuns());
+        Objects.requireNonNull(recorder.getVerdicts()).getDerivableRuns());
   }
 
   void run(List<DecodedSection> sections) {
@@ -131,7 +103,7 @@ final class CommandPass {
     records.startPass();
     for (DecodedSection section : sections) {
       if (!(section instanceof DecodedSection.Upload || section instanceof DecodedSection.Direct)) {
-        requireFinalPass();
+        recorder.requireFinalPass();
       }
       sectionResults.add(
           switch (section) {
@@ -142,11 +114,15 @@ final class CommandPass {
             case DecodedSection.Recovery recovery ->
                 measureSection(recovery.source(), () -> runRecovery(recovery));
             case DecodedSection.Expiry expiry -> {
-              runExpiry(expiry);
+              if (csn < maxCsn) {
+ MaintenanceSteps.runExpiry(records, sessions, expiry, ++csn);
+}
               yield new SectionResult(Status.COMPLETED, 0);
             }
             case DecodedSection.Indexing indexing -> {
-              runIndexStep(indexing.step());
+              if (csn < maxCsn) {
+ recorder.setCatalog(MaintenanceSteps.runIndexStep(records, recorder.getCatalog(), indexing.step(), ++csn));
+}
               yield new SectionResult(Status.COMPLETED, 0);
             }
             case DecodedSection.Malformed malformed -> {
@@ -156,59 +132,11 @@ final class CommandPass {
           });
     }
     if (records.getBudget().isExhausted()) {
-      requireFinalPass();
+      recorder.requireFinalPass();
     }
-    finishSessions();
-    if (records.hasRuleKeyInExecution()) {
-      requireFinalPass();
-    }
-  }
-
-  /**
-   * Records the verdicts of {@code session} again, after a provisional pass whose writes have been
-   * repeated. Returns false, and leaves the pass unusable, if other writes would have to change.
-   */
-  boolean rewriteSession(SessionProgress session) {
-    if (session.hasExternalDependency) {
-      return false;
-    }
-    List<DecidedWrite> writes = List.copyOf(session.decidedWrites);
-    sessions.revertSession(session);
-    rewrittenSessionCount++;
-    SessionRecord record = sessions.getRecord(session);
-    for (DecidedWrite decided : writes) {
-      switch (decided.write()) {
-        case HintedWrite hinted -> {
-          if (sessions.checkOwnDependencies(hinted) != null) {
-            return false;
-          }
-          recordHintedWrite(decided.source(), hinted, record, decided.csn());
-        }
-        case PendingWrite pending -> {
-          Execution rejection = sessions.checkDependencies(pending);
-          if (decided.isExecuted() != (rejection == null)) {
-            return false;
-          }
-          var _ = recordWrite(decided.source(), pending, record, rejection, decided.csn());
-        }
-      }
-    }
-    finishSessions();
-    // A write may only now have reached its dependency on another session, whose record is ahead.
-    return !records.hasRuleKeyInExecution() && !session.hasExternalDependency;
-  }
-
-  private void finishSessions() {
-    sessions.finishPass();
-    if (verdicts != null) {
-      verdicts.finishRuns();
-    }
-  }
-
-  /** Makes a provisional pass continue as a merely speculative one. */
-  private void requireFinalPass() {
-    if (records.isSpeculating()) {
-      verdicts = null;
+    recorder.finishSessions();
+    if (records.getTable().hasRuleKeyInExecution()) {
+      recorder.requireFinalPass();
     }
   }
 
@@ -216,7 +144,7 @@ final class CommandPass {
     long startSteps = steps.getExcessSteps(source.replicaSet());
     Status status = section.get();
     if (status == Status.INTERRUPTED && records.isSpeculating()) {
-      requireFinalPass();
+      recorder.requireFinalPass();
       records.markInterrupted(source.replicaSet());
     }
     return new SectionResult(status, steps.getExcessSteps(source.replicaSet()) - startSteps);
@@ -228,15 +156,16 @@ final class CommandPass {
     for (int index = 0; index < base.size(); index++) {
       boolean lacksPredecessor =
           readTimestamp(source, base.getOriginIdAt(index)) < base.getTimestampAt(index);
-      if (lacksPredecessor) {
-        // A speculative pass may run before the command that holds the predecessor is applied.
-        requireFinalPass();
+      if (!lacksPredecessor) {
+        continue;
       }
-      if (lacksPredecessor && verdicts != null) {
+      if (!records.isSpeculating()) {
         // A predecessor was lost or interrupted; these writes must not commit ahead of it.
         return Status.SKIPPED;
       }
-      if (lacksPredecessor && records.followsInterruption(source.replicaSet())) {
+      // A speculative pass may run before the command that holds the predecessor is applied.
+      recorder.requireFinalPass();
+      if (records.followsInterruption(source.replicaSet())) {
         // The final pass will skip the block, and later commands would wait for its speculation.
         return Status.INTERRUPTED;
       }
@@ -254,14 +183,14 @@ final class CommandPass {
           committed.computeIfAbsent(entry.originId(), origin -> readTimestamp(source, origin));
       if (entry.timestamp() <= timestamp) {
         hasCoveredEntry = true;
-        requireFinalPass();
+        recorder.requireFinalPass();
         continue;
       }
       SiteRecord foreignSite = findForeignSite(source, entry);
       if (foreignSite != null) {
         // A rejection would use up the ids of writes that their own replica set has yet to upload.
         status = Status.SKIPPED;
-        requireFinalPass();
+        recorder.requireFinalPass();
         logMalformed(
             new DecodedSection.Malformed(
                 source, "it holds an entry of site " + foreignSite.name()));
@@ -288,20 +217,20 @@ final class CommandPass {
   /** Returns the site that accepted {@code entry}, if it is in another replica set. */
   private @Nullable SiteRecord findForeignSite(Source source, StampedWrites entry) {
     // The commands of release 0.1.0, which had no revisions, must reject such writes again.
-    if (entry.writes().isEmpty() || catalog.getTopologyRevision() == 0) {
+    if (entry.writes().isEmpty() || recorder.getCatalog().getTopologyRevision() == 0) {
       return null;
     }
     if (entry.writes().getFirst() instanceof HintedWrite hinted
-        && catalog.equals(hinted.block.catalog)) {
+        && recorder.getCatalog().equals(hinted.block.catalog)) {
       return null;
     }
     PendingWrite first = entry.writes().getFirst().toPending();
     SiteRecord site =
-        catalog.equals(first.siteCatalog) ? null : catalog.getAcceptingSite(first.write);
+        recorder.getCatalog().equals(first.siteCatalog) ? null : recorder.getCatalog().getAcceptingSite(first.write);
     if (site != null && !site.replicaSet().equals(source.replicaSet())) {
       return site;
     }
-    first.siteCatalog = catalog;
+    first.siteCatalog = recorder.getCatalog();
     return null;
   }
 
@@ -332,48 +261,25 @@ final class CommandPass {
     if (!block.isInstallable(write)) {
       return false;
     }
-    if (!catalog.equals(block.catalog)) {
-      requireFinalPass();
+    if (!recorder.getCatalog().equals(block.catalog)) {
+      recorder.requireFinalPass();
       block.discardAllComponents();
       return false;
     }
     SessionRecord record = sessions.getRecord(write.session);
-    if (verdicts != null
+    if (recorder.hasVerdicts()
         && (write.sequence <= record.getHighWaterMark()
             || sessions.checkOwnDependencies(write) != null)) {
       if (block.tryDiscardComponent(write.component)) {
         return false;
       }
-      requireFinalPass();
+      recorder.requireFinalPass();
     }
     verdictCount++;
     block.recordInstallation(write, ++csn);
-    recordHintedWrite(source, write, record, csn);
-    noteDecision(source, write, /* isExecuted= */ false);
+    recorder.recordHintedWrite(source, write, record, csn);
+    recorder.noteDecision(source, write, csn, /* isExecuted= */ false);
     return true;
-  }
-
-  private void recordHintedWrite(
-      Source source, HintedWrite write, SessionRecord record, long writeCsn) {
-    if (!record.isDecided(write.sequence)) {
-      sessions.recordOutcome(write, write.shape.outcome(), writeCsn);
-    }
-    if (verdicts != null) {
-      if (write.shape.hasFlag(HintFormat.WRITE_NEEDS_MARKS)) {
-        sessions.markPartitions(write, source.replicaSet());
-      }
-      verdicts.addHintedVerdict(source, write, record, writeCsn);
-    }
-  }
-
-  private void noteDecision(Source source, CommandWrite write, boolean isExecuted) {
-    if (verdicts != null && records.isSpeculating()) {
-      DecidedWrite decided = new DecidedWrite(source, write, csn, isExecuted);
-      write.session.decidedWrites.add(decided);
-      if (isExecuted) {
-        executedWrites.add(decided);
-      }
-    }
   }
 
   private void runStampedWrite(Source source, PendingWrite pending) {
@@ -384,9 +290,10 @@ final class CommandPass {
     }
     csn++;
     duplicateCount++;
-    requireFinalPass();
-    if (verdicts != null) {
-      verdicts.addDuplicate(catalog, source, pending, record, csn);
+    recorder.requireFinalPass();
+    VerdictWriter writer = recorder.getVerdicts();
+    if (writer != null) {
+      writer.addDuplicate(recorder.getCatalog(), source, pending, record, csn);
     }
   }
 
@@ -422,12 +329,9 @@ final class CommandPass {
     SessionRecord record = sessions.getRecord(pending.session);
     pending.session.hasExternalDependency = true;
     Verdict verdict = null;
-    if (record.isDecided(pending.sequence)) {
-      requireFinalPass();
-    }
     if (!record.isDecided(pending.sequence)) {
       WriteRefusedException closedVersion =
-          WriteValidator.findClosedVersion(catalog, pending.write);
+          WriteValidator.findClosedVersion(recorder.getCatalog(), pending.write);
       if (closedVersion != null) {
         return Refusal.fromException(closedVersion);
       }
@@ -436,9 +340,11 @@ final class CommandPass {
         return gap;
       }
       verdict = executeWrite(source, pending, record, null);
-    } else if (verdicts != null) {
+    } else if (records.isSpeculating()) {
+      recorder.requireFinalPass();
+    } else {
       duplicateCount++;
-      verdict = verdicts.findFirstVerdict(pending, record);
+      verdict = Objects.requireNonNull(recorder.getVerdicts()).findFirstVerdict(pending, record);
       if (verdict == null) {
         return Refusal.createVerdictExpired(pending.sequence);
       }
@@ -453,8 +359,9 @@ final class CommandPass {
 
   /** Runs reported writes until a budget ends. The others stay staged, for the next step. */
   private Status runRecovery(DecodedSection.Recovery recovery) {
+    VerdictWriter finalVerdicts = recorder.getVerdicts();
     RecoveryWriter writer =
-        verdicts == null ? null : new RecoveryWriter(records, verdicts, recovery.step());
+        finalVerdicts == null ? null : new RecoveryWriter(records, finalVerdicts, recovery.step());
     for (DecodedSection.RecoveredWrite recovered : recovery.writes()) {
       if (csn >= maxCsn
           || records.getBudget().isExhausted()
@@ -467,7 +374,7 @@ final class CommandPass {
         csn++;
         duplicateCount++;
         if (writer != null) {
-          writer.addDuplicate(catalog, recovered, record, csn);
+          writer.addDuplicate(recorder.getCatalog(), recovered, record, csn);
         }
       } else if (writer != null && writer.tryPostponeWrite(recovered, csn + 1)) {
         csn++;
@@ -484,7 +391,7 @@ final class CommandPass {
     }
     csn++;
     if (writer != null) {
-      catalog = writer.finishStep(recovery.stagedWrites(), catalog, csn);
+      recorder.setCatalog(writer.finishStep(recovery.stagedWrites(), recorder.getCatalog(), csn));
     }
     return Status.COMPLETED;
   }
@@ -500,112 +407,27 @@ final class CommandPass {
     verdictCount++;
     if (pending.formatVersion == 1 && !pending.isRecovered) {
       // The rule under which release 0.1.0 logged its commands.
-      requireFinalPass();
+      recorder.requireFinalPass();
       record.rejectThrough(pending.sequence - 1);
     }
     Execution ruling = rejection != null ? rejection : sessions.checkDependencies(pending);
     if (ruling == null) {
-      Execution execution = runner.run(pending, catalog, source.replicaSet(), csn);
+      Execution execution = runner.run(pending, recorder.getCatalog(), source.replicaSet(), csn);
       if (hint != null) {
         runner.reportAccesses(pending, execution, hint);
       }
       steps.chargeWrite(source.replicaSet(), pending.excessSteps);
       if (execution.getOutcome() == Outcome.DEFERRED || pending.hasRangeRead) {
-        requireFinalPass();
+        recorder.requireFinalPass();
       }
     }
-    Verdict verdict = recordWrite(source, pending, record, ruling, csn);
-    noteDecision(source, pending, /* isExecuted= */ ruling == null);
+    Verdict verdict = recorder.recordWrite(source, pending, record, ruling, csn);
+    recorder.noteDecision(source, pending, csn, /* isExecuted= */ ruling == null);
     return verdict;
-  }
-
-  /** Records {@code rejection}, or without one the write's execution, in its session. */
-  private @Nullable Verdict recordWrite(
-      Source source,
-      PendingWrite pending,
-      SessionRecord record,
-      @Nullable Execution rejection,
-      long writeCsn) {
-    boolean isLate = pending.sequence <= record.getHighWaterMark();
-    Execution execution = rejection != null ? rejection : Objects.requireNonNull(pending.execution);
-    if (rejection == null && !execution.equals(pending.ordinaryExecution)) {
-      updateMarksAndCatalog(source, pending, execution, writeCsn);
-    }
-    sessions.recordVerdict(pending, execution, writeCsn);
-    if (verdicts == null) {
-      return null;
-    }
-    if (execution.getOutcome() == Outcome.DEFERRED) {
-      throw new IllegalStateException(
-          "the write at CSN " + writeCsn + " read a record whose body is missing");
-    }
-    Verdict verdict = verdicts.addVerdict(source, pending, record, execution, writeCsn);
-    verdicts.addExceptions(
-        source,
-        pending,
-        verdict,
-        rejection == null
-            ? pending.mispredicted
-            : CommandWriteRunner.isMispredicted(pending.write, rejection),
-        (isLate ? execution.withCause(LATE_WRITE) : execution).getCauses());
-    return verdict;
-  }
-
-  private void updateMarksAndCatalog(
-      Source source, PendingWrite pending, Execution execution, long writeCsn) {
-    boolean isMarked =
-        sessions.markPartitions(pending.session, execution, catalog, source.replicaSet());
-    Catalog previousCatalog = catalog;
-    catalog = catalog.withEffects(execution, writeCsn);
-    pending.changesCatalog = !catalog.equals(previousCatalog);
-    if (pending.changesCatalog) {
-      requireFinalPass();
-    } else if (!isMarked) {
-      pending.ordinaryExecution = execution;
-    }
-  }
-
-  private void runExpiry(DecodedSection.Expiry expiry) {
-    if (csn >= maxCsn) {
-      return;
-    }
-    csn++;
-    for (Effect replacement : expiry.replacements()) {
-      if (ExceptionResolution.isExceptionOrResolutionKey(replacement.key())) {
-        expireException(replacement);
-        continue;
-      }
-      records.write(records.getSlot(replacement.key()), csn, replacement.value());
-      if (replacement.value() != null) {
-        sessions.expireMarks(replacement.key(), csn);
-      }
-    }
-  }
-
-  /** Deletes an exception, unless it was reopened after the leader saw {@code resolution}. */
-  private void expireException(Effect resolution) {
-    Slot slot = records.getSlot(resolution.key());
-    if (Arrays.equals(records.readNow(slot), resolution.value())) {
-      records.write(slot, csn, null);
-      records.write(records.getSlot(SetRecords.toExceptionKey(resolution.key())), csn, null);
-    }
-  }
-
-  private void runIndexStep(IndexStep step) {
-    if (csn >= maxCsn) {
-      return;
-    }
-    csn++;
-    Execution execution = step.execute(catalog, key -> records.readNow(records.getSlot(key)));
-    for (int index = 0; index < execution.getEffectCount(); index++) {
-      records.write(
-          records.getSlot(execution.getEffectKey(index)), csn, execution.getEffectValue(index));
-    }
-    catalog = catalog.withEffects(execution, csn);
   }
 
   private void logMalformed(DecodedSection.Malformed malformed) {
-    if (verdicts != null) {
+    if (!records.isSpeculating()) {
       LOG.warn(
           "skipped a malformed submission of replica set {}: {}",
           malformed.source().replicaSet(),
@@ -615,13 +437,13 @@ final class CommandPass {
 
   private long readTimestamp(Source source, long originId) {
     byte[] value =
-        records.readNow(records.getRuleSlot(source.setRecords().createOriginKey(originId)));
+        records.readNow(records.getTable().getRuleSlot(source.setRecords().createOriginKey(originId)));
     return value == null ? 0 : SetRecords.decodeTimestamp(value);
   }
 
   private void writeTimestamp(Source source, long originId, long timestamp) {
     byte[] value = SetRecords.encodeTimestamp(timestamp);
-    records.write(records.getRuleSlot(source.setRecords().createOriginKey(originId)), csn, value);
-    records.write(records.getRuleSlot(SessionRecord.createOriginKey(originId)), csn, value);
+    records.write(records.getTable().getRuleSlot(source.setRecords().createOriginKey(originId)), csn, value);
+    records.write(records.getTable().getRuleSlot(SessionRecord.createOriginKey(originId)), csn, value);
   }
 }

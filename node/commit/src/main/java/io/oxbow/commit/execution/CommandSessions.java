@@ -42,7 +42,7 @@ final class CommandSessions {
   SessionProgress getSession(SessionKey key) {
     SessionProgress session = sessions.get(key);
     if (session == null) {
-      session = new SessionProgress(key, records.getRuleSlot(SessionRecord.createKey(key)));
+      session = new SessionProgress(key, records.getTable().getRuleSlot(SessionRecord.createKey(key)));
       sessions.put(key, session);
     }
     return session;
@@ -163,7 +163,7 @@ final class CommandSessions {
     SessionRecord record = getRecord(getSession(key));
     if (record.getLastDecidedSequence() == SetRecords.getKeyNumber(runKey)) {
       for (String partition : record.getMarkedPartitions()) {
-        records.write(records.getRuleSlot(SessionMarks.createKey(partition, key)), csn, null);
+        records.write(records.getTable().getRuleSlot(SessionMarks.createKey(partition, key)), csn, null);
       }
     }
   }
@@ -207,7 +207,7 @@ final class CommandSessions {
     for (RecordKey changedKey : session.changedPartitionKeys) {
       String partition = changedKey.getPartition();
       record.addMarkedPartition(partition);
-      Slot mark = records.getRuleSlot(SessionMarks.createKey(partition, session.key));
+      Slot mark = records.getTable().getRuleSlot(SessionMarks.createKey(partition, session.key));
       session.derivedSlots.add(mark);
       records.write(
           mark, session.lastCsn, SessionMarks.encodeSequence(record.getLastDecidedSequence()));

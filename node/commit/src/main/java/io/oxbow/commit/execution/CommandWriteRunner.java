@@ -260,7 +260,7 @@ final class CommandWriteRunner implements RecordReader {
       accessedSlots = Arrays.copyOf(accessedSlots, 2 * accessCount);
       accessedValues = Arrays.copyOf(accessedValues, 2 * accessCount);
     }
-    records.markExecutionKey(slot);
+    records.getTable().markExecutionKey(slot);
     accessedSlots[accessCount] = slot;
     accessedValues[accessCount++] = value;
   }

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A block's hint, and the validator of it. Writes that share a key form a <em>component</em>. A
+ * A block's hint. Writes that share a key form a <em>component</em>. A
  * component whose keys have the expected values before the block is <em>installed</em>: its writes
  * get their hinted verdicts in order, and its net effects are written when the block ends. Any
  * other component is <em>discarded</em>, and its writes are executed in their positions.
@@ -25,7 +25,7 @@ final class HintedBlock {
   final @Nullable HintAudit audit;
 
   private final WorkingSet records;
-  private final long baseCsn;
+  private final HintValidator validator;
   private final long maxChargeBytes;
   private final HintedKeys keySet;
   private final HintedKey[] keys;
@@ -48,7 +48,7 @@ final class HintedBlock {
       HintedKey[] keys,
       int[] effectKeyIndexes) {
     this.catalog = hint.catalog();
-    this.baseCsn = hint.baseCsn();
+    this.validator = new HintValidator(records, hint.baseCsn(), hint.audit());
     this.audit = hint.audit();
     this.records = records;
     this.payload = payload;
@@ -65,7 +65,7 @@ final class HintedBlock {
     isDiscarded = new boolean[componentCount];
     hasBegun = new boolean[componentCount];
     if (audit != null) {
-      records.createHintedSlots();
+      records.getTable().createHintedSlots();
     }
   }
 
@@ -76,6 +76,10 @@ final class HintedBlock {
   /** Returns the key's stable hash, or 0 if it must be taken from {@link #getEffectKey}. */
   long getEffectKeyHash(int effectIndex) {
     return keyHashes[effectKeyIndexes[effectIndex]];
+  }
+
+  int getSavedReadCount() {
+    return validator.getSavedReadCount();
   }
 
   /** Returns how many writes the latest pass has installed. */
@@ -107,20 +111,17 @@ final class HintedBlock {
     if (!isFinalPass && audit != null) {
       return;
     }
-    long changeAddress = records.findChangeAddress(baseCsn);
-    boolean isCacheComplete = records.isCacheCompleteAfter(baseCsn);
-    if (!isFinalPass) {
-      records.prefetchChains(keySet);
-    }
+    validator.startChecks(keySet);
+    boolean isCacheComplete = validator.isCacheComplete();
     for (HintedKey key : keys) {
       if (isDiscarded[key.component] || !key.hasFlag(HintFormat.KEY_IS_READ)) {
         continue;
       }
       if (!isFinalPass && !isCacheComplete) {
         // Only the store can tell, and the executor loop must not wait for it.
-        var _ = records.read(records.getSlot(key));
-      } else if (isFinalPass || isCheckedInSpeculation(key)) {
-        isDiscarded[key.component] = !hasExpectedBase(key, changeAddress);
+        var _ = records.read(records.getTable().getSlot(key));
+      } else if (isFinalPass || validator.isCheckedInSpeculation(key)) {
+        isDiscarded[key.component] = !validator.hasExpectedBase(key);
       }
     }
   }
@@ -130,14 +131,14 @@ final class HintedBlock {
    * components have their expected bases, and nothing else in the command has accessed them.
    */
   boolean confirmInstallation() {
-    long changeAddress = records.findChangeAddress(baseCsn);
+    validator.startChecks(keySet);
     for (HintedKey key : keys) {
       if (isDiscarded[key.component]) {
         continue;
       }
       if ((key.slot != null && (key.slot.isExecutionKey || key.slot.isRuleKey))
           || (key.hasFlag(HintFormat.KEY_IS_READ)
-              && !records.isHintedBaseCached(key, baseCsn, changeAddress))) {
+              && !validator.isBaseCached(key))) {
         return false;
       }
     }
@@ -216,23 +217,4 @@ final class HintedBlock {
     }
   }
 
-  /** While the link's earlier blocks are unapplied, nearly all of their values are yet to come. */
-  private boolean isCheckedInSpeculation(HintedKey key) {
-    return key.hasFlag(HintFormat.KEY_IS_SHARED) || !records.hasPredecessors();
-  }
-
-  private boolean hasExpectedBase(HintedKey key, long changeAddress) {
-    if (key.slot == null && records.isHintedBaseCached(key, baseCsn, changeAddress)) {
-      return true;
-    }
-    Slot slot = records.getSlot(key);
-    if (key.hasFlag(HintFormat.KEY_IS_SPECULATED)) {
-      return Arrays.equals(records.read(slot), key.copyValue(key.baseValue));
-    }
-    boolean isExpected = records.hasVersion(slot, key.baseVersion, baseCsn, changeAddress);
-    if (!isExpected && audit != null) {
-      audit.checkChangedKey(records, slot, baseCsn);
-    }
-    return isExpected;
-  }
 }

@@ -1,6 +1,6 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.commit.execution.CommandPass.DecidedWrite;
+import io.oxbow.commit.execution.DecisionRecorder.DecidedWrite;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
@@ -46,7 +46,7 @@ record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long ch
   }
 
   private boolean repeatWrites(WorkingSet records, CommandWriteRunner runner) {
-    List<DecidedWrite> writes = pass.getExecutedWrites();
+    List<DecidedWrite> writes = pass.getRecorder().getExecutedWrites();
     writes.forEach(decided -> runner.revertWrite(decided.write().toPending()));
     Set<SessionProgress> changedSessions = new LinkedHashSet<>();
     for (DecidedWrite decided : writes) {
@@ -66,7 +66,7 @@ record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long ch
       if (execution.getOutcome() == Outcome.DEFERRED
           || pending.hasRangeRead
           || pending.excessSteps != excessSteps
-          || records.hasRuleKeyInExecution()
+          || records.getTable().hasRuleKeyInExecution()
           || !catalog.withEffects(execution, decided.csn()).equals(catalog)) {
         return false;
       }
@@ -76,7 +76,7 @@ record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long ch
         changedSessions.add(pending.session);
       }
     }
-    return changedSessions.stream().allMatch(pass::rewriteSession);
+    return changedSessions.stream().allMatch(pass.getRecorder()::rewriteSession);
   }
 
   private static boolean hasSameVerdictAndKeys(Execution left, Execution right) {

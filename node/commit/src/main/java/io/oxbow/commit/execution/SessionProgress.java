@@ -26,7 +26,7 @@ final class SessionProgress {
   long expectedVerdictBytes;
 
   /** The writes that a provisional pass has decided, in order. */
-  final List<CommandPass.DecidedWrite> decidedWrites = new ArrayList<>();
+  final List<DecisionRecorder.DecidedWrite> decidedWrites = new ArrayList<>();
 
   /** The marks and exceptions that the current pass has written for the session's writes. */
   final List<Slot> derivedSlots = new ArrayList<>();

@@ -226,7 +226,7 @@ final class VerdictWriter {
   }
 
   private boolean hasRecord(RecordKey key) {
-    return records.readNow(records.getRuleSlot(key)) != null;
+    return records.readNow(records.getTable().getRuleSlot(key)) != null;
   }
 
   /** Returns the verdict of the write that first used the sequence, or null if it has expired. */
@@ -332,7 +332,7 @@ final class VerdictWriter {
   }
 
   private Slot writeRecord(RecordKey key, long version, byte[] value) {
-    Slot slot = records.getRuleSlot(key);
+    Slot slot = records.getTable().getRuleSlot(key);
     records.write(slot, version, value);
     return slot;
   }

@@ -37,11 +37,12 @@ final class WorkingSet implements Predecessor {
   private final RecordCache cache;
   private final KeyFilter keyFilter;
   private final MemoryBudget budget;
-  private final List<Slot> slots;
-  private final List<Slot> assumedSlots = new ArrayList<>();
+  private final SlotTable table;
 
-  /** Those of the command's hints. A key that is in two of them, or in a slot too, has its slot. */
-  private final List<HintedKeys> hintedKeySets = new ArrayList<>(0);
+  /** Those of {@link #table}, in the order of their creation. */
+  private final List<Slot> slots;
+
+  private final List<Slot> assumedSlots = new ArrayList<>();
 
   /** A change that the base values may lack has at least this cache address. */
   private final long startAddress;
@@ -56,15 +57,9 @@ final class WorkingSet implements Predecessor {
    */
   private final Set<String> interruptedSets = new HashSet<>();
 
-  private @Nullable Slot[] table;
-
-  /** The table at the end of speculation, which later commands' workers read. */
-  private @Nullable Slot[] speculatedTable = {};
-
   /** Those of the slots, densely, so that validation need not visit each slot. */
   private int[] localityHashes = {};
 
-  private int pass;
 
   /**
    * Whether a cache miss counts as absent until the pass ends. That lets one seek answer for many
@@ -83,9 +78,7 @@ final class WorkingSet implements Predecessor {
 
   private boolean hasChangedBase;
   private boolean hasChangedRuleBase;
-  private boolean hasRuleKeyInExecution;
   private int storeReadCount;
-  private int hintedReadCount;
 
   WorkingSet(
       CommitState state,
@@ -99,17 +92,12 @@ final class WorkingSet implements Predecessor {
     this.keyFilter = state.getKeyFilter();
     this.defersStoreReads = !keyFilter.isSelective();
     this.startAddress = state.getApplied().endAddress();
-    this.slots = new ArrayList<>(expectedKeyCount);
-    this.table = new Slot[Integer.highestOneBit(Math.max(8, expectedKeyCount)) * 4];
+    this.table = new SlotTable(expectedKeyCount);
+    this.slots = table.getSlots();
   }
 
   int getStoreReadCount() {
     return storeReadCount;
-  }
-
-  /** Returns how many reads hints have saved. */
-  int getHintedReadCount() {
-    return hintedReadCount;
   }
 
   /** Returns whether {@link #endSpeculation} found a base that the last pass did not see. */
@@ -117,27 +105,36 @@ final class WorkingSet implements Predecessor {
     return hasChangedBase;
   }
 
-  /** Like {@link #hasChangedBase}, for the keys of {@link #getRuleSlot}. */
+  /** Like {@link #hasChangedBase}, for the keys of {@link SlotTable#getRuleSlot}. */
   boolean hasChangedRuleBase() {
     return hasChangedRuleBase || hasWrongAssumption;
   }
 
-  /** Returns whether an execution has accessed a key of {@link #getRuleSlot}. */
-  boolean hasRuleKeyInExecution() {
-    return hasRuleKeyInExecution;
+  SlotTable getTable() {
+    return table;
   }
 
-  /** Returns the slot of a key that a rule of the order accesses, as opposed to an execution. */
-  Slot getRuleSlot(RecordKey key) {
-    Slot slot = getSlot(key);
-    slot.isRuleKey = true;
-    hasRuleKeyInExecution |= slot.isExecutionKey;
-    return slot;
+  Slot getSlot(RecordKey key) {
+    return table.getSlot(key);
   }
 
-  void markExecutionKey(Slot slot) {
-    slot.isExecutionKey = true;
-    hasRuleKeyInExecution |= slot.isRuleKey;
+  int getPass() {
+    return table.getPass();
+  }
+
+  RecordCache getCache() {
+    return cache;
+  }
+
+  /** Adds the keys of a hint, before the first pass. */
+  void addHintedKeys(HintedKeys keys) {
+    table.addHintedKeys(keys);
+    keys.addToFilter(keyFilter);
+  }
+
+  @Override
+  public boolean supplyBase(Slot slot) {
+    return table.supplySpeculatedValue(slot);
   }
 
   MemoryBudget getBudget() {
@@ -146,7 +143,7 @@ final class WorkingSet implements Predecessor {
 
   /** Charges the first read of a key in this pass for the key and value. Later ones share them. */
   void chargeRead(Slot slot, byte @Nullable [] value) {
-    if (slot.chargedPass == pass) {
+    if (slot.chargedPass == getPass()) {
       budget.chargeAccess(null);
     } else {
       chargeWrite(slot, value);
@@ -154,8 +151,8 @@ final class WorkingSet implements Predecessor {
   }
 
   void chargeWrite(Slot slot, byte @Nullable [] value) {
-    if (slot.chargedPass != pass) {
-      slot.chargedPass = pass;
+    if (slot.chargedPass != getPass()) {
+      slot.chargedPass = getPass();
       budget.chargeAccess(slot.key.getEncoded());
     }
     budget.chargeAccess(value);
@@ -175,52 +172,8 @@ final class WorkingSet implements Predecessor {
     return interruptedSets.contains(replicaSet);
   }
 
-  @Override
-  public boolean supplyBase(Slot slot) {
-    Slot own = speculatedTable[findIndex(speculatedTable, slot.key)];
-    if (own != null) {
-      if (own.speculativelyWritten) {
-        slot.baseValue = own.speculatedValue;
-      }
-      return own.speculativelyWritten;
-    }
-    for (int index = 0; index < hintedKeySets.size(); index++) {
-      HintedKey key = hintedKeySets.get(index).findKey(slot.key.toSlice());
-      if (key != null && key.isSpeculativelyWritten) {
-        slot.baseValue = key.copyValue(key.lastValue);
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Adds the keys of a hint, before the first pass. */
-  void addHintedKeys(HintedKeys added) {
-    List<HintedKeys> earlierSets = List.copyOf(hintedKeySets);
-    hintedKeySets.add(added);
-    slots.forEach(slot -> linkHintedKey(added, slot));
-    for (HintedKeys earlier : earlierSets) {
-      for (HintedKey key : added.keys) {
-        if (earlier.findKey(key.slice) != null) {
-          markExecutionKey(getSlot(key));
-        }
-      }
-    }
-    added.addToFilter(keyFilter);
-  }
-
-  void prefetchChains(HintedKeys keys) {
-    if (!hasPredecessors()) {
-      keys.prefetchChains(cache);
-    }
-  }
-
   boolean hasPredecessors() {
     return !predecessors.isEmpty();
-  }
-
-  Slot getSlot(HintedKey key) {
-    return key.slot != null ? key.slot : getSlot(key.slice.copyKey());
   }
 
   /** Gives {@code key} the last value that its hint has for it. */
@@ -228,48 +181,8 @@ final class WorkingSet implements Predecessor {
     if (key.slot != null) {
       write(key.slot, version, key.copyValue(key.lastValue));
     } else {
-      key.writtenPass = pass;
+      key.writtenPass = getPass();
       key.writtenVersion = version;
-    }
-  }
-
-  /**
-   * Returns true if the cache alone shows that {@code key} had the base that its hint expects
-   * before this command. See {@link #hasVersion}.
-   */
-  boolean isHintedBaseCached(HintedKey key, long csn, long changeAddress) {
-    boolean isSpeculated = key.hasFlag(HintFormat.KEY_IS_SPECULATED);
-    CacheWindow window = cache.getWindow();
-    long address = cache.find(window, key.slice, isSpeculated ? 0 : changeAddress);
-    if (address == RecordCache.STALE_WINDOW) {
-      return false;
-    }
-    if (isSpeculated) {
-      return address != RecordCache.NOT_FOUND
-          && window.hasValue(
-              address, key.slice.buffer(), key.baseValue.offset(), key.baseValue.length());
-    }
-    if (address != RecordCache.NOT_FOUND) {
-      return window.isDeletion(address)
-          ? key.baseVersion == 0
-          : key.baseVersion != 0 && key.baseVersion == window.getVersion(address);
-    }
-    boolean isUnchanged = isCacheCompleteAfter(csn);
-    hintedReadCount += isUnchanged && !speculating && key.baseVersion != 0 ? 1 : 0;
-    return isUnchanged;
-  }
-
-  void createHintedSlots() {
-    hintedKeySets.forEach(keys -> Arrays.stream(keys.keys).forEach(this::getSlot));
-  }
-
-  private void linkHintedKey(HintedKeys keys, Slot slot) {
-    HintedKey key = keys.findKey(slot.key.toSlice());
-    if (key != null) {
-      key.slot = slot;
-      if (key.writtenPass == pass) {
-        writeHintedValue(key, key.writtenVersion);
-      }
     }
   }
 
@@ -279,33 +192,15 @@ final class WorkingSet implements Predecessor {
 
   /** Forgets the previous pass's writes. */
   void startPass() {
-    pass++;
+    table.startPass();
     if (ranges != null) {
       ranges.abandonPass();
       ranges = null;
     }
   }
 
-  Slot getSlot(RecordKey key) {
-    int index = findIndex(table, key);
-    Slot found = table[index];
-    if (found != null) {
-      return found;
-    }
-    Slot added = new Slot(key);
-    table[index] = added;
-    slots.add(added);
-    if (2 * slots.size() > table.length) {
-      growTable();
-    }
-    for (int setIndex = 0; setIndex < hintedKeySets.size(); setIndex++) {
-      linkHintedKey(hintedKeySets.get(setIndex), added);
-    }
-    return added;
-  }
-
   byte @Nullable [] read(Slot slot) {
-    if (slot.writtenPass == pass) {
+    if (slot.writtenPass == getPass()) {
       return slot.writtenValue;
     }
     if (slot.source == Source.UNREAD) {
@@ -335,53 +230,12 @@ final class WorkingSet implements Predecessor {
     }
   }
 
-  /** Returns whether every key that has changed after {@code csn} is in the cache. */
-  boolean isCacheCompleteAfter(long csn) {
-    return cache.holdsAllChangesAfter(csn);
-  }
-
-  /** Returns a cache address that no change after {@code csn} is below. */
-  long findChangeAddress(long csn) {
-    return speculating ? 0 : cache.getCsnAddresses().findLowerBound(csn);
-  }
-
-  /**
-   * Returns whether a key still has the {@code version}, or 0 for no value, that another member
-   * found committed at {@code csn} or later. A key that a complete cache lacks from {@code
-   * changeAddress} on has not changed, which its hash bucket alone usually shows.
-   */
-  boolean hasVersion(Slot slot, long version, long csn, long changeAddress) {
-    if (slot.writtenPass == pass) {
-      return version == 0 && slot.writtenValue == null;
-    }
-    if (slot.source == Source.UNREAD) {
-      boolean isUnchanged =
-          speculating
-              ? !loadCachedBase(slot)
-              : cache.find(cache.getWindow(), slot.key, changeAddress) == RecordCache.NOT_FOUND;
-      if (isUnchanged && isCacheCompleteAfter(csn)) {
-        hintedReadCount += speculating || version == 0 ? 0 : 1;
-        return true;
-      }
-      if (slot.source == Source.UNREAD) {
-        loadBase(slot, /* mayAssumeAbsent= */ false);
-      }
-    }
-    return slot.baseValue == null
-        ? version == 0
-        : slot.hasLocalBase() && slot.baseVersion == version;
-  }
-
-  int getPass() {
-    return pass;
-  }
-
   /** Returns what the latest pass has written. */
   Map<RecordKey, Effect> copyEffects() {
-    createHintedSlots();
+    table.createHintedSlots();
     Map<RecordKey, Effect> effects = new HashMap<>();
     for (Slot slot : slots) {
-      if (slot.writtenPass == pass) {
+      if (slot.writtenPass == getPass()) {
         effects.put(slot.key, new Effect(slot.key, slot.writtenVersion, slot.writtenValue));
       }
     }
@@ -393,13 +247,13 @@ final class WorkingSet implements Predecessor {
    * csn} or before.
    */
   boolean isUnchangedSince(Slot slot, long csn) {
-    return slot.writtenPass != pass
+    return slot.writtenPass != getPass()
         && slot.hasLocalBase()
         && (slot.baseVersion == 0 ? cache.holdsAllChangesAfter(csn) : slot.baseVersion <= csn);
   }
 
   void write(Slot slot, long version, byte @Nullable [] value) {
-    slot.writtenPass = pass;
+    slot.writtenPass = getPass();
     slot.writtenValue = value;
     slot.writtenVersion = version;
     if (ranges != null) {
@@ -420,9 +274,9 @@ final class WorkingSet implements Predecessor {
   /** Lists the keys that have a row now. Only the final pass may call this. */
   List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
     if (ranges == null) {
-      createHintedSlots();
+      table.createHintedSlots();
       ranges = new FinalPassRanges(state, this);
-      slots.stream().filter(slot -> slot.writtenPass == pass).forEach(ranges::addWrittenSlot);
+      slots.stream().filter(slot -> slot.writtenPass == getPass()).forEach(ranges::addWrittenSlot);
     }
     return ranges.listKeys(start, end, limit);
   }
@@ -473,18 +327,13 @@ final class WorkingSet implements Predecessor {
     localityHashes = listLocalityHashes(slots);
     keyFilter.prefetchWords(localityHashes);
     for (Slot slot : slots) {
-      if (slot.writtenPass == pass) {
+      if (slot.writtenPass == getPass()) {
         addToFilter(slot);
         slot.speculativelyWritten = true;
         slot.speculatedValue = slot.writtenValue;
       }
     }
-    for (HintedKeys keys : hintedKeySets) {
-      for (HintedKey key : keys.keys) {
-        key.isSpeculativelyWritten = key.writtenPass == pass;
-      }
-    }
-    speculatedTable = table.clone();
+    table.endSpeculation();
     predecessors = List.of();
   }
 
@@ -494,7 +343,7 @@ final class WorkingSet implements Predecessor {
     defersStoreReads = false;
     budget.endSpeculation();
     prefetchSlots();
-    hintedKeySets.forEach(keys -> keys.prefetchPuts(cache));
+    table.getHintedKeySets().forEach(keys -> keys.prefetchPuts(cache));
     CacheWindow window = cache.getWindow();
     if (window.getStartAddress() > startAddress) {
       // Changes made during the speculation have been evicted already.
@@ -536,11 +385,11 @@ final class WorkingSet implements Predecessor {
     int[] finalPassHashes = listLocalityHashes(slots.subList(localityHashes.length, slots.size()));
     keyFilter.prefetchWords(finalPassHashes);
     cache.prefetchPuts(finalPassHashes);
-    hintedKeySets.forEach(keys -> keys.install(pass, cache, generation));
+    table.getHintedKeySets().forEach(keys -> keys.install(getPass(), cache, generation));
     long agingAddress = cache.getAgingAddress();
     for (Slot slot : slots) {
       boolean mayBeCached = slot.source != Source.STORE;
-      if (slot.writtenPass == pass) {
+      if (slot.writtenPass == getPass()) {
         addToFilter(slot);
         long address = cache.put(slot.key, slot.writtenVersion, slot.writtenValue, mayBeCached);
         generation.addChange(
@@ -570,7 +419,8 @@ final class WorkingSet implements Predecessor {
     return hashes;
   }
 
-  private boolean loadCachedBase(Slot slot) {
+  /** Returns false if neither an earlier command nor the cache has the key. */
+  boolean loadCachedBase(Slot slot) {
     if (inheritBase(slot)) {
       return true;
     }
@@ -646,20 +496,4 @@ final class WorkingSet implements Predecessor {
     slot.baseValue = record == null ? null : record.value();
   }
 
-  private void growTable() {
-    table = new Slot[table.length * 2];
-    for (Slot slot : slots) {
-      table[findIndex(table, slot.key)] = slot;
-    }
-  }
-
-  /** Returns the index of the slot of {@code key}, or the free index at which it belongs. */
-  private static int findIndex(@Nullable Slot[] table, RecordKey key) {
-    int mask = table.length - 1;
-    int index = key.hashCode() & mask;
-    for (Slot slot; (slot = table[index]) != null && !slot.key.equals(key); ) {
-      index = (index + 1) & mask;
-    }
-    return index;
-  }
 }

@@ -1,0 +1,215 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.execution.CommandResult.DirectResult;
+import io.oxbow.commit.execution.CommandResult.SectionResult;
+import io.oxbow.commit.execution.CommandResult.Status;
+import io.oxbow.commit.execution.DecodedSection.Source;
+import io.oxbow.commit.execution.DecodedSection.StampedWrites;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionCause;
+import io.oxbow.engine.ExceptionResolution;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.IndexStep;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.WriteValidator;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records what a {@link CommandPass} decides about each write: in its session, its verdict run, the
+ * exceptions, the marks and the catalog. It has the owner of its pass.
+ */
+final class DecisionRecorder {
+  /**
+   * A write that a provisional pass gave a verdict.
+   *
+   * @param isExecuted false if a hint or a rejected dependency decided it
+   */
+  record DecidedWrite(Source source, CommandWrite write, long csn, boolean isExecuted) {}
+
+  private static final ExceptionCause LATE_WRITE =
+      ExceptionCause.create(
+          "late_write", "the write ran after a later write had skipped it", Map.of());
+
+  private final WorkingSet records;
+  private final CommandSessions sessions;
+  private final List<DecidedWrite> executedWrites = new ArrayList<>();
+
+  /** Null in a speculative pass that is not, or no longer, provisional. */
+  private @Nullable VerdictWriter verdicts;
+
+  private Catalog catalog;
+  private int rewrittenSessionCount;
+
+  DecisionRecorder(
+      WorkingSet records, CommandSessions sessions, @Nullable VerdictWriter verdicts, Catalog catalog) {
+    this.records = records;
+    this.sessions = sessions;
+    this.verdicts = verdicts;
+    this.catalog = catalog;
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  void setCatalog(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  @Nullable VerdictWriter getVerdicts() {
+    return verdicts;
+  }
+
+  int getRewrittenSessionCount() {
+    return rewrittenSessionCount;
+  }
+
+  boolean hasVerdicts() {
+    return verdicts != null;
+  }
+
+  /** Returns the writes that a provisional pass has run, in order. */
+  List<DecidedWrite> getExecutedWrites() {
+    return executedWrites;
+  }
+
+  /**
+   * Records the verdicts of {@code session} again, after a provisional pass whose writes have been
+   * repeated. Returns false, and leaves the pass unusable, if other writes would have to change.
+   */
+  boolean rewriteSession(SessionProgress session) {
+    if (session.hasExternalDependency) {
+      return false;
+    }
+    List<DecidedWrite> writes = List.copyOf(session.decidedWrites);
+    sessions.revertSession(session);
+    rewrittenSessionCount++;
+    SessionRecord record = sessions.getRecord(session);
+    for (DecidedWrite decided : writes) {
+      switch (decided.write()) {
+        case HintedWrite hinted -> {
+          if (sessions.checkOwnDependencies(hinted) != null) {
+            return false;
+          }
+          recordHintedWrite(decided.source(), hinted, record, decided.csn());
+        }
+        case PendingWrite pending -> {
+          Execution rejection = sessions.checkDependencies(pending);
+          if (decided.isExecuted() != (rejection == null)) {
+            return false;
+          }
+          var _ = recordWrite(decided.source(), pending, record, rejection, decided.csn());
+        }
+      }
+    }
+    finishSessions();
+    // A write may only now have reached its dependency on another session, whose record is ahead.
+    return !records.getTable().hasRuleKeyInExecution() && !session.hasExternalDependency;
+  }
+
+  void finishSessions() {
+    sessions.finishPass();
+    if (verdicts != null) {
+      verdicts.finishRuns();
+    }
+  }
+
+  /** Makes a provisional pass continue as a merely speculative one. */
+  void requireFinalPass() {
+    if (records.isSpeculating()) {
+      verdicts = null;
+    }
+  }
+
+  void recordHintedWrite(
+      Source source, HintedWrite write, SessionRecord record, long csn) {
+    if (!record.isDecided(write.sequence)) {
+      sessions.recordOutcome(write, write.shape.outcome(), csn);
+    }
+    if (verdicts != null) {
+      if (write.shape.hasFlag(HintFormat.WRITE_NEEDS_MARKS)) {
+        sessions.markPartitions(write, source.replicaSet());
+      }
+      verdicts.addHintedVerdict(source, write, record, csn);
+    }
+  }
+
+  /** Keeps what {@link #rewriteSession} needs, if the pass is provisional. */
+  void noteDecision(Source source, CommandWrite write, long csn, boolean isExecuted) {
+    if (verdicts != null && records.isSpeculating()) {
+      DecidedWrite decided = new DecidedWrite(source, write, csn, isExecuted);
+      write.session.decidedWrites.add(decided);
+      if (isExecuted) {
+        executedWrites.add(decided);
+      }
+    }
+  }
+
+  /** Records {@code rejection}, or without one the write's execution, in its session. */
+  @Nullable Verdict recordWrite(
+      Source source,
+      PendingWrite pending,
+      SessionRecord record,
+      @Nullable Execution rejection,
+      long csn) {
+    boolean isLate = pending.sequence <= record.getHighWaterMark();
+    Execution execution = rejection != null ? rejection : Objects.requireNonNull(pending.execution);
+    if (rejection == null && !execution.equals(pending.ordinaryExecution)) {
+      updateMarksAndCatalog(source, pending, execution, csn);
+    }
+    sessions.recordVerdict(pending, execution, csn);
+    if (verdicts == null) {
+      return null;
+    }
+    if (execution.getOutcome() == Outcome.DEFERRED) {
+      throw new IllegalStateException(
+          "the write at CSN " + csn + " read a record whose body is missing");
+    }
+    Verdict verdict = verdicts.addVerdict(source, pending, record, execution, csn);
+    verdicts.addExceptions(
+        source,
+        pending,
+        verdict,
+        rejection == null
+            ? pending.mispredicted
+            : CommandWriteRunner.isMispredicted(pending.write, rejection),
+        (isLate ? execution.withCause(LATE_WRITE) : execution).getCauses());
+    return verdict;
+  }
+
+  private void updateMarksAndCatalog(
+      Source source, PendingWrite pending, Execution execution, long csn) {
+    boolean isMarked =
+        sessions.markPartitions(pending.session, execution, catalog, source.replicaSet());
+    Catalog previousCatalog = catalog;
+    catalog = catalog.withEffects(execution, csn);
+    pending.changesCatalog = !catalog.equals(previousCatalog);
+    if (pending.changesCatalog) {
+      requireFinalPass();
+    } else if (!isMarked) {
+      pending.ordinaryExecution = execution;
+    }
+  }
+}

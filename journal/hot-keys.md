@@ -38,6 +38,7 @@ needs no change when an operator is added. The range fits in the spare bytes of 
 
 Shifting alone would leave the visit queue and the access set of each write, which are 1.7 µs. A shift is valid in any order, though, so it follows the key's chain directly, at 0.35 µs a write.
 The two steps were not measured apart.
+At first a shift also ran past queued insertions, so a merge of two tails shifted some writes twice: 41,276 replays of 40,000 writes in `TailMergeTest`. It now stops there.
 
 Tracing makes an append slower, so only a key that most recent appends write is traced.
 

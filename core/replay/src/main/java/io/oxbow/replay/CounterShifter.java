@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A shift turns a write's recorded execution into the one for another input, so it keeps the
  * invariant of {@link ScopedPass} at any time. It therefore follows the key's chain ahead of the
- * visit queue, up to an access that has a pending change or needs an execution.
+ * visit queue, up to an access that has a pending change or needs an execution. It does not pass a
+ * queued write, which may change the counter again.
  */
 final class CounterShifter {
   /** About as costly as one execution. */
@@ -22,11 +23,13 @@ final class CounterShifter {
   private final AbstractView view;
   private final AccessTable accesses;
   private final KeyTable keys;
+  private final WriteTable writes;
 
   CounterShifter(AbstractView view, TailTables tables) {
     this.view = view;
     accesses = tables.accesses();
     keys = tables.keys();
+    writes = tables.writes();
   }
 
   /** Returns the only access of {@code visit} whose input has changed, if it has a range. */
@@ -55,6 +58,7 @@ final class CounterShifter {
     while (node != NULL
         && shiftCount < MAX_SHIFTS_PER_STEP
         && !accesses.hasObservedInput(node)
+        && !writes.hasQueuedVisitBefore(accesses.getWriteNode(node))
         && accesses.tryShiftRange(node, shift.findFieldIndex(oldValue), shift.getDelta())) {
       if (accesses.isWriter(node)) {
         oldValue = Objects.requireNonNull(accesses.loadOutput(node));

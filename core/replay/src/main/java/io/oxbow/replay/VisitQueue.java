@@ -48,6 +48,18 @@ final class VisitQueue {
     return items.size() == 0 ? NULL : popItem();
   }
 
+  /** Returns the node of the earliest write, or NULL. */
+  int peek() {
+    if (firstStamp != null) {
+      return firstNode;
+    }
+    return items.size() == 0 ? NULL : getTopNode();
+  }
+
+  private int getTopNode() {
+    return (int) (items.get(2) >> Integer.SIZE);
+  }
+
   private void pushItem(Stamp stamp, int writeNode) {
     int index = items.size() / ITEM_LONGS;
     for (int count = 0; count < ITEM_LONGS; count++) {
@@ -62,7 +74,7 @@ final class VisitQueue {
   }
 
   private int popItem() {
-    int writeNode = (int) (items.get(2) >> Integer.SIZE);
+    int writeNode = getTopNode();
     int lastIndex = items.size() / ITEM_LONGS - 1;
     Stamp lastStamp = getStamp(lastIndex);
     int index = 0;

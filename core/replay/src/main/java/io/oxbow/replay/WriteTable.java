@@ -252,6 +252,11 @@ final class WriteTable {
     return node;
   }
 
+  boolean hasQueuedVisitBefore(int node) {
+    int queued = queue.peek();
+    return queued != NULL && compareNodes(queued, node) < 0;
+  }
+
   /** Marks a write whose accesses are gone, so that the cleanup after publication frees it. */
   void markRemoved(int node) {
     setFlag(node, REMOVED);

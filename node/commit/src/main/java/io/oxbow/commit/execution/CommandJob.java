@@ -146,7 +146,11 @@ final class CommandJob {
         runner,
         new StepBudget(/* isEnforced= */ formatVersion > 1),
         sessions,
-        new DecisionRecorder(records, sessions, hasVerdicts ? new VerdictWriter(state, records, timeMillis, formatVersion) : null, catalog),
+        new DecisionRecorder(
+            records,
+            sessions,
+            hasVerdicts ? new VerdictWriter(state, records, timeMillis, formatVersion) : null,
+            catalog),
         startCsn);
   }
 

@@ -7,11 +7,7 @@ import io.oxbow.commit.execution.CommandResult.Status;
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.commit.state.SessionRecord;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ExceptionCause;
-import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
-import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.VersionVector;
@@ -19,12 +15,10 @@ import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
-import io.oxbow.replication.state.Effect;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,14 +109,16 @@ final class CommandPass {
                 measureSection(recovery.source(), () -> runRecovery(recovery));
             case DecodedSection.Expiry expiry -> {
               if (csn < maxCsn) {
- MaintenanceSteps.runExpiry(records, sessions, expiry, ++csn);
-}
+                MaintenanceSteps.runExpiry(records, sessions, expiry, ++csn);
+              }
               yield new SectionResult(Status.COMPLETED, 0);
             }
             case DecodedSection.Indexing indexing -> {
               if (csn < maxCsn) {
- recorder.setCatalog(MaintenanceSteps.runIndexStep(records, recorder.getCatalog(), indexing.step(), ++csn));
-}
+                recorder.setCatalog(
+                    MaintenanceSteps.runIndexStep(
+                        records, recorder.getCatalog(), indexing.step(), ++csn));
+              }
               yield new SectionResult(Status.COMPLETED, 0);
             }
             case DecodedSection.Malformed malformed -> {
@@ -226,7 +222,9 @@ final class CommandPass {
     }
     PendingWrite first = entry.writes().getFirst().toPending();
     SiteRecord site =
-        recorder.getCatalog().equals(first.siteCatalog) ? null : recorder.getCatalog().getAcceptingSite(first.write);
+        recorder.getCatalog().equals(first.siteCatalog)
+            ? null
+            : recorder.getCatalog().getAcceptingSite(first.write);
     if (site != null && !site.replicaSet().equals(source.replicaSet())) {
       return site;
     }
@@ -437,13 +435,16 @@ final class CommandPass {
 
   private long readTimestamp(Source source, long originId) {
     byte[] value =
-        records.readNow(records.getTable().getRuleSlot(source.setRecords().createOriginKey(originId)));
+        records.readNow(
+            records.getTable().getRuleSlot(source.setRecords().createOriginKey(originId)));
     return value == null ? 0 : SetRecords.decodeTimestamp(value);
   }
 
   private void writeTimestamp(Source source, long originId, long timestamp) {
     byte[] value = SetRecords.encodeTimestamp(timestamp);
-    records.write(records.getTable().getRuleSlot(source.setRecords().createOriginKey(originId)), csn, value);
-    records.write(records.getTable().getRuleSlot(SessionRecord.createOriginKey(originId)), csn, value);
+    records.write(
+        records.getTable().getRuleSlot(source.setRecords().createOriginKey(originId)), csn, value);
+    records.write(
+        records.getTable().getRuleSlot(SessionRecord.createOriginKey(originId)), csn, value);
   }
 }

@@ -42,7 +42,8 @@ final class CommandSessions {
   SessionProgress getSession(SessionKey key) {
     SessionProgress session = sessions.get(key);
     if (session == null) {
-      session = new SessionProgress(key, records.getTable().getRuleSlot(SessionRecord.createKey(key)));
+      session =
+          new SessionProgress(key, records.getTable().getRuleSlot(SessionRecord.createKey(key)));
       sessions.put(key, session);
     }
     return session;
@@ -163,7 +164,8 @@ final class CommandSessions {
     SessionRecord record = getRecord(getSession(key));
     if (record.getLastDecidedSequence() == SetRecords.getKeyNumber(runKey)) {
       for (String partition : record.getMarkedPartitions()) {
-        records.write(records.getTable().getRuleSlot(SessionMarks.createKey(partition, key)), csn, null);
+        records.write(
+            records.getTable().getRuleSlot(SessionMarks.createKey(partition, key)), csn, null);
       }
     }
   }

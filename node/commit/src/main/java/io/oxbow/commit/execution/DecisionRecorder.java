@@ -1,40 +1,17 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.api.ErrorCode;
-import io.oxbow.commit.execution.CommandResult.DirectResult;
-import io.oxbow.commit.execution.CommandResult.SectionResult;
-import io.oxbow.commit.execution.CommandResult.Status;
 import io.oxbow.commit.execution.DecodedSection.Source;
-import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
-import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
-import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.WriteRefusedException;
-import io.oxbow.engine.WriteValidator;
-import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
-import io.oxbow.replication.state.Effect;
-import io.oxbow.service.Refusal;
-import io.oxbow.service.WriteResult;
-import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Records what a {@link CommandPass} decides about each write: in its session, its verdict run, the
@@ -63,7 +40,10 @@ final class DecisionRecorder {
   private int rewrittenSessionCount;
 
   DecisionRecorder(
-      WorkingSet records, CommandSessions sessions, @Nullable VerdictWriter verdicts, Catalog catalog) {
+      WorkingSet records,
+      CommandSessions sessions,
+      @Nullable VerdictWriter verdicts,
+      Catalog catalog) {
     this.records = records;
     this.sessions = sessions;
     this.verdicts = verdicts;
@@ -143,8 +123,7 @@ final class DecisionRecorder {
     }
   }
 
-  void recordHintedWrite(
-      Source source, HintedWrite write, SessionRecord record, long csn) {
+  void recordHintedWrite(Source source, HintedWrite write, SessionRecord record, long csn) {
     if (!record.isDecided(write.sequence)) {
       sessions.recordOutcome(write, write.shape.outcome(), csn);
     }

@@ -1,22 +1,9 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.CacheWindow;
-import io.oxbow.commit.cache.Generation;
-import io.oxbow.commit.cache.KeyFilter;
-import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.Slot.Source;
-import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.replication.state.Effect;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the bases that a hint expects with a command's. It has the owner of that command. */
@@ -131,5 +118,4 @@ final class HintValidator {
         ? version == 0
         : slot.hasLocalBase() && slot.baseVersion == version;
   }
-
 }

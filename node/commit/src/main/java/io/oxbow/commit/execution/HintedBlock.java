@@ -9,10 +9,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A block's hint. Writes that share a key form a <em>component</em>. A
- * component whose keys have the expected values before the block is <em>installed</em>: its writes
- * get their hinted verdicts in order, and its net effects are written when the block ends. Any
- * other component is <em>discarded</em>, and its writes are executed in their positions.
+ * A block's hint. Writes that share a key form a <em>component</em>. A component whose keys have
+ * the expected values before the block is <em>installed</em>: its writes get their hinted verdicts
+ * in order, and its net effects are written when the block ends. Any other component is
+ * <em>discarded</em>, and its writes are executed in their positions.
  *
  * <p>That equals serial execution as long as no executed write touches a key of an installed
  * component. One that does discards the component, and restarts the pass if the component has
@@ -137,8 +137,7 @@ final class HintedBlock {
         continue;
       }
       if ((key.slot != null && (key.slot.isExecutionKey || key.slot.isRuleKey))
-          || (key.hasFlag(HintFormat.KEY_IS_READ)
-              && !validator.isBaseCached(key))) {
+          || (key.hasFlag(HintFormat.KEY_IS_READ) && !validator.isBaseCached(key))) {
         return false;
       }
     }
@@ -216,5 +215,4 @@ final class HintedBlock {
       }
     }
   }
-
 }

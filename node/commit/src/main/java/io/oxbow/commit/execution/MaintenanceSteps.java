@@ -1,46 +1,19 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.api.ErrorCode;
-import io.oxbow.commit.execution.CommandResult.DirectResult;
-import io.oxbow.commit.execution.CommandResult.SectionResult;
-import io.oxbow.commit.execution.CommandResult.Status;
-import io.oxbow.commit.execution.DecodedSection.Source;
-import io.oxbow.commit.execution.DecodedSection.StampedWrites;
-import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.IndexStep;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.WriteRefusedException;
-import io.oxbow.engine.WriteValidator;
 import io.oxbow.replication.SetRecords;
-import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.Effect;
-import io.oxbow.service.Refusal;
-import io.oxbow.service.WriteResult;
-import io.oxbow.service.WriteStatus;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The sections that the leader submits itself. Each takes one CSN, and gets no verdict. */
 final class MaintenanceSteps {
   private MaintenanceSteps() {}
 
-  static void runExpiry(WorkingSet records, CommandSessions sessions, DecodedSection.Expiry expiry, long csn) {
+  static void runExpiry(
+      WorkingSet records, CommandSessions sessions, DecodedSection.Expiry expiry, long csn) {
     for (Effect replacement : expiry.replacements()) {
       if (ExceptionResolution.isExceptionOrResolutionKey(replacement.key())) {
         expireException(records, replacement, csn);

@@ -60,7 +60,6 @@ final class WorkingSet implements Predecessor {
   /** Those of the slots, densely, so that validation need not visit each slot. */
   private int[] localityHashes = {};
 
-
   /**
    * Whether a cache miss counts as absent until the pass ends. That lets one seek answer for many
    * new ids, and lets reads wait for the disk in parallel. It costs a second pass, so it is for
@@ -495,5 +494,4 @@ final class WorkingSet implements Predecessor {
     slot.baseVersion = record == null ? 0 : record.version();
     slot.baseValue = record == null ? null : record.value();
   }
-
 }

@@ -102,6 +102,11 @@ The state machine never reads staged writes, so an archive replays an undo witho
 
 Sites may follow before the undo is archived. A node that has followed reports the rejection in a later recovery, and the newest generation wins.
 
+## Replay steps
+
+A step held 1 MiB of staged writes, however few of them the command's budget ran, and both logs keep a step whole. With a budget of a few writes, recovering 400 sent 7.5 MB between the members.
+A step now has at most twice the writes that the previous one ran, and the same recovery sends 1.5 MB.
+
 ## Left open
 
 - The restore seeds draw neither archives nor undo, and lose no site disks.

@@ -15,6 +15,7 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.archive.UndoneCsns;
+import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
@@ -258,6 +259,31 @@ final class SiteRecoveryTest {
     assertThat(getStatus()).containsEntry("missing_nodes", List.of(NODE_A, NODE_C));
   }
 
+  /** Steps with all remaining staged writes, of which the budget runs a few, would send 7.5 MB. */
+  @Test
+  void replayStepsShrinkToWhatACommandsBudgetRuns() {
+    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
+    AdmissionSettings admission =
+        SettingsRecords.replaceComponents(
+            settings.admission(), Map.of("commandMemoryBytes", 2L << 10));
+    runbook =
+        RestoreRunbook.startFleetAndBackUp(
+            1,
+            SETTINGS,
+            SettingsRecords.replaceComponents(settings, Map.of("admission", admission)),
+            backup);
+    fleet = runbook.fleet();
+    network = fleet.simulation.getNetwork();
+    commitReceipts(400);
+    PendingRestore restore = runbook.restoreGroup();
+    long startBytes = sumBytesBetweenMembers();
+
+    fleet.commitWrite("hq-1", createRecovery(restore, 600));
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(500);
+    assertThat(sumBytesBetweenMembers() - startBytes).isLessThan(2_500_000);
+  }
+
   @Test
   void quotaBoundsTheRetainedWritesAndTheReportSaysSo() {
     startFleet(
@@ -448,6 +474,12 @@ final class SiteRecoveryTest {
     fleet.commitWrite("hq-1", createRecovery(restore, 600));
     fleet.waitUntil(() -> getStatus().get("authorized").equals(true));
     return restore;
+  }
+
+  private long sumBytesBetweenMembers() {
+    return MEMBERS.stream()
+        .flatMapToLong(from -> MEMBERS.stream().mapToLong(to -> network.getSentBytes(from, to)))
+        .sum();
   }
 
   private void cutPowerAtSite() {

@@ -23,6 +23,7 @@ import io.oxbow.runtime.Invariants;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -49,6 +50,7 @@ final class RecoveryCoordinator {
   private static final long LATE_ROUND_TIMEOUT_MILLIS = 8000;
 
   private static final int REPLAY_STEP_BYTES = 1 << 20;
+  private static final int MIN_REPLAY_STEP_WRITES = 4;
 
   /** LOADING leads to the other two, which alternate. */
   private enum Phase {
@@ -144,7 +146,7 @@ final class RecoveryCoordinator {
         && (hasTimedOut || haveExpectedNodesReported(catalog, restore.authorized()))) {
       LOG.info("replaying the reports of {} site nodes", unreplayedNodes.size());
       phase = Phase.REPLAYING;
-      replayFrom(keys.getStagedPrefix());
+      replayAfter(List.of());
     }
   }
 
@@ -186,14 +188,13 @@ final class RecoveryCoordinator {
   /**
    * A step unstages the writes that it runs before its budget ends, so one is in flight at a time.
    */
-  private void replayFrom(RecordKey firstKey) {
+  private void replayAfter(List<ReportedWrite> previousStep) {
     readState(
-        view -> readStagedWrites(view, firstKey),
+        view -> readStagedWrites(view, previousStep),
         writes -> {
           if (writes.getWritesCount() == 0) {
             submitStep(RecoveryStep.newBuilder().setFinish(true), 0, _ -> finishRound());
           } else {
-            RecordKey key = keys.createStagedKey(writes.getWrites(0));
             submitStep(
                 RecoveryStep.newBuilder().setReplay(writes),
                 0,
@@ -201,9 +202,9 @@ final class RecoveryCoordinator {
                   Invariants.check(
                       status == CommandResult.Status.COMPLETED,
                       "the replay from %s is %s",
-                      key,
+                      keys.createStagedKey(writes.getWrites(0)),
                       status);
-                  replayFrom(key);
+                  replayAfter(writes.getWritesList());
                 });
           }
         });
@@ -217,18 +218,36 @@ final class RecoveryCoordinator {
     phase = Phase.COLLECTING;
   }
 
-  private ReportedWrites readStagedWrites(StateView view, RecordKey firstKey) {
+  /**
+   * Returns at most twice as many writes as the previous step has run. The logs keep a step whole,
+   * so full steps that a budget ends early would make them grow quadratically.
+   */
+  private ReportedWrites readStagedWrites(StateView view, List<ReportedWrite> previousStep) {
     KeyRange range = KeyRange.ofPrefix(keys.getStagedPrefix());
+    if (!previousStep.isEmpty()) {
+      range = range.startAt(keys.createStagedKey(previousStep.getFirst()));
+    }
     ReportedWrites.Builder writes = ReportedWrites.newBuilder();
-    try (StateCursor cursor =
-        view.openCursor(range.startAt(firstKey), StateCursor.Direction.ASCENDING)) {
-      long bytes = 0;
-      for (Effect record; bytes < REPLAY_STEP_BYTES && (record = cursor.readNextLive()) != null; ) {
+    try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
+      Effect record = cursor.readNextLive();
+      long maxWriteCount =
+          record == null || previousStep.isEmpty()
+              ? Long.MAX_VALUE
+              : Math.max(MIN_REPLAY_STEP_WRITES, 2 * countWritesBefore(previousStep, record.key()));
+      for (long bytes = 0;
+          record != null && bytes < REPLAY_STEP_BYTES && writes.getWritesCount() < maxWriteCount;
+          record = cursor.readNextLive()) {
         writes.addWrites(RecoveryRecords.decodeValue(ReportedWrite.parser(), record.value()));
         bytes += record.getSizeBytes();
       }
     }
     return writes.build();
+  }
+
+  private long countWritesBefore(List<ReportedWrite> writes, RecordKey key) {
+    return writes.stream()
+        .takeWhile(write -> keys.createStagedKey(write).compareTo(key) < 0)
+        .count();
   }
 
   private <T> void readState(Function<StateView, T> reader, Consumer<T> onRead) {

@@ -26,9 +26,6 @@ public final class ExceptionProcedures {
   /** The most bytes of exception records that one write resolves. */
   public static final int MAX_READ_BYTES = 8 << 20;
 
-  /** The first byte of the key of an exception's retry lock, whose value is the retry's session. */
-  private static final byte RETRY_LOCK_KEY_TAG = 'l';
-
   private static final String CSN_PARAMETER = "\"csn\": {\"type\": \"int\", \"min\": 1}";
   private static final String CSNS_PARAMETER =
       "\"csns\": {\"type\": \"list\", \"items\": {\"type\": \"int\", \"min\": 1}, \"max\": %s}"
@@ -220,7 +217,7 @@ public final class ExceptionProcedures {
   }
 
   private static RecordKey createRetryLockKey(String replicaSet, long csn) {
-    return ExceptionResolution.createKey(replicaSet, RETRY_LOCK_KEY_TAG, csn);
+    return ExceptionResolution.createKey(replicaSet, ExceptionResolution.RETRY_LOCK_KEY_TAG, csn);
   }
 
   private static long getCsn(ValueNode argument) {

@@ -24,6 +24,9 @@ public record ExceptionResolution(
 
   public static final byte RESOLUTION_KEY_TAG = 'r';
 
+  /** The first byte of the key of an exception's retry lock, whose value is the retry's session. */
+  static final byte RETRY_LOCK_KEY_TAG = 'l';
+
   public static RecordKey createKey(String replicaSet, byte tag, long csn) {
     return RecordKey.of(
         Catalog.getSetPartition(replicaSet),
@@ -32,10 +35,18 @@ public record ExceptionResolution(
 
   /** Returns whether {@code key}, which is internal, is that of an exception or a resolution. */
   public static boolean isExceptionOrResolutionKey(RecordKey key) {
+    return hasKeyTag(key, EXCEPTION_KEY_TAG) || hasKeyTag(key, RESOLUTION_KEY_TAG);
+  }
+
+  /** Returns whether {@code key}, which is internal, is that of a retry lock. */
+  public static boolean isRetryLockKey(RecordKey key) {
+    return hasKeyTag(key, RETRY_LOCK_KEY_TAG);
+  }
+
+  private static boolean hasKeyTag(RecordKey key, byte tag) {
     byte[] encoded = key.getEncoded();
     int tagIndex = key.getPartitionLength() + 1;
-    return encoded.length == tagIndex + 1 + Long.BYTES
-        && (encoded[tagIndex] == EXCEPTION_KEY_TAG || encoded[tagIndex] == RESOLUTION_KEY_TAG);
+    return encoded.length == tagIndex + 1 + Long.BYTES && encoded[tagIndex] == tag;
   }
 
   public static ExceptionResolution decode(byte[] value) {

@@ -9,6 +9,7 @@ import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
+import io.oxbow.runtime.Channel;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
@@ -68,6 +69,31 @@ final class ResolvedExceptionsTest extends SessionTestBase {
   }
 
   @Test
+  void predictionFollowsTheReleaseOfALock() {
+    createExceptions(CommitSettings.DEFAULTS);
+    decideRetryStep("first", 1, ExceptionProcedures.CHECK_OPEN);
+    cluster.getSimulation().getNetwork().interceptMessages(Channel.UPLOAD, (_, _) -> {});
+    WriteRequest check = createRetryStep("second", 1, ExceptionProcedures.CHECK_OPEN);
+    assertThat(scanner.logWrite(NODE_A, check).outcome()).isEqualTo(Outcome.CONFLICT);
+
+    scanner.decideWrite(
+        cluster.getMemberNames().stream()
+            .filter(name -> cluster.findService(name).getStatus().leader())
+            .findFirst()
+            .orElseThrow(),
+        WriteRequest.createCall(
+            "admin",
+            1,
+            ExceptionProcedures.END_RETRY,
+            Map.of("replica_set", SITE, "csn", csns.get(0), "retry_session", "first")));
+    cluster.getSimulation().runFor(1000);
+
+    WriteStatus status = (WriteStatus) scanner.lookUpWrite(NODE_A, check, 0);
+    assertThat(status.isTentative()).isTrue();
+    assertThat(status.outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
   void onlyExceptionsThatStayResolvedExpire() {
     RetentionSettings retention =
         new RetentionSettings(600_000, 600_000, RETENTION_MILLIS, 600_000, 200, 2);
@@ -101,8 +127,12 @@ final class ResolvedExceptionsTest extends SessionTestBase {
   }
 
   private WriteStatus decideRetryStep(String session, long sequence, String procedure) {
+    return scanner.decideWrite(NODE_A, createRetryStep(session, sequence, procedure));
+  }
+
+  private WriteRequest createRetryStep(String session, long sequence, String procedure) {
     Map<String, ?> args = Map.of("csn", csns.get(0), "retry_session", session);
-    return scanner.decideWrite(NODE_A, WriteRequest.createCall(session, sequence, procedure, args));
+    return WriteRequest.createCall(session, sequence, procedure, args);
   }
 
   private static WriteRequest createResolution(String session, String note, Long... resolvedCsns) {

@@ -201,6 +201,7 @@ public final class FrameApplier {
         ? Catalog.isSystemKey(key)
             || DeviceBlocks.isBlocksKey(key)
             || ExceptionResolution.isExceptionOrResolutionKey(key)
+            || ExceptionResolution.isRetryLockKey(key)
         : !SessionMarks.isMark(key);
   }
 

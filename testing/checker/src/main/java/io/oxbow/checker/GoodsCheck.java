@@ -31,9 +31,36 @@ final class GoodsCheck {
   /** A collision can only hide a violation. */
   private static final int ID_FILTER_BITS = 1 << 24;
 
+  private static final Set<String> CREATING_PROCEDURES =
+      Set.of("reserve_stock", "reserve_order", "book_dock", "book_next_slot");
+  private static final Set<String> OBSERVING_PROCEDURES =
+      Set.of("release_stock", "pick_stock", "cancel_booking", "reschedule_booking");
+
   private record WriteId(String session, long sequence) {}
 
   private record Reservation(WriteId creator, String sku) {}
+
+  /** The ids of reservations and bookings that more than one write tried to create. */
+  private static final class ReusedIds {
+    private final BitSet usedIds = new BitSet();
+    private final BitSet reusedIds = new BitSet();
+
+    void addWrite(Write write) {
+      if (CREATING_PROCEDURES.contains(write.operation().procedure())) {
+        int index = getFilterIndex(write);
+        (usedIds.get(index) ? reusedIds : usedIds).set(index);
+      }
+    }
+
+    boolean containsIdOf(Write write) {
+      return reusedIds.get(getFilterIndex(write));
+    }
+
+    private static int getFilterIndex(Write write) {
+      String name = getHoldingName(write.operation().arguments());
+      return Math.floorMod(name.hashCode(), ID_FILTER_BITS);
+    }
+  }
 
   private final CheckResult result;
   private final Map<WriteId, List<Long>> submissionMicros = new HashMap<>();
@@ -44,14 +71,18 @@ final class GoodsCheck {
   private final Map<String, Reservation> reservations = new HashMap<>();
   private final Set<String> createdPallets = new HashSet<>();
   private final Map<String, Long> holderCounts = new HashMap<>();
-  private final BitSet usedIds = new BitSet();
-  private final BitSet reusedIds = new BitSet();
+  private final ReusedIds issuedIds = new ReusedIds();
+  private final ReusedIds executedIds = new ReusedIds();
 
   private final RestoreCheck restoreCheck;
 
   GoodsCheck(CheckResult result, RestoreCheck restoreCheck) {
     this.restoreCheck = restoreCheck;
     this.result = result;
+  }
+
+  void addWrite(Write write) {
+    issuedIds.addWrite(write);
   }
 
   void addSubmission(Submission event) {
@@ -177,28 +208,16 @@ final class GoodsCheck {
   }
 
   private void checkIdReuse(Write write, Verdict verdict) {
-    Map<String, Object> arguments = write.operation().arguments();
-    switch (write.operation().procedure()) {
-      case "reserve_stock", "reserve_order", "book_dock", "book_next_slot" -> {
-        int index = getFilterIndex(arguments);
-        (usedIds.get(index) ? reusedIds : usedIds).set(index);
+    executedIds.addWrite(write);
+    if (OBSERVING_PROCEDURES.contains(write.operation().procedure())
+        && "holding_changed".equals(verdict.detail().get("code"))) {
+      result.incrementCount(Counter.CHANGED_HOLDINGS);
+      // After a restore, the write that made the observed holding may run later, or never.
+      ReusedIds ids = restoreCheck.followsRestore(verdict.csn()) ? issuedIds : executedIds;
+      if (!ids.containsIdOf(write)) {
+        addViolation("only one write used the id of " + write + ", which has " + verdict);
       }
-      case "release_stock", "pick_stock", "cancel_booking", "reschedule_booking" -> {
-        if ("holding_changed".equals(verdict.detail().get("code"))) {
-          result.incrementCount(Counter.CHANGED_HOLDINGS);
-          // After a restore, the write that made the observed holding may run later, or never.
-          if (!reusedIds.get(getFilterIndex(arguments))
-              && !restoreCheck.followsRestore(verdict.csn())) {
-            addViolation("only one write used the id of " + write + ", which has " + verdict);
-          }
-        }
-      }
-      default -> {}
     }
-  }
-
-  private static int getFilterIndex(Map<String, Object> arguments) {
-    return Math.floorMod(getHoldingName(arguments).hashCode(), ID_FILTER_BITS);
   }
 
   private static String getHoldingName(Map<String, Object> arguments) {

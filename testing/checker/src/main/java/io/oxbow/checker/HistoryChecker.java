@@ -108,12 +108,16 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
 
   private void routeEvent(EncodedEvent encoded) {
     switch (encoded.event()) {
-      case Write write -> sessionOrderCheck.addWrite(write, encoded);
+      case Write write -> {
+        sessionOrderCheck.addWrite(write, encoded);
+        goodsCheck.addWrite(write);
+      }
       case Verdict verdict -> sessionOrderCheck.addVerdict(verdict, encoded);
       case Acknowledgement acknowledgement -> sessionOrderCheck.addAcknowledgement(acknowledgement);
       case HistoryEvent.Link link -> linkCheck.addLink(link);
       case HistoryEvent.Requirement requirement -> linkCheck.addRequirement(requirement);
       case HistoryEvent.Restore restore -> restoreCheck.addRestore(restore);
+      case HistoryEvent.FirstRecoveryRound round -> restoreCheck.addFirstRound(round);
       case HistoryEvent.ListedWrite write -> restoreCheck.addListedWrite(write);
       case HistoryEvent.Skip skip -> linkCheck.addSkip(skip);
       case HistoryEvent.SessionSite site -> commitOrderCheck.addSessionSite(site);

@@ -1,12 +1,17 @@
 package io.oxbow.checker;
 
+import io.oxbow.checker.history.HistoryEvent.FirstRecoveryRound;
 import io.oxbow.checker.history.HistoryEvent.ListedWrite;
 import io.oxbow.checker.history.HistoryEvent.Restore;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RestoreCheck {
   private final CheckResult result;
   private final List<Restore> restores = new ArrayList<>();
+  private final NavigableMap<Long, FirstRecoveryRound> firstRoundsByStartCsn = new TreeMap<>();
   private final Set<ListedWrite> listedWrites = new HashSet<>();
 
   RestoreCheck(CheckResult result) {
@@ -24,6 +30,10 @@ final class RestoreCheck {
 
   void addRestore(Restore restore) {
     restores.add(restore);
+  }
+
+  void addFirstRound(FirstRecoveryRound round) {
+    firstRoundsByStartCsn.put(round.startCsn(), round);
   }
 
   void addListedWrite(ListedWrite write) {
@@ -38,6 +48,22 @@ final class RestoreCheck {
 
   boolean followsRestore(long csn) {
     return restores.stream().anyMatch(restore -> restore.startCsn() < csn);
+  }
+
+  /**
+   * Returns whether the write missed the first round after a restore that lost it, and may thus
+   * have run after its successors. A further restore keeps that order.
+   */
+  boolean isRecoveredLate(List<Verdict> lostVerdicts, Verdict surviving) {
+    for (Verdict lost : lostVerdicts) {
+      Map.Entry<Long, FirstRecoveryRound> next = firstRoundsByStartCsn.higherEntry(lost.csn());
+      if (next != null
+          && Stream.concat(lostVerdicts.stream(), Stream.of(surviving))
+              .noneMatch(verdict -> next.getValue().containsCsn(verdict.csn()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void checkRecovery(Verdict lost, @Nullable Verdict surviving) {

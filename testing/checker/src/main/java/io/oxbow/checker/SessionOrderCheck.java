@@ -191,8 +191,7 @@ final class SessionOrderCheck implements AutoCloseable {
     }
 
     private void addExecution(EncodedEvent write, Verdict verdict, EncodedEvent encoded) {
-      // A late report runs its writes after their successors.
-      if (!linkCheck.isSkipped(session.name, lastSequence) && lostVerdicts.isEmpty()) {
+      if (!linkCheck.isSkipped(session.name, lastSequence) && !restoreCheck.isRecoveredLate(lostVerdicts, verdict)) {
         if (verdict.csn() <= lastCsn) {
           result.addViolation(
               Check.SESSION_GUARANTEES, verdict + " precedes its predecessor at CSN " + lastCsn);

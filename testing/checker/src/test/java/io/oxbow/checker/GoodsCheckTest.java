@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.checker.history.GoodsCounter;
 import io.oxbow.checker.history.HistoryEvent.PredictedSuccess;
+import io.oxbow.checker.history.HistoryEvent.Restore;
 import io.oxbow.checker.history.HistoryEvent.Submission;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
@@ -22,7 +23,8 @@ final class GoodsCheckTest {
   private static final Map<String, Object> TWO_UNITS = Map.of("quantity", 2L);
 
   private final CheckResult result = new CheckResult();
-  private final GoodsCheck check = new GoodsCheck(result, new RestoreCheck(result));
+  private final RestoreCheck restoreCheck = new RestoreCheck(result);
+  private final GoodsCheck check = new GoodsCheck(result, restoreCheck);
   private long sequence;
 
   @ParameterizedTest
@@ -68,6 +70,19 @@ final class GoodsCheckTest {
     addVerdict("reserve_stock", STOCK, TWO_UNITS);
     addVerdict("release_stock", STOCK, Map.of("code", "holding_changed"));
     assertThat(result.getViolationCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 0"})
+  void afterARestoreAWriteThatNeverRanCountsAsAUseOfItsId(int issuedCount, int violationCount) {
+    restoreCheck.addRestore(new Restore(0, 0));
+    for (int index = 0; index < issuedCount; index++) {
+      check.addWrite(
+          new Write("s" + index, 1, new Operation("reserve_stock", STOCK), List.of(), false));
+    }
+    addVerdict("reserve_stock", STOCK, TWO_UNITS);
+    addVerdict("release_stock", STOCK, Map.of("code", "holding_changed"));
+    assertThat(result.getViolationCount()).isEqualTo(violationCount);
   }
 
   private void addVerdict(

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Ann and Bob counted 1 and 3 units after the fork point, in that order. */
 final class RestoreCheckTest {
@@ -63,6 +65,21 @@ final class RestoreCheckTest {
         .singleElement()
         .asString()
         .contains("one write has both");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 1"})
+  void onlyALateReportRunsAWriteAfterItsSuccessor(long firstRoundLength, int violationCount) {
+    Operation noop = new Operation("noop", Map.of());
+    assertThat(
+            checkEvents(
+                new HistoryEvent.FirstRecoveryRound(START_CSN, START_CSN + firstRoundLength),
+                new HistoryEvent.Write("ann", 2, noop, List.of(), false),
+                new Verdict("ann", 2, START_CSN + 1, true, RecordedOutcome.APPLIED, Map.of(), false),
+                createVerdict("ann", START_CSN + 2, 1),
+                createVerdict("bob", START_CSN + 3, 2)))
+        .hasSize(violationCount)
+        .allMatch(message -> message.contains("precedes its predecessor"));
   }
 
   private List<String> checkEvents(HistoryEvent... addedEvents) {

@@ -218,11 +218,20 @@ final class RestoreScenario implements Participant {
 
   /** Also records the recovery's list, which the operator has saved. */
   private void recordVerdicts(CommitNode member) {
-    RecoveryRecords keys = new RecoveryRecords(Histories.getGeneration(member.getStatus().csn()));
+    long csn = member.getStatus().csn();
+    RecoveryRecords keys = new RecoveryRecords(Histories.getGeneration(csn));
     List<Effect> listedRecords =
         member.readState(
             view -> {
               writers.recordVerdicts(view);
+              long authorizedCsn = keys.readTotals(view).getAuthorizedCsn();
+              if (keys.generation() > 0) {
+                run.recorder()
+                    .recordEvent(
+                        new HistoryEvent.FirstRecoveryRound(
+                            Histories.getStartCsn(keys.generation()),
+                            authorizedCsn == 0 ? csn : authorizedCsn));
+              }
               run.recorder()
                   .getCounts()
                   .merge("recovered_writes", keys.readTotals(view).getExecutedCount(), Long::sum);

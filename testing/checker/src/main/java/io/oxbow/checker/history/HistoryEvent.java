@@ -134,6 +134,13 @@ public sealed interface HistoryEvent {
   /** The final history stems from a restore, which lost the CSNs between these two. */
   record Restore(long forkCsn, long startCsn) implements HistoryEvent {}
 
+  /** A recovery ran the reports that came in time after {@code startCsn}, up to {@code endCsn}. */
+  record FirstRecoveryRound(long startCsn, long endCsn) implements HistoryEvent {
+    public boolean containsCsn(long csn) {
+      return startCsn < csn && csn <= endCsn;
+    }
+  }
+
   /** The report of a recovery lists this write's verdict as changed or unknown. */
   record ListedWrite(String session, long sequence) implements HistoryEvent {}
 

@@ -165,11 +165,32 @@ test("an abandoned write has an unknown outcome, and its successor skips it", as
   assert.deepEqual(site.sentWrites.at(-1)!.skip, [{ session: writes[0]!.session, sequence: 1 }]);
 });
 
-test("an outbox of release 0.1.0 belongs to the principal that wrote it", async (context) => {
+/** Returns a new directory in which the fixture of `release` is the outbox of `name`. */
+async function copyFixture(release: string, name: string): Promise<string> {
   const directory = await mkdtemp(join(tmpdir(), "oxbow-"));
-  await mkdir(join(directory, "session-old-node"));
-  const fixture = new URL("../../../test/fixtures/0.1.0-node.outbox", import.meta.url);
-  await copyFile(fixture, join(directory, "session-old-node", "outbox"));
+  await mkdir(join(directory, `session-${name}`));
+  const fixture = new URL(`../../../test/fixtures/${release}-node.outbox`, import.meta.url);
+  await copyFile(fixture, join(directory, `session-${name}`, "outbox"));
+  return directory;
+}
+
+test("an outbox of release 0.2.0 keeps its writes and their ids", async (context) => {
+  const directory = await copyFixture("0.2.0", "scanner");
+  const site = new MockSite(context);
+  site.token = createToken("ana");
+  const store = new FileStore(directory);
+  const { session, events } = await site.openSession({ store, name: "scanner" });
+  context.after(() => rm(directory, { recursive: true }));
+  await session.waitForVerdicts();
+  assert.deepEqual(events, ["2 committed", "3 committed"]);
+  assert.deepEqual(
+    site.sentWrites.map((write) => write.session),
+    ["scanner.h-2dmFYQbtggKIIk", "scanner.rrRJ__hEKFb6K9Jq"],
+  );
+});
+
+test("an outbox of release 0.1.0 belongs to the principal that wrote it", async (context) => {
+  const directory = await copyFixture("0.1.0", "old-node");
   const site = new MockSite(context);
   const options = { store: new FileStore(directory), name: "old-node" };
   site.token = createToken("bo");

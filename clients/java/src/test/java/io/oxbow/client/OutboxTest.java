@@ -137,6 +137,22 @@ class OutboxTest {
             "\"previous\":{\"session\":\"scanner-17\",\"sequence\":5}");
   }
 
+  /** One committed write and a pending one, then another pending one after a reopening. */
+  @Test
+  void outboxOfSecondReleaseKeepsItsWritesAndTheirIds() throws Exception {
+    Files.copy(Path.of("src/test/resources/release-0.2.0.outbox"), file);
+    commitWrites();
+    try (Session session = openSession("ana")) {
+      assertThat(session.awaitVerdicts(TIMEOUT)).isTrue();
+    }
+
+    assertThat(events).containsExactly("2 COMMITTED", "3 COMMITTED");
+    assertThat(requestBodies.toString())
+        .contains(
+            "\"session\":\"scanner-17.G7yS-5yUnLQ-gxpA\",\"sequence\":3,",
+            "\"previous\":{\"session\":\"scanner-17.dGEmYYmvrIS2x0SC\",\"sequence\":2}");
+  }
+
   @Test
   void compactionBoundsFileAndKeepsUnfinishedWrites() throws Exception {
     commitWrites();

@@ -23,13 +23,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens the data directories that each release wrote, as its nodes left them when they were killed.
@@ -81,19 +82,39 @@ class DataDirectoryFixtureTest {
     verifyFixture(fixture);
   }
 
-  /** Each backup holds one receipt of 100 units, at CSN 15. */
   @ParameterizedTest
-  @ValueSource(strings = "0.1.0")
-  void restoresTheBackupOfARelease(String release) throws IOException {
-    Path backup = directory.resolve("backup");
-    try (FileSystem archive =
-        FileSystems.newFileSystem(Path.of("src/test/backups", release + ".zip"))) {
-      copyTree(archive.getPath("/"), backup);
+  @CsvSource({"0.1.0, 15", "0.2.0, 30"})
+  void restoresTheBackupOfARelease(String release, long receiptCsn) throws IOException {
+    verifyBackup(Path.of("src/test/backups", release + ".zip"), receiptCsn);
+  }
+
+  @Test
+  void restoresTheBackupOfThisBuild() throws IOException {
+    Path fixture = Path.of("target/backup.zip");
+    Files.deleteIfExists(fixture);
+    Path backup = directory.resolve("written-backup");
+    long receiptCsn;
+    try (NodePair pair = openPair(1, directory.resolve("written"));
+        FileSystem archive = FileSystems.newFileSystem(fixture, Map.of("create", "true"))) {
+      pair.createFleet(CommitSettings.DEFAULTS);
+      pair.submitWrite(pair.siteNode, createReceipt(1, 100));
+      pair.waitUntilDrained();
+      receiptCsn = pair.submitWrite(pair.siteNode, createReceipt(1, 100)).csn();
+      Map<String, Object> arguments = Map.of("directory", backup.toString());
+      pair.<Map<String, Object>>sendRequest(
+          responder -> pair.commitNode.runAdminCommand("backup", arguments, responder));
+      copyTree(backup, archive.getPath("/"), name -> !name.equals("oxbow.lock"));
     }
+    verifyBackup(fixture, receiptCsn);
+  }
+
+  /** Each backup holds one receipt of 100 units. */
+  private void verifyBackup(Path fixture, long receiptCsn) throws IOException {
+    Path backup = extractArchive(fixture, "backup");
     try (NodePair pair = openPair(3, directory.resolve("restored"))) {
       pair.restoreFleet(backup);
 
-      assertThat(pair.submitWrite(pair.siteNode, createReceipt(1, 100)).csn()).isEqualTo(15);
+      assertThat(pair.submitWrite(pair.siteNode, createReceipt(1, 100)).csn()).isEqualTo(receiptCsn);
       pair.submitWrite(pair.siteNode, createReceipt(2, 10));
       pair.waitUntilDrained();
       assertThat(readStock(pair, pair.commitNode, ReadView.COMMITTED)).isEqualTo(110L);
@@ -121,15 +142,12 @@ class DataDirectoryFixtureTest {
 
       pair.simulation.getNetwork().isolate(List.of(NodePair.SITE_NODE));
       WRITES.subList(5, 8).forEach(write -> pair.submitWrite(pair.siteNode, write));
-      copyTree(root, archive.getPath("/"));
+      copyTree(root, archive.getPath("/"), OMITTED_FILES.asMatchPredicate().negate());
     }
   }
 
   private void verifyFixture(Path fixture) throws IOException {
-    Path root = directory.resolve("opened");
-    try (FileSystem archive = FileSystems.newFileSystem(fixture)) {
-      copyTree(archive.getPath("/"), root);
-    }
+    Path root = extractArchive(fixture, "opened");
     try (NodePair pair = openPair(2, root)) {
       pair.simulation.getNetwork().isolate(List.of(NodePair.SITE_NODE));
       pair.startSiteNode();
@@ -178,11 +196,18 @@ class DataDirectoryFixtureTest {
         LocalDisk.open(root.resolve(NodePair.SITE_NODE)));
   }
 
-  private static void copyTree(Path source, Path target) throws IOException {
-    boolean isExtraction = target.getFileSystem().equals(FileSystems.getDefault());
+  private Path extractArchive(Path fixture, String directoryName) throws IOException {
+    Path root = directory.resolve(directoryName);
+    try (FileSystem archive = FileSystems.newFileSystem(fixture)) {
+      copyTree(archive.getPath("/"), root, _ -> true);
+    }
+    return root;
+  }
+
+  private static void copyTree(Path source, Path target, Predicate<String> isCopied) throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-        if (isExtraction || !OMITTED_FILES.matcher(file.getFileName().toString()).matches()) {
+        if (isCopied.test(file.getFileName().toString())) {
           Path copy = target.resolve(source.relativize(file).toString());
           Files.createDirectories(copy.getParent());
           Files.copy(file, copy);

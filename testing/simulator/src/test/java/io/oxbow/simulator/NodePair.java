@@ -69,7 +69,7 @@ final class NodePair implements AutoCloseable {
 
   /** Starts the commit node from {@code backup}, and the site node on its empty disk. */
   void restoreFleet(Path backup) {
-    long historyId = CommitNode.restoreGroup(commitDisk, backup, MEMBERS, 1, 1).historyId();
+    long historyId = CommitNode.restoreGroup(commitDisk, backup, MEMBERS, 2, 1).historyId();
     SimulatedNode node = simulation.getNode(COMMIT_NODE);
     assertThat(GenerationClaimant.completeRestore(node.start(), commitDisk)).isDone();
     node.kill();

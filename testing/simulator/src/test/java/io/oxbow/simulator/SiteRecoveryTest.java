@@ -10,6 +10,14 @@ import static io.oxbow.simulator.RestoreRunbook.SITE_NODES;
 import static io.oxbow.simulator.RestoreRunbook.createRecovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.ErrorCode;
+import java.util.function.BiConsumer;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.Responder;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.NodeService;
 import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
@@ -182,6 +190,26 @@ final class SiteRecoveryTest {
     assertThat(runbook.waitForCommonStock()).isEqualTo(108);
     WriteStatus reservation = fleet.submitWrite(OTHER_NODE, createReservation("b", 4, 121), 10_000);
     assertThat(Values.toJavaMap(reservation.detail())).containsEntry("code", "insufficient_stock");
+  }
+
+  @Test
+  void headquartersRefusesScannersUntilTheRecoveryHasEnded() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, createReservation("a", 1, 100));
+    PendingRestore restore = runbook.restoreGroup();
+    RequestContext context = new RequestContext(RunContext.createCaller("ana"), SessionToken.EMPTY);
+    List<WriteSubmission> competitor = List.of(new WriteSubmission(createReservation("h", 1, 100)));
+    BiConsumer<NodeService, Responder<List<WriteResult>>> request =
+        (service, responder) -> service.submitWrites(context, competitor, 0, responder);
+
+    SessionTestBase.assertRefused(
+        new ScriptedScanner(fleet.cluster).sendRequest("hq-1", request).refusal(),
+        ErrorCode.NOT_READY);
+
+    fleet.commitWrite("hq-1", createRecovery(restore, 600));
+    assertThat(runbook.waitForCommonStock()).isZero();
+    WriteStatus verdict = (WriteStatus) fleet.sendRequest("hq-1", request).getFirst();
+    assertThat(Values.toJavaMap(verdict.detail())).containsEntry("code", "insufficient_stock");
   }
 
   /**

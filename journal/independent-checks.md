@@ -106,6 +106,8 @@ Each fault lay between two features that had passed their own tests.
 | Reading `CommandPass.rewriteSession` | A member that confirmed a provisional pass stored another reason than one that ran a final pass | The rewrite reached a dependency on another session for the first time, and read that session's record as of the command's end | That needs a final pass. `ProvisionalPassTest` |
 | 2 exceptions, each retried at two nodes at once | A retry took effect twice | Its check, write and resolution are three writes, and another node's committed between them | The check locks the exception, and a fourth write unlocks it. `ResolvedExceptionsTest` |
 | 1 prediction of site scope | A firm `index_not_ready` was later applied | The index's state is not among the keys that decide the scope | Such a rejection has fleet scope. `OwnedPartitionTest` |
+| Reading the lock's commit | A pending retry stayed predicted as `retry_running` after the lock's release | A site gives its view the changes of only some internal keys, and the new lock was not among them | It is now. `ResolvedExceptionsTest` |
+| 1 counter, in the first undo | A scanner at headquarters had its write 1,253 run after its write 1,834 | It went on writing while the recovery replayed the archive. The manual only asked the operator to stop it | Until the history is authorized, only an admin may write there. `SiteRecoveryTest` |
 
 A retry as one nested call would need no lock, but a nested call cannot observe, so a retried pick would lose its check of the holding. A node that fails within a retry can leave the lock behind, which refuses further retries.
 
@@ -124,8 +126,14 @@ It left two weaknesses. A binding conflict does not bind a second copy that a fa
 | `HintTest` | Yes, for what it counts: the count is still exact. It no longer shows that hints arrive in time on a fast network, which is a matter of speed. The other two cases now audit one hint in four, and all compare the members' records |
 | `anAuditStopsOnAWrongExecution` | Yes. Only the message changed, and the audit now compares every record |
 | `ScriptedSite` after `HistoryUnauthorized` | Yes. It closes the link and asks again, as a site node does, and applies nothing |
-| `holding_changed` after a restore | **Weaker than it needs to be.** The rule is off for every later CSN, not only for holdings that a lost write made. The model still checks those verdicts, where it runs |
-| Session order after a restore | **Weaker than the manual.** Every recovered write is exempt, while the manual excuses only late reports. The tester's own check of session order has no exemption, and passed its restores |
+| `holding_changed` after a restore | **It was weaker than it needed to be:** the rule was off for every later CSN. Now the id must have two issued writes, of which one may run later or never |
+| Session order after a restore | **It was weaker than the manual:** every recovered write was exempt. Now only one that missed the first round after a restore is. A first version took the first round of any restore, and seed 144 showed a write that missed one recovery and was in time for the next |
+| `ExpiringHolds` | Yes. It waited for holds that were not due by the leader's clock, which the manual does not promise. Every due or marked hold must still end |
+| `ViewOracle`, expired required verdicts | Weaker, with need: a sequential run cannot know an expired rejection. It skips a view only under short retention, for a write outside the ledger that is predicted `dependency_rejected` and whose requirement is not in the view |
+| `CompactionTest`, 192 to 320 files | Stricter. The number is how many files must cause no delay, and the test now also demands no stop |
+| `HotKeyDrainTest` | Stricter. The bounds on replays are the same, although a shift counts as one. It adds a bound on executions, and checks the stock at each step |
+| `LaggingNodeTest` | Stricter. It also checks the refusal's expected sequence |
+| `SlowMemberTest` | Stricter. It has three seeds in place of one, and bounds the new checks of forwarding links |
 | `FailoverTimeoutTest`, `failover.test.ts` | Yes. They follow the new rule, keep the decay and the cap, and add two cases |
 | `reportsChangedPredictionAndVerdictAfterOutage` | Yes. It waits for the state that it assumed, and has the same assertions |
 | `UplinkSharingTest` | Stricter: it gained the seed that had failed |

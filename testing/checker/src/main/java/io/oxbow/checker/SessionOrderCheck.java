@@ -191,7 +191,8 @@ final class SessionOrderCheck implements AutoCloseable {
     }
 
     private void addExecution(EncodedEvent write, Verdict verdict, EncodedEvent encoded) {
-      if (!linkCheck.isSkipped(session.name, lastSequence) && !restoreCheck.isRecoveredLate(lostVerdicts, verdict)) {
+      if (!linkCheck.isSkipped(session.name, lastSequence)
+          && !restoreCheck.isRecoveredLate(lostVerdicts, verdict)) {
         if (verdict.csn() <= lastCsn) {
           result.addViolation(
               Check.SESSION_GUARANTEES, verdict + " precedes its predecessor at CSN " + lastCsn);

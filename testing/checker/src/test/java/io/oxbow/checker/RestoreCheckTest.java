@@ -75,7 +75,8 @@ final class RestoreCheckTest {
             checkEvents(
                 new HistoryEvent.FirstRecoveryRound(START_CSN, START_CSN + firstRoundLength),
                 new HistoryEvent.Write("ann", 2, noop, List.of(), false),
-                new Verdict("ann", 2, START_CSN + 1, true, RecordedOutcome.APPLIED, Map.of(), false),
+                new Verdict(
+                    "ann", 2, START_CSN + 1, true, RecordedOutcome.APPLIED, Map.of(), false),
                 createVerdict("ann", START_CSN + 2, 1),
                 createVerdict("bob", START_CSN + 3, 2)))
         .hasSize(violationCount)

@@ -114,7 +114,8 @@ class DataDirectoryFixtureTest {
     try (NodePair pair = openPair(3, directory.resolve("restored"))) {
       pair.restoreFleet(backup);
 
-      assertThat(pair.submitWrite(pair.siteNode, createReceipt(1, 100)).csn()).isEqualTo(receiptCsn);
+      assertThat(pair.submitWrite(pair.siteNode, createReceipt(1, 100)).csn())
+          .isEqualTo(receiptCsn);
       pair.submitWrite(pair.siteNode, createReceipt(2, 10));
       pair.waitUntilDrained();
       assertThat(readStock(pair, pair.commitNode, ReadView.COMMITTED)).isEqualTo(110L);
@@ -204,7 +205,8 @@ class DataDirectoryFixtureTest {
     return root;
   }
 
-  private static void copyTree(Path source, Path target, Predicate<String> isCopied) throws IOException {
+  private static void copyTree(Path source, Path target, Predicate<String> isCopied)
+      throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
         if (isCopied.test(file.getFileName().toString())) {

@@ -68,7 +68,8 @@ public final class CommitWrites {
     if (restore != null && !restore.authorized() && !context.caller().isAdmin()) {
       responder.refuse(
           new Refusal(
-              ErrorCode.NOT_READY, "only admins may write until the restored history is authorized"));
+              ErrorCode.NOT_READY,
+              "only admins may write until the restored history is authorized"));
       return;
     }
     boolean followsReads = submissions.stream().anyMatch(WriteSubmission::writesFollowReads);

@@ -42,10 +42,20 @@ At first a shift also ran past queued insertions, so a merge of two tails shifte
 
 Tracing makes an append slower, so only a key that most recent appends write is traced.
 
+## Shifts in the simulator
+
+The simulator's workloads had no dominant key, so its seeds did not shift. A detector that traces every stock record made them shift, and a planted double shift then failed 5 of 8 seeds, but
+that tests another detector than the shipped one. Instead, in every seventh seed four of five scanner batches now go to one SKU, in place of their usual writes, and headquarters writes it too.
+Receipts about match reservations, so the stock crosses the requested quantities. `oracle_views_after_shift` counts the compared views that follow a shift: 17 to 147 in each such seed.
+
+| Planted bug | Caught by the view oracle in |
+| --- | --- |
+| `shift-a-counter-twice` | The first such seed |
+| `counter-range-includes-the-threshold` | The second |
+| `shift-keeps-the-old-range` | The fourth |
+
 ## Left open
 
 - A tail that is spread over several contended keys is still executed again, and is as stale as before.
 - A shift does not help while the counter stays near a threshold. In the recovery test the stock stays below 5, so another site's write changes the outcome of a third of the tail.
 - A conflict whose reason names the counter, as `insufficient_stock` does, runs again.
-- The simulator's workloads have no dominant key, so its seeds do not shift. `CounterRangeTest`, `CounterShifterTest` and `HotKeyDrainTest` do.
-  With a detector that traces every stock record, a planted double shift failed 5 of 8 seeds.

@@ -39,6 +39,7 @@ abstract class AbstractView implements TentativeView {
 
   private long executionCount;
   private long replayCount;
+  private long shiftCount;
   private long stepCount;
   private long rebaseCount;
 
@@ -90,6 +91,7 @@ abstract class AbstractView implements TentativeView {
   /** A shifted write counts as a replay, since its effects change, but not as an execution. */
   final void countShiftedWrites(int count) {
     replayCount += count;
+    shiftCount += count;
   }
 
   final Execution runWrite(Write write, RecordReader reader, boolean isReplay) {
@@ -221,6 +223,6 @@ abstract class AbstractView implements TentativeView {
 
   @Override
   public final ReplayCounters getCounters() {
-    return new ReplayCounters(executionCount, replayCount, stepCount, rebaseCount);
+    return new ReplayCounters(executionCount, replayCount, shiftCount, stepCount, rebaseCount);
   }
 }

@@ -5,8 +5,9 @@ package io.oxbow.replay;
  *
  * @param executionCount all runs: predictions, first runs of inserted writes, and replays
  * @param replayCount runs of writes that had run before
+ * @param shiftCount replays that shifted a counter instead of executing the write
  * @param stepCount rebase steps, not counting cleanup
  * @param rebaseCount published rebases
  */
 public record ReplayCounters(
-    long executionCount, long replayCount, long stepCount, long rebaseCount) {}
+    long executionCount, long replayCount, long shiftCount, long stepCount, long rebaseCount) {}

@@ -10,6 +10,8 @@ import java.util.random.RandomGenerator;
 /** Draws freight operations on so few records that most of them conflict with others. */
 final class ContendedWorkload {
   private static final int RESERVATION_COUNT = 12;
+  private static final int HOT_RESERVATION_COUNT = 1000;
+  private static final String HOT_SKU = "sku-hot";
   private static final String HANDOVER_SKU = "handover";
   private static final Instant FIRST_SLOT = Instant.parse("2027-03-01T22:00:00Z");
 
@@ -43,6 +45,48 @@ final class ContendedWorkload {
         List.of(
             Map.of("sku", sku + 0, "quantity", drawQuantity(3)),
             Map.of("sku", sku + 1, "quantity", drawQuantity(3))));
+  }
+
+  /**
+   * Returns an operation on the stock of the hot SKU. Receipts about match reservations, so the
+   * counter is sometimes far above the requested quantities, and sometimes crosses them.
+   */
+  Operation drawHotKeyOperation() {
+    String partition = SimulatedCluster.SHARED_PARTITION;
+    int choice = random.nextInt(100);
+    if (choice == 0) {
+      return create("count_stock", partition, "sku", HOT_SKU, "counted", drawQuantity(200));
+    }
+    if (choice < 40) {
+      return create("receive_stock", partition, "sku", HOT_SKU, "quantity", drawQuantity(12));
+    }
+    if (choice < 45) {
+      return create(
+          "transfer_stock",
+          partition,
+          "sku",
+          HOT_SKU,
+          "quantity",
+          drawQuantity(3),
+          "to_partition",
+          SimulatedCluster.OPTIONAL_PARTITION);
+    }
+    // An id in use is a conflict, and a release returns the stock of a reservation.
+    String reservation = drawName("hot", HOT_RESERVATION_COUNT);
+    if (choice < 50) {
+      return create("release_stock", partition, "reservation_id", reservation);
+    }
+    return create(
+        "reserve_stock",
+        partition,
+        "sku",
+        HOT_SKU,
+        "reservation_id",
+        reservation,
+        "quantity",
+        1 + drawQuantity(12),
+        "min_quantity",
+        drawQuantity(2));
   }
 
   /** Returns a reservation that replaces another under its id, or any operation. */

@@ -69,6 +69,9 @@ final class HeadquartersSupervisor implements Participant {
             workload.drawRedirection(
                 SimulatedCluster.SITES.stream().map(run.cluster()::getReplicaSet).toList()));
       }
+      if (run.hasHotKey()) {
+        operations.add(workload.drawHotKeyOperation());
+      }
       for (Operation operation : operations) {
         outbox.add(
             WriteRequest.createCall(

@@ -17,6 +17,11 @@ record RunContext(
     return cluster.getSimulation().getRandom();
   }
 
+  /** Returns whether most writes of this run update one stock record. */
+  boolean hasHotKey() {
+    return cluster.getSimulation().getSeed() % 7 == 2;
+  }
+
   long getNowMillis() {
     return cluster.getSimulation().getNowMillis();
   }

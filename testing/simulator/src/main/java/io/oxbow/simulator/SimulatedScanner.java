@@ -206,7 +206,12 @@ final class SimulatedScanner implements SessionObserver {
 
   private void submitOperations() {
     int count = random.nextInt(10) == 0 ? random.nextInt(1, 30) : 1;
+    boolean isHotKeyBatch = run.hasHotKey() && random.nextInt(5) > 0;
     while (count-- > 0 && core.getPendingCount() < MAX_PENDING_WRITES) {
+      if (isHotKeyBatch) {
+        submitOperation(workload.drawHotKeyOperation(), List.of(), /* isBinding= */ false);
+        continue;
+      }
       long sequence = core.getNextSequence();
       int choice = random.nextInt(100);
       // Once its verdict has expired, a write can show twice at a second site.

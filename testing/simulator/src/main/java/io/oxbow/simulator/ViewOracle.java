@@ -39,6 +39,9 @@ final class ViewOracle {
   /** The first view that ran a successor of each write without holding it. Its verdict is due. */
   private final Map<WriteId, Sighting> firstAbsences = new LinkedHashMap<>();
 
+  /** The shift count of each node's last compared view. A restart resets the node's own count. */
+  private final Map<String, Long> lastShiftCounts = new HashMap<>();
+
   private record Sighting(String node, long csn) {}
 
   ViewOracle(Recorder recorder, WriteLedger ledger) {
@@ -105,7 +108,15 @@ final class ViewOracle {
     }
     recorder.getCounts().merge("oracle_unexecuted_writes", unexecutedCount, Long::sum);
     recorder.getCounts().merge("oracle_predictions", expected.getWriteCount(), Long::sum);
+    countViewAfterShift(node, published.view().getCounters().shiftCount(), expected);
     return expected;
+  }
+
+  private void countViewAfterShift(String node, long shiftCount, TentativeView expected) {
+    if (shiftCount > lastShiftCounts.getOrDefault(node, 0L) && expected.getWriteCount() > 0) {
+      recorder.incrementCount("oracle_views_after_shift");
+    }
+    lastShiftCounts.put(node, shiftCount);
   }
 
   /** Call it once the ledger has every verdict. */

@@ -50,6 +50,7 @@ class SimulationTest {
             "oracle_point_reads",
             "oracle_scans",
             "oracle_dry_runs",
+            "oracle_views_after_shift",
             "resolutions",
             "tentative_resolutions",
             "watch_comparisons",

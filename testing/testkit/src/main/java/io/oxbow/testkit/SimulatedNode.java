@@ -22,6 +22,7 @@ public final class SimulatedNode {
   private boolean diskBlocked;
   private long wallClockOffsetMillis;
   private long backgroundDelayMillis;
+  private long lowPriorityDelayMillis;
   private long yieldMillis;
 
   SimulatedNode(Simulation simulation, String name, String site, SplittableRandom random) {
@@ -128,6 +129,11 @@ public final class SimulatedNode {
     backgroundDelayMillis = delayMillis;
   }
 
+  /** Adds {@code delayMillis} to every task of low priority, as a saturated processor does. */
+  public void setLowPriorityDelayMillis(long delayMillis) {
+    lowPriorityDelayMillis = delayMillis;
+  }
+
   /**
    * Handles an exception from a task or a call to {@code stopNode}, after the process was killed.
    * Without a handler, the run fails with an {@link AssertionError}.
@@ -155,6 +161,10 @@ public final class SimulatedNode {
 
   long getYieldMillis() {
     return yieldMillis;
+  }
+
+  long getLowPriorityDelayMillis() {
+    return lowPriorityDelayMillis;
   }
 
   long getBackgroundDelayMillis() {

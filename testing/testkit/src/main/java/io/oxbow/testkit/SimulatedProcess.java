@@ -92,6 +92,16 @@ public final class SimulatedProcess implements Environment, Clock {
   }
 
   @Override
+  public Executor createBackgroundPool(String name, int threadCount) {
+    return task ->
+        runAfterBlockedSync(
+            () ->
+                scheduleTask(
+                    drawBackgroundDelayNanos() + node.getLowPriorityDelayMillis() * NANOS_PER_MILLI,
+                    task));
+  }
+
+  @Override
   public void stopNode(Throwable cause) {
     if (!ended) {
       node.failProcess(cause);

@@ -90,11 +90,27 @@ public final class SnapshotSender implements AutoCloseable {
     }
 
     void startRound() {
-      startTimeout(
-          source.getSettings().viewTimeoutMillis(),
-          Refusal.BEHIND,
-          "the sender has not reached CSN " + request.getMinimumCsn());
+      timeout =
+          source
+              .getLoop()
+              .schedule(source.getSettings().viewTimeoutMillis(), this::handleViewTimeout);
       source.pinView(request.getHistoryId(), request.getMinimumCsn(), this::handlePinned);
+    }
+
+    /**
+     * A sender that only waits for a flush goes on waiting. After a refusal, the next sender would
+     * offer its own latest CSN and need a new flush, for as long as commits continue.
+     */
+    private void handleViewTimeout() {
+      long csn = request.getMinimumCsn();
+      if (source.hasApplied(csn)) {
+        startTimeout(
+            source.getSettings().idleTimeoutMillis(),
+            Refusal.UNAVAILABLE,
+            "the sender has not flushed CSN " + csn);
+      } else {
+        refuseRound(Refusal.BEHIND, "the sender has not reached CSN " + csn);
+      }
     }
 
     void addCredit(long newLimitBytes) {

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class SnapshotSource {
   private final Metrics.Counter indexedChunks;
   private final Queue<Runnable> waitingScans = new ArrayDeque<>();
   private ChangeIndex changeIndex = ChangeIndex.NONE;
+  private LongSupplier appliedCsn = () -> -1;
   private int runningScanCount;
   private int releaseCount;
   private long paidUntilNanos;
@@ -74,6 +76,14 @@ public final class SnapshotSource {
     changeIndex = index;
   }
 
+  /**
+   * Supplies the CSN up to which a view only waits for a flush. Call it before any sender, on a
+   * node whose store lags its state.
+   */
+  public void setAppliedCsn(LongSupplier supplier) {
+    appliedCsn = supplier;
+  }
+
   /** Returns the sender for one link. Both arguments are called on the loop. */
   public SnapshotSender openSender(
       Predicate<String> isPartitionAllowed, Consumer<SnapshotChunk> send) {
@@ -98,6 +108,10 @@ public final class SnapshotSource {
 
   SnapshotSettings getSettings() {
     return settings;
+  }
+
+  boolean hasApplied(long csn) {
+    return appliedCsn.getAsLong() >= csn;
   }
 
   /** Passes a pin at or after {@code minimumCsn} to {@code onPinned}, at once or later. */

@@ -124,6 +124,7 @@ public final class FeedServer {
             snapshotSettings,
             snapshotViews::openViewAtLeast);
     snapshots.setChangeIndex(components.feedLog().getChangeIndex());
+    snapshots.setAppliedCsn(() -> components.state().getApplied().csn());
   }
 
   public void start(MessageLink.Timeouts timeouts) {

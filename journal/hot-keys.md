@@ -46,7 +46,8 @@ Tracing makes an append slower, so only a key that most recent appends write is 
 
 The simulator's workloads had no dominant key, so its seeds did not shift. A detector that traces every stock record made them shift, and a planted double shift then failed 5 of 8 seeds, but
 that tests another detector than the shipped one. Instead, in every seventh seed four of five scanner batches now go to one SKU, in place of their usual writes, and headquarters writes it too.
-Receipts about match reservations, so the stock crosses the requested quantities. `oracle_views_after_shift` counts the compared views that follow a shift: 17 to 147 in each such seed.
+Receipts about match reservations, so the stock crosses the requested quantities. `oracle_views_after_shift` counts the compared views that follow a shift: 7 to 116 in each of the first six such seeds.
+Those seeds allocate 31.9 GB together, against 33.6 GB before, so their cost is level.
 
 | Planted bug | Caught by the view oracle in |
 | --- | --- |

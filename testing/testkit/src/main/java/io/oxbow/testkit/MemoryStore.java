@@ -38,6 +38,11 @@ final class MemoryStore implements KeyValueStore {
     this.name = name;
     this.random = random;
     log = SegmentLog.open(disk, name, LOG_OPTIONS);
+    long startPosition = log.getStartPosition();
+    if (startPosition != 0) {
+      log.close();
+      throw new DamagedDataException("store " + name + " lacks its files before " + startPosition);
+    }
     for (SegmentLog.Cursor cursor = log.scan(0); cursor.hasNext(); ) {
       StoreBatch.visitOperations(new ByteReader(cursor.readNext()), new EntryUpdater());
     }

@@ -47,3 +47,4 @@ had ended. Ending the fault now releases them; the timeout is unchanged.
 | `bench long-tail` on three CPUs; `FailoverDuringDrainTest` | `AlwaysWritable`: four acknowledgements took 15-16 s while 12,000,000 writes drained | A session that changes nodes has writes inserted there, and cannot write until that rebase is published. The rebase also removed 560,000 commits. | With a long tail, insertions get a rebase of their own. That alone left 5 s in the test, because it began with the previous rebase's cleanup; it now starts after that. |
 | `simulate`, seed 703480 at commit 67a5fe6, 1 of 10,080 | A site node stopped: `committed state would move back` | The snapshot's link closed after the installation and before the commit log restarted from it, so the node took frames from its old position. | The handoff has a state for that interval, which a closed link does not end. |
 | `simulate`, seed 908412 at commit 4ed52f0, 1 of 10,080; `StoreRollbackTest` | `ConsistentView`: a tentative read had a session's later writes and lacked two earlier ones | A flipped bit and a power loss passed for a torn tail, which took the store from CSN 752 back to 495. Both logs had been truncated beyond that, and the node became ready. | A node records its CSN before it deletes a segment, and a start below that CSN is damage. |
+| `simulate`, seeds 5120413 and 5120731 at commit 98af2cd6, 2 of 5,000; `ResolvedExceptionsTest` | A site node's list lacked an exception until its restart | The node skipped the CSNs below the first entry that it had seen. But a duplicate of an old write adds its entry under the first copy's CSN. | Such an entry also rewrites a marker record, whose change ends the skipping. |

@@ -15,6 +15,7 @@ import java.util.Arrays;
  *
  * <ul>
  *   <li>{@code "blocks/" site}: the site's {@link io.oxbow.engine.DeviceBlocks}.
+ *   <li>{@code 'c'}: a marker that is rewritten when an exception is added under an earlier CSN.
  *   <li>{@code 'e' csn}: an {@link ExceptionRecord}.
  *   <li>{@code 'l' csn}: the session of the retry that has locked that exception.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.
@@ -25,6 +26,7 @@ import java.util.Arrays;
  * Numbers in keys are 8 bytes, big-endian.
  */
 public final class SetRecords {
+  private static final byte BACKDATED_EXCEPTION = 'c';
   private static final byte ORIGIN = 'o';
   private static final byte VERDICT_RUN = 'v';
   private static final byte[] PARTITION_PREFIX =
@@ -79,6 +81,10 @@ public final class SetRecords {
 
   public RecordKey createExceptionKey(long csn) {
     return appendNumber(exceptionPrefix, csn);
+  }
+
+  public RecordKey createBackdatedExceptionKey() {
+    return RecordKey.of(partition, new byte[] {BACKDATED_EXCEPTION});
   }
 
   public RecordKey createResolutionKey(long csn) {

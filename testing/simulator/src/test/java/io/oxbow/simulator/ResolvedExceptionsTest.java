@@ -11,7 +11,9 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +113,36 @@ final class ResolvedExceptionsTest extends SessionTestBase {
 
     assertThat(listStates(NODE_A)).containsExactly("open", "open");
     assertThat(listStates(COMMIT_NODE)).containsExactly("open", "open");
+  }
+
+  @Test
+  void entryThatAppearsBeforeTheListedOnesIsListed() {
+    startCluster(CommitSettings.DEFAULTS);
+    scanner.decideWrite(NODE_A, createPallet("setup", 1, PARTITION));
+    cluster.getSimulation().runFor(1000);
+    isolateNodes(List.of(NODE_C));
+    scanner.decideWrite(NODE_A, createMove("setup", 2, "L1", "L2"));
+    WriteRequest repeated = createMove("repeated", 1, "L1", "L3");
+    assertThat(scanner.decideWrite(NODE_A, repeated).isRejected()).isTrue();
+    cluster.<List<WriteResult>>sendRequest(
+        NODE_C,
+        NodePair.TIMEOUT_MILLIS,
+        (service, responder) ->
+            service.submitWrites(
+                NodePair.CONTEXT, List.of(new WriteSubmission(repeated)), 0, responder),
+        _ -> {});
+    isolateNodes(SITE_NODES);
+    scanner.logWrite(NODE_A, createMove("mover", 1, "L2", "L2"));
+    scanner.decideWrite(COMMIT_NODE, createMove("setup", 3, "L2", "L4"));
+    cluster.getSimulation().getNetwork().healAll();
+    cluster.getSimulation().getNetwork().isolate(List.of(NODE_C));
+    cluster.getSimulation().runFor(10_000);
+    assertThat(listStates(NODE_A)).hasSize(1);
+
+    healNetwork();
+
+    assertThat(listStates(COMMIT_NODE)).hasSize(2);
+    assertThat(listStates(NODE_A)).hasSize(2);
   }
 
   private void createExceptions(CommitSettings settings) {

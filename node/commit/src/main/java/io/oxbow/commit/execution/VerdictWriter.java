@@ -218,6 +218,7 @@ final class VerdictWriter {
                 .anyMatch(set -> hasRecord(new SetRecords(set).createExceptionKey(verdict.csn())));
     if (first != null && differsFromPrediction(duplicate.write, first) && !isListed) {
       writeRecord(key, csn, new ExceptionRecord(duplicate.write, verdict, List.of()).encode());
+      writeRecord(source.setRecords().createBackdatedExceptionKey(), csn, new byte[] {1});
     }
   }
 

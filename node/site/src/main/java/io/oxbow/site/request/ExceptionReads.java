@@ -22,15 +22,21 @@ public final class ExceptionReads {
   private static final int SLICE_ENTRY_COUNT = 40;
 
   private record PendingScan(
-      SessionToken token, ExceptionScan scan, Responder<ExceptionScan> responder) {}
+      SessionToken token,
+      ExceptionScan scan,
+      ListEpoch startEpoch,
+      Responder<ExceptionScan> responder) {}
+
+  /** Within an epoch, each new exception has a higher CSN than all others. */
+  private record ListEpoch(long historyId, long backdatedVersion) {}
 
   private final RequestSupport support;
   private final Queue<PendingScan> pendingScans = new ArrayDeque<>();
 
-  /** All exceptions through this CSN are deleted. New ones have higher CSNs, so that stays true. */
+  /** In {@link #deletedEpoch}, all exceptions through this CSN are deleted. */
   private long deletedCsn;
 
-  private long deletedHistoryId;
+  private @Nullable ListEpoch deletedEpoch;
 
   public ExceptionReads(RequestSupport support) {
     this.support = support;
@@ -46,7 +52,7 @@ public final class ExceptionReads {
               "this node has only the exceptions of " + replicaSet + "; ask a commit node"));
       return;
     }
-    pendingScans.add(new PendingScan(token, scan, responder));
+    pendingScans.add(new PendingScan(token, scan, readEpoch(), responder));
     if (pendingScans.size() == 1) {
       runSlice();
     }
@@ -56,14 +62,15 @@ public final class ExceptionReads {
     PendingScan pending = pendingScans.remove();
     ExceptionScan scan = pending.scan();
     CommittedPrefix prefix = support.published().getPrefix();
-    if (deletedHistoryId != prefix.getPosition().getHistoryId()) {
-      deletedHistoryId = prefix.getPosition().getHistoryId();
+    ListEpoch epoch = readEpoch();
+    if (!epoch.equals(deletedEpoch)) {
+      deletedEpoch = epoch;
       deletedCsn = 0;
     }
     scan.skipThrough(deletedCsn);
     boolean isComplete =
         scan.runStep(prefix.getState(), this::findTentativeEffect, SLICE_ENTRY_COUNT);
-    if (scan.getAfterCsn() <= deletedCsn) {
+    if (scan.getAfterCsn() <= deletedCsn && pending.startEpoch().equals(epoch)) {
       deletedCsn = Math.max(deletedCsn, scan.getDeletedThroughCsn());
     }
     if (!isComplete) {
@@ -80,6 +87,13 @@ public final class ExceptionReads {
           isTentative,
           pending.responder());
     }
+  }
+
+  private ListEpoch readEpoch() {
+    CommittedPrefix prefix = support.published().getPrefix();
+    Effect marker = prefix.getState().get(prefix.getSetRecords().createBackdatedExceptionKey());
+    return new ListEpoch(
+        prefix.getPosition().getHistoryId(), marker == null ? 0 : marker.version());
   }
 
   private @Nullable Effect findTentativeEffect(RecordKey key) {

@@ -43,8 +43,8 @@
     <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx3g -XX:MarkSweepDeadRatio=0</test.jvm.options>
     <!-- Modules whose tests run in virtual time set this, to run four test classes at once. -->
     <test.parallel>false</test.parallel>
-    <!-- For every JVM of the system tests; see ClassArchive. It must match the nodes' object headers. -->
-    <test.process.options>-XX:SharedArchiveFile=target/processes.jsa -XX:+UseCompactObjectHeaders -Xlog:cds=off,aot=off</test.process.options>
+    <!-- For every JVM of the system tests; see ClassArchive. It must match the nodes' object headers and native access. -->
+    <test.process.options>-XX:SharedArchiveFile=target/processes.jsa -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED -Xlog:cds=off,aot=off</test.process.options>
     <!-- These override the nodes' own options. Short-lived JVMs then compile less, and touch less memory. -->
     <test.process.overrides>-XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages -XX:-AlwaysPreTouch -XX:MaxNewSize=32m</test.process.overrides>
     <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.* -XepOpt:NullAway:AnnotatedPackages=io.oxbow -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine -Xep:ArrayRecordComponent:OFF</errorprone.flags>

@@ -59,6 +59,7 @@ final class ClassArchive {
                 "-cp",
                 moveJarsToFront(),
                 "-Xshare:dump",
+                "-XX:+AOTClassLinking",
                 "-XX:SharedClassListFile=" + mergeClassLists(),
                 "-XX:SharedArchiveFile=" + partialFile));
     Commands.Result result = Commands.runProcess(dump);

@@ -22,9 +22,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,10 +35,11 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 class CrashRecoveryTest {
   private static final String SITE = "site-001";
-  private static final String STOCK_KEY = "stock/A100";
   private static final Freight FREIGHT = new Freight("region-01");
   private static final int WRITER_COUNT = 4;
   private static final int WRITES_PER_PHASE = 200;
+
+  private static LocalCluster cluster;
 
   private record WriteId(String session, long sequence) {}
 
@@ -43,17 +47,28 @@ class CrashRecoveryTest {
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Future<?>> writers = new ArrayList<>();
   private volatile boolean stopping;
-  private LocalCluster cluster;
 
-  @BeforeEach
-  void startCluster(@TempDir Path directory) {
+  /** The tests share the cluster, so each has its own stock record and sessions. */
+  private String sku;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
     cluster = TestClusters.startCluster(directory, 1);
   }
 
-  @AfterEach
-  void stopCluster() {
-    executor.shutdownNow();
+  @AfterAll
+  static void stopCluster() {
     cluster.close();
+  }
+
+  @BeforeEach
+  void chooseSku(TestInfo test) {
+    sku = test.getTestMethod().orElseThrow().getName();
+  }
+
+  @AfterEach
+  void interruptWriters() {
+    executor.shutdownNow();
   }
 
   @Test
@@ -91,7 +106,7 @@ class CrashRecoveryTest {
 
   private void startWriters(Duration verdictWait) {
     for (int index = 0; index < WRITER_COUNT; index++) {
-      String session = "writer-" + index;
+      String session = sku + "-" + index;
       writers.add(executor.submit(() -> writeUntilStopped(session, verdictWait)));
     }
   }
@@ -102,8 +117,8 @@ class CrashRecoveryTest {
     for (long sequence = 1; !stopping; sequence++) {
       ProcedureCall call =
           sequence % 2 == 1
-              ? FREIGHT.receiveStock("A100", 2)
-              : FREIGHT.reserveStock("A100", session + "-" + sequence, 3);
+              ? FREIGHT.receiveStock(sku, 2)
+              : FREIGHT.reserveStock(sku, session + "-" + sequence, 3);
       acknowledgements.put(
           new WriteId(session, sequence),
           client.sendWrite(call.toBody(session, sequence, 0), verdictWait));
@@ -159,7 +174,7 @@ class CrashRecoveryTest {
     for (ClusterNode node : cluster.getNodes()) {
       OxbowClient admin =
           new OxbowClient(cluster.createClientOptions(node.name(), cluster.getAdminToken()));
-      assertThat(admin.getRecord("region-01", STOCK_KEY, View.COMMITTED).orElseThrow().value())
+      assertThat(admin.getRecord("region-01", "stock/" + sku, View.COMMITTED).orElseThrow().value())
           .as(node.name())
           .hasToString("{\"available\":" + available + "}");
     }

@@ -7,8 +7,10 @@ import org.jetbrains.lincheck.datastructures.Operation;
 import org.jetbrains.lincheck.datastructures.Param;
 import org.jetbrains.lincheck.datastructures.StressOptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** A worker's read of the cache and then the store is linearizable with the executor's changes. */
+@Isolated("Lincheck's threads spin until both run, which takes minutes on cores that are shared")
 @Param(name = "key", gen = IntGen.class, conf = "0:1")
 public final class RecordCacheConcurrencyTest {
   /** With 16 buckets, these two share a chain, and the padding has another. */

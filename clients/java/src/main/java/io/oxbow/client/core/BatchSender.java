@@ -50,6 +50,9 @@ final class BatchSender {
   private long inFlightSequence;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
+  /** The highest {@link #nextSequence} at a backoff since the last batch without an error. */
+  private long backoffSequence;
+
   BatchSender(WriteQueue queue, WriteChain chain) {
     this.queue = queue;
     this.chain = chain;
@@ -242,7 +245,7 @@ final class BatchSender {
       }
     }
     if (firstErrorIndex < 0) {
-      backoffNanos = MIN_BACKOFF_NANOS;
+      resetBackoff(0);
       return;
     }
     // The later errors follow from the first.
@@ -347,7 +350,19 @@ final class BatchSender {
     queue.core.observer.onError(failure);
   }
 
+  private void resetBackoff(long sequence) {
+    backoffNanos = MIN_BACKOFF_NANOS;
+    backoffSequence = sequence;
+  }
+
+  /**
+   * Doubles the delay only while the chain makes no progress. In a backlog with many refused writes
+   * every batch has an error, and each of those writes would otherwise wait {@code maxNanos}.
+   */
   private void startBackoff(long maxNanos) {
+    if (nextSequence > backoffSequence) {
+      resetBackoff(nextSequence);
+    }
     state = State.BACKING_OFF;
     nextStep = pool.scheduler.scheduleTask(Math.min(backoffNanos, maxNanos), this::cancelBackoff);
     backoffNanos = Math.min(2 * backoffNanos, maxNanos);

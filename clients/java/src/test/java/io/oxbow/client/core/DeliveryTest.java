@@ -141,6 +141,58 @@ class DeliveryTest {
   }
 
   @Test
+  void eachRefusedWriteOfUnansweredBatchStartsWithMinimumBackoff() throws IOException {
+    int refusedCount = 30;
+    List<WriteBody> calls = new ArrayList<>();
+    for (int index = 0; index < refusedCount; index++) {
+      calls.addAll(List.of(createCall("forbidden"), createCall("receive")));
+    }
+    site.writeRefusals =
+        write ->
+            write.procedure().equals("forbidden") ? createProblem(ErrorCode.FORBIDDEN, null) : null;
+    // Node 0 may hold the whole batch, so it has to confirm each refusal of node 1.
+    site.pausedNodes.add(0);
+    device.core.submitWrites(calls);
+    site.pausedNodes.clear();
+    site.runMillis(2000);
+
+    assertThat(device.events)
+        .hasSize(refusedCount)
+        .allMatch(event -> event.endsWith("refused forbidden"));
+    assertThat(site.log).hasSize(refusedCount);
+  }
+
+  @Test
+  void backoffGrowsForOneWriteAndIsResetForItsSuccessor() throws IOException {
+    Problem diskFull = createProblem(ErrorCode.DISK_FULL, null);
+    site.writeRefusals = write -> diskFull;
+    device.core.submitWrites(Collections.nCopies(2, createCall("receive")));
+    site.runMillis(2000);
+    // The attempts follow delays of 0, 25, 50, 100, 200, 400 and 800 ms.
+    assertThat(device.errors).hasSize(7);
+
+    site.writeRefusals = write -> write.sequence() == 2 ? diskFull : null;
+    site.runMillis(600);
+    assertThat(site.log).hasSize(1);
+    site.writeRefusals = write -> null;
+    site.runMillis(30);
+
+    assertThat(site.log).hasSize(2);
+  }
+
+  @Test
+  void acceptingResentWriteDoesNotResetBackoffOfPersistentGap() throws IOException {
+    device.submitWrite("receive");
+    site.writeRefusals = write -> createProblem(ErrorCode.SEQUENCE_GAP, null);
+    site.sentWriteCount = 0;
+    device.submitWrite("receive");
+    site.runMillis(2000);
+
+    // The first attempt has only the new write, and the six retries have both.
+    assertThat(site.sentWriteCount).isEqualTo(1 + 6 * 2);
+  }
+
+  @Test
   void proxyLimitSplitsBatchAndRefusesOnlyOversizedWrite() throws IOException {
     Problem proxyRefusal =
         HttpCodec.decodeResponse(

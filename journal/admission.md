@@ -58,3 +58,17 @@ Since every member validates every write, the leader's progress says little abou
 | That budget at the leader, and a stop while two followers lag | A member that was merely slower fell seconds behind, with a fifth of the sites |
 | A stop, and a smaller budget, while any follower is 30 ms behind | 116,000 verdicts/s. One of four followers is nearly always in a collection or descheduled, so the budget stayed near its floor with the machines 25 to 54% idle |
 | Backlog stays in the budget until the slowest member has executed it | Chosen: 161,000 at the same latency, on busier hosts. One controller replaces two, and the members' round trip becomes part of the base, so its separate measurement was deleted |
+| Backlog stays in the budget until the second slowest member has executed it, and the slowest may lag by as much again | Chosen later. One member's collection no longer stops the other four. It was not measured alone |
+
+## The latency target
+
+`admission.target_latency_millis` with 24,000,000 standard writes from 120 sites, under 40,000 live writes a second. These are single, consecutive runs at a25931fd on one rig. The limit for the p99 is 150 ms.
+
+| Target, ms | Backlog verdicts/s | Live p50, ms | Live p99, ms | Busiest member's idle time |
+| --- | --- | --- | --- | --- |
+| 60 | 649,000 | 151 | 333 | 18% |
+| 5 | 511,000 | 109 | 169 | 32% |
+| 20, the default | 555,000 | 121 | 325 | Not read |
+
+Two runs of 48,000,000 with the default gave 598,000 and 569,000, with a p99 of 254 and 245 ms. So no value meets either target. At 60 ms the budget is near its maximum, and the processors are the limit.
+At 5 ms, the p50 is the 50 ms round trip, 18 ms of waiting for the site's next block, 11 ms of base latency, and the rounds and frames. The default stayed, as the middle of that trade.

@@ -71,8 +71,8 @@ CPU time is over backlog and live writes together. A short run's p99 is mostly i
   The last row's two options, which were not separated, took the fastest member's pauses from 25 ms to 11, and the slowest one's from 38 to 22.
 - **The number of workers hardly matters**, although a guess was that fewer would keep the evaluator in the processors' caches. With 3 or 4 the p99 was higher, so the default is 8 again.
 
-The full storms of [performance.md](../docs/reference/performance.md#the-commit-group-alone) ran c8a2352 on rig B, as did the comparison with PostgreSQL on a machine of its own and the leader's kills on A.
-The dead member ran on A with 4 workers, and the 20 ms on B with 16b6e7d.
+At c8a2352, three storms of 48,000,000 writes on rig B took 132, 130 and 142 s, with a live p99 of 178 to 188 ms. With 12,000,000 writes, a dead member gave 317,000 verdicts a second against 331,000;
+two kills of the leader 296,000 against 286,000; and 20 ms between members 356,000 against 411,000. On one machine, reservations ran at 0.81 to 0.99 times PostgreSQL's rate.
 
 On one machine the members' total counts. There `bench commit --workload reservations` fell from 382,000 a second with release 0.1.0 (one run, with its own driver and freight pack) to 175,000-192,000.
 The comparison on `moves` did not fit that machine's disk of 24 GB; PostgreSQL alone did 258,000 a second.
@@ -97,8 +97,8 @@ No function takes over 2.3% of a member's samples. Most of the largest are the f
 
 Live load costs every member 45 µs a write, of which 12 are its execution. The same write takes 3.7 µs in a backlog, where code and data stay in the processor's caches.
 
-### Argued, not built
+### What followed
 
-- **A hint that carries encoded effects** for the writes of a site's own partition, with CSNs as offsets, so that a member neither decodes those writes nor builds objects for them. That would approach the 1.5 µs of the old followers, plus 1.1 for preparing.
-  The hint would also have to carry the verdict runs, the write log's deltas and the history postings. This is the step that the target needs.
-- **Not waiting for the slowest member** would gain up to a third on these rigs, but its sites' verdicts would take 1.5 s until it counts as lagging.
+The hints above list each execution's reads and effects, so every member still decodes each write and builds its objects. The next version carries each block's net effects by
+[component](../docs/internals/commit-group.md#hints), which a member installs without parsing the writes. With only that, the full fleet healed in 154.5 s.
+[provisional-passes.md](provisional-passes.md) continues from there, and has the current roofline.

@@ -47,7 +47,31 @@ The slowest member prepared 3,144 blocks and the fastest 5,973. The 248 moves ra
 
 Headquarters writes to each site twice a second, so nine blocks in ten had a stale key, which only the executor found. It then executed that key's component itself, and read the store for it.
 
+## Roofline
+
+One member in a storm of 48,000,000 writes at a25931fd, while the group decided 680,000 backlog and 40,000 live writes a second. The five machines were equally fast in that run.
+
+| Use | Cores | Of that with live load alone |
+| --- | --- | --- |
+| Workers: live writes and the 8% of backlog that hints leave out, 0.75; decompressing and decoding, 0.5; checking and installing hints, 0.3 | 1.55 | 0.65 |
+| Preparing a fifth of the blocks | 0.95 | 0 |
+| Sorting, table files and the retained log | 0.7 | 0.15 |
+| The executor loop | 0.45 | 0.2 |
+| Links, Raft and the main loop | 0.6 | 0.7 |
+| The write log, the feed, collection and compilation | 0.7 | 0.45 |
+| The machines' software tunnel | 1.0 | 0.8 |
+| Idle | 2.05 | 5.05 |
+
+A backlog write therefore adds 4.1 µs at each member, and a live write costs 54. With no idle time, 8 cores would decide about 1,150,000 backlog writes a second, and the runs reach 49 to 59% of that.
+The target of 800,000 needs the members 85% busy, and they were 82% busy at 670,000 when [the latency target](admission.md#the-latency-target) was tripled. A deeper queue alone cannot close the gap.
+
+The profile is flat. The largest single items are reads of the store for live writes (0.17 cores), the decompression of blocks (0.15) and the kernel's page cache under the flushes (0.23).
+The rate also falls by a sixth during a storm, as the backlog evicts the live sites' records from the cache: store reads rose from 1,700 a second to 6,900.
+
+**Five members on one machine pay for this design.** Each does 3 µs of work for a write that it did not prepare, where a follower of release 0.1.0 did 1.5 and kept no write log.
+
 ## Not built
 
 - **A second loop for installing.** It would split the executor's time about 55 to 45, but add a hop for every object, and make the final pass read commands that are not in the cache yet.
 - **Not waiting for the slowest member.** It gains only where machines differ, and leaves that member minutes behind.
+- **Hints for live blocks.** They would save about half a core on each member, but put the preparation and a message on the path of every live verdict.

@@ -126,7 +126,7 @@ final class RecoveryCommands {
     }
     lines.add(describeProgress(report) + ".");
     lines.add(
-        "Verdicts: %d changed, %d unknown. No site has reported %d of the CSNs after %d; --json lists them."
+        "Verdicts: %d changed, %d unknown. %d CSNs after %d are in no report; --json lists them."
             .formatted(
                 report.path("changed_verdicts").asLong(),
                 report.path("unknown_verdicts").asLong(),

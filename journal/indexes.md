@@ -50,6 +50,9 @@ The simulator finds each of three planted faults within 8 seeds: no replay for a
 Four times the tail takes 3.5 to 4.2 times as long for the reservations. The cache's gain alone was not timed; `LiveKeyCacheTest` counts three examinations for each row of a queue.
 Because one index costs 1.3 to 2.1 times the drain, the freight pack does not register `pallets_by_sku` by default.
 
+At b63b327d, on 8 cores of a third machine and at the largest size, the moves took 17.3 / 4.2 s without an index and 20.8 / 8.4 s with one. The reservations took 31.3 / 19.6 s, and 27.8 / 76.5 s with the phantom.
+The look-ups' p99 was 1.6 and 2.4 ms. That run was stopped before the bookings had drained.
+
 A storm without indexes (`bench storm --sites 2 --cut-sites 2 --backlog 200000`, alternating, 32 cores), before and after range reads and attributes:
 
 | | Before | After |

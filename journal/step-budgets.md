@@ -29,7 +29,16 @@ On three idle 8-core machines, each ran 0.1.0 and commit 3ce0048 once, one of th
 | `book_dock`, first batch | Acknowledgement | 518; 700; 771 | 184; 196; 252 |
 | | Verdict | 424; 551; 513 | 472; 928; 512 |
 
-The first batch's verdicts did not improve there.
+The first batch's verdicts did not improve there. A step takes far longer before its code is compiled, so a slice of acceptance now also ends after 4 ms. Three runs of b63b327d on 24 cores:
+
+| Batch of 1,000 | Acknowledgement | Verdict |
+| --- | --- | --- |
+| None | 18; 15; 19 | 42; 27; 54 |
+| `book_dock`, first batch | 43; 46; 33 | 91; 118; 76 |
+| `book_dock`, third batch | 26; 25; 26 | 35; 62; 33 |
+| 3,000,000 steps each | 60; 56; 62 | 66; 60; 58 |
+
+Both limits hold there. The runs have three times the cores and a later commit pipeline, so they do not show what the time limit gains alone; 8 cores were not measured again.
 
 ## At a site
 

@@ -28,9 +28,10 @@ The clients therefore compare the new scan with their copy, and report only the 
 | --- | --- | --- |
 | First, on the shared disk, two rounds | 44, 14 ms; 58, 18 ms; 30, 21 ms | 54, 43 s |
 | With shared reads and one JSON generator for a page, data in memory, three rounds | 12.3, 6.1, 10.0 ms; 9.8, 10.6, 9.9 ms; 10.9, 9.4, 8.8 ms | 3.4, 3.7, 3.2 s |
+| At b63b327d, on 24 cores of a quiet machine and its disk, three rounds | 8.7, 4.9, 5.5 ms; 8.4, 8.4, 9.6 ms; 8.2, 6.5, 9.3 ms | 2.4, 2.6, 3.0 s |
 
 The rows do not isolate either change. The first also started its load before the first copies were complete, which take 16-19 s in the second, and its p99 followed the disk's other users
-more than the watchers. The limit of a fifth of the loop is what protects writes: in both rows, a hundred times the demand cost the watchers time, and the writers none.
+more than the watchers. The limit of a fifth of the loop is what protects writes: in every row, a hundred times the demand cost the watchers time, and the writers none.
 
 Without the frozen keys, every rebase has to reset every watcher. The simulator counted 2,599 resets in 8 seeds that way, and 354 in 24 seeds with them.
 A watch of 1,000 records had no reset while a tail of 200,000 writes healed.

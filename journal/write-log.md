@@ -13,18 +13,25 @@ because the sections of a command share a memory budget and their verdict runs, 
 
 ## The history index
 
-Only the last option was built; the others were rejected by reasoning.
+The last two options were built; the others were rejected by reasoning.
 
 | Option | Assessment |
 | --- | --- |
 | Each write logs the previous version of its records | No index at all, but a blind write would have to read, and a swept tombstone loses the chain's head |
 | A second RocksDB, keyed by record and CSN | Brings back the compaction that the log removed, and needs its own checkpoint, repair and retention |
 | One run of postings in each batch | 14 days have 240,000 batches, and a look-up would read all |
-| The same, and a batch's run absorbs 16 smaller ones | No I/O on the writing side, and the index is truncated and copied with the log |
+| The same, and a batch's run absorbs 16 smaller ones | No I/O on the writing side, and the index is truncated and copied with the log. But a busy log's runs are too large to merge, so a look-up read every batch |
+| One leaf in each batch, and a summary of every 16 nodes | Chosen. A summary holds only hash prefixes, and nothing waits for it, so it is built after a drain |
 
-A posting is a 56-bit hash of the key and a CSN, in 8 or 9 bytes. A run of 131,072 postings is final, so a busy log stores each posting once, and a look-up reads two
-records for each 5 s batch. That is linear in the retained log: a rarely changed record in a full 64 GiB log needs about 17,000 reads, which was not measured.
-Runs of runs would be the next step. The hash was first 48 bits beside a page number, but members that copy each other's records must page the postings again.
+A posting is a 56-bit hash of the key and a CSN, in 8 or 9 bytes. The hash was first 48 bits beside a page number, but members that copy each other's records must page the postings again.
+
+The index alone, with 80 million postings of 400,000 keys in 400 batches, on a saturated machine. The 30 keys that were looked up had changed about ten times each.
+
+| | Leaves only | With summaries |
+| --- | --- | --- |
+| Look-up, median and maximum | 59 and 213 ms | 0.9 and 45 ms |
+| Bytes for each posting | 8.6 | 9.8 |
+| CPU time for each posting | 52 ns | 132 ns |
 
 ## Archiving
 
@@ -48,6 +55,7 @@ Among 50 million writes of the standard workload, on 8 cores, the Java client re
 median and 63 ms at most. Among 2 million writes they took 10 and 40 ms. In that smaller run the log had 38 bytes a write and the archive, which has no index, 28.
 
 One request at a time alternates between the member's encoding and the client's parsing, at 360 bytes of JSON a write. The member's profile has no method above 11%.
+`LogReader` therefore requests six ranges of CSNs ahead. At b63b327d, among 12 million writes on 24 cores, it read 932,000 writes/s against 230,000 page by page, and histories took 12 ms at the median and 64 ms at most.
 
 ## Cost to commits
 
@@ -60,6 +68,21 @@ One request at a time alternates between the member's encoding and the client's 
 | CPU of the members, s | 452; 421; 406 | 492; 497; 446 |
 | Disk bytes per write at a follower | 94 | 112 |
 
-The median falls by 13%, and **the limit of 5% is missed**. The members share the cores here, so the logger's CPU time, about 0.8 µs a write, costs throughput although it
+The median falls by 13%, and that build missed the limit of 5%. The members share the cores here, so the logger's CPU time, about 0.8 µs a write, costs throughput although it
 is off the executor loop. The shares of log, index and archive were not measured separately, nor was the logger's later prefetching. The expected saving in compaction does not
 show in a 20 s drain, for which compaction is deferred.
+
+The logger compressed blocks that had arrived compressed, and kept 16 bytes for each posting in one growing array. It now copies a large block once, and keeps postings encoded. The two changes were not timed apart.
+The same comparison at d94376b3 ran on a contended host, in this order:
+
+| Run | Log, index and archive | Verdicts/s | CPU of the members, s | Wait for the host's CPUs, s | Disk bytes per write at a follower |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Without | 524,000 | 441 | 379 | 91 |
+| 2 | With | 319,000 | 521 | 711 | 111 |
+| 3 | Without | 316,000 | 468 | 939 | 93 |
+| 4 | With | 529,000 | 437 | 287 | 106 |
+| 5 | Without | 393,000 | 455 | 406 | 92 |
+| 6 | With | 499,000 | 430 | 211 | 108 |
+
+The rate follows the host and not the log, so **these runs neither show a cost nor exclude one of 5%**. The threads' own times are steadier. In the run of b63b327d above, on a quiet host, the members used 433 CPU-seconds in the drain.
+The loggers used 15.6 s, which is 0.26 µs a write, the archive 1.3 s, and the flush loops, which also write the store, 12.1 s. That leaves out the garbage that logging makes, and the smaller verdict runs that it saves.

@@ -18,8 +18,10 @@ import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.storage.LocalDisk;
 import io.oxbow.testkit.SimulatedDisk;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,10 +32,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Isolated;
 
-/** The memory and disk space of a site node that is cut off. It measures this process's heap. */
-@Isolated
+/** The memory and disk space of a site node that is cut off. */
 final class LongTailTest {
   private static final int BATCH_SIZE = 1000;
 
@@ -49,13 +49,30 @@ final class LongTailTest {
 
   @AfterEach
   void closeNodes() {
-    pair.close();
+    if (pair != null) {
+      pair.close();
+    }
   }
 
+  /** In this JVM, what earlier tests have left could be freed between the two measurements. */
   @Test
-  void heapDoesNotGrowWithSessionsOrKeys() {
-    // Earlier tests' garbage that has a cleaner needs two collections.
-    System.gc();
+  void heapDoesNotGrowWithSessionsOrKeys() throws Exception {
+    try (OtherJvm jvm = new OtherJvm(LongTailTest.class, directory)) {
+      // The lower bound fails if garbage in the first measurement could hide growth.
+      assertThat(Long.parseLong(jvm.awaitResult())).isBetween(-4L, 4L);
+    }
+  }
+
+  /** Writes the heap's growth in bytes per write to the file that {@code arguments} names. */
+  public static void main(String[] arguments) throws IOException {
+    Path resultFile = Path.of(arguments[0]);
+    LongTailTest test = new LongTailTest();
+    test.directory = Files.createDirectory(resultFile.resolveSibling("data"));
+    Files.writeString(resultFile, Long.toString(test.measureHeapBytesPerWrite()));
+    test.closeNodes();
+  }
+
+  private long measureHeapBytesPerWrite() {
     startCutSite(SiteSettings.DEFAULTS);
     // From this size on, the hash indexes are in pages.
     int initialCount = 50_000;
@@ -65,8 +82,7 @@ final class LongTailTest {
 
     submitWrites(initialCount, addedCount, LongTailTest::createOneWriteSession);
 
-    // The lower bound fails if garbage in the first measurement could hide growth.
-    assertThat((measureHeapBytes() - initialBytes) / addedCount).isBetween(-4L, 4L);
+    return (measureHeapBytes() - initialBytes) / addedCount;
   }
 
   @Test
@@ -196,6 +212,8 @@ final class LongTailTest {
    * The heap's current usage would include the allocation buffers that threads have taken since.
    */
   private static long measureHeapBytes() {
+    // Soft references and objects with a cleaner need two collections.
+    System.gc();
     System.gc();
     return ManagementFactory.getMemoryPoolMXBeans().stream()
         .filter(pool -> pool.getType() == MemoryType.HEAP)

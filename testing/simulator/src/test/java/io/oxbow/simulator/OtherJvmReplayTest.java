@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,28 +14,9 @@ class OtherJvmReplayTest {
 
   @Test
   void seedGivesTheSameTraceHashInAnotherJvm(@TempDir Path directory) throws Exception {
-    Path resultFile = directory.resolve("result");
-    Path logFile = directory.resolve("log");
-    Process process =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
-                "--enable-native-access=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                OtherJvmReplayTest.class.getName(),
-                resultFile.toString())
-            .redirectErrorStream(true)
-            .redirectOutput(logFile.toFile())
-            .start();
-    try {
+    try (OtherJvm jvm = new OtherJvm(OtherJvmReplayTest.class, directory)) {
       String expected = describeRun();
-      assertThat(process.waitFor(5, TimeUnit.MINUTES)).isTrue();
-      assertThat(process.exitValue()).as(Files.readString(logFile)).isZero();
-      assertThat(resultFile).hasContent(expected);
-    } finally {
-      process.destroyForcibly();
+      assertThat(jvm.awaitResult()).isEqualTo(expected);
     }
   }
 

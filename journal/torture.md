@@ -1,4 +1,4 @@
-# Two failed torture runs
+# Torture runs
 
 Two 30-minute runs at commit ef73e342 failed in three ways. Each had 5 sites, `--rate 40` and an 8-core machine: seed 56128276385700 with `--secure`, and seed 161563815205222
 with the warehouse workload.
@@ -41,3 +41,21 @@ A write that the probe's site accepted 2.6 s before the pause was ordered behind
 
 No rate keeps an 8-core machine from saturating: it was 2% idle with 5 sites at `--rate 40`, and 6% with 4 sites at `--rate 100`. In one sample, compilers of restarted processes took 26% of the CPU time,
 and the site nodes' loops, which run and replay the costly batches, 35%. About 50 threads were runnable, so every CPU-bound step took six times as long as on an idle machine.
+
+## No snapshot while flushes were slow
+
+A run with the default 200,000 warehouse records at each site ended in its initial load, after two minutes without a verdict. The two peer sites had fallen out of the 64 KiB log. The first guess was a deadlock,
+since no node logged anything in that time; the files showed two transfers that were slow but moving. There were two causes.
+
+For a minute, one site was refused twelve times with "the sender has not reached CSN", each time for a higher one. The sender had reached it, since it had offered it. A snapshot is read from the store, though, and the flush,
+whose workers have a low priority, took longer than the 5 s that are meant for a lagging sender. The site then asked the next member, which offered its own latest CSN and needed a new flush.
+
+| Option | Assessment |
+| --- | --- |
+| Offer the store's CSN, so that no flush is needed | Not built. That CSN may precede the site's own or its subscription, so the wait would still be needed. |
+| A longer `snapshot.view_timeout_millis` | Also keeps a site waiting at a sender that really lags. |
+| **A sender that has applied the CSN waits another `snapshot.idle_timeout_millis` for its flush** | Chosen. In `SlowFlushSnapshotTest`, with flushes of 10 s, the site had no snapshot after 20 s without it. Flushes of over 35 s still starve it. |
+
+The second cause is not fixed. Torture puts the peers' traffic on their uplinks, and with a backlog every entry is overdue, so all nine links between two sites' nodes are busy. The upload and the snapshot each got
+280 kB/s of 2,500, and so did the peer's new entries, which suggests nine copies of each. The set committed 380 writes/s, and installed a snapshot every 25 to 40 s. One sender and one receiver for each pair of sites would
+remove the copies; that needs a failover of its own, and was not tried.

@@ -10,6 +10,10 @@
   </parent>
   <artifactId>oxbow-replay</artifactId>
   <description>The tentative view: rollback and replay of the tail over the committed prefix.</description>
+  <properties>
+    <!-- The random histories run a little code for a long time, so the optimizing compiler repays its cost. -->
+    <test.jvm.options>-XX:+UseSerialGC -Xmx3g -XX:FreqInlineSize=100 -XX:MaxInlineLevel=8 -XX:InlineSmallCode=1000 -XX:LoopUnrollLimit=0</test.jvm.options>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.oxbow</groupId>

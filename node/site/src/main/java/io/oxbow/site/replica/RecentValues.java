@@ -21,6 +21,10 @@ final class RecentValues {
   static final int MAX_VALUE_BYTES = 512;
 
   private static final int MIN_BYTES = 4 << 10;
+
+  /** The outgrown arrays stay resident until a full collection. Three steps reach the maximum. */
+  private static final int GROWTH_FACTOR = 8;
+
   private static final int BYTES_PER_SLOT = 64;
   private static final int NO_POSITION = -1;
 
@@ -73,7 +77,7 @@ final class RecentValues {
       entry.writeRaw(value);
     }
     if (endPosition + entry.getLength() > entries.length && entries.length < MAX_BYTES) {
-      entries = new byte[Math.max(MIN_BYTES, 2 * entries.length)];
+      entries = new byte[Math.max(MIN_BYTES, GROWTH_FACTOR * entries.length)];
       positions = new long[entries.length / BYTES_PER_SLOT];
       Arrays.fill(positions, NO_POSITION);
       endPosition = 0;

@@ -28,9 +28,13 @@ public final class JvmOptions {
   private static final List<String> SITE =
       List.of(
           "-XX:+UseSerialGC",
-          "-Xms32m",
+          "-Xms36m",
           "-Xmx4g",
-          "-Xmn16m",
+          "-Xmn20m",
+          // A survivor space of 4 MB holds the batch of frames that is being applied. Promoting
+          // those batches causes a full collection in each drain (journal/drain-latency.md).
+          "-XX:SurvivorRatio=3",
+          "-XX:TargetSurvivorRatio=90",
           // Loading classes would otherwise cause a full collection under the first load.
           "-XX:MetaspaceSize=64m",
           "-XX:MinHeapFreeRatio=30",

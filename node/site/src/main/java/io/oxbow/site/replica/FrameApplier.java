@@ -85,6 +85,7 @@ public final class FrameApplier {
   private final Metrics.Counter headCounter;
   private final Metrics.Counter bodyCounter;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private final ChangeList.SegmentPool segmentPool = new ChangeList.SegmentPool();
   private CommittedPrefix latest;
   private long queuedBytes;
   private boolean applying;
@@ -181,7 +182,7 @@ public final class FrameApplier {
 
   /** Reads the changes of a snapshot from its {@code prefix}. It blocks on the store. */
   public static ChangeList readChanges(CommittedPrefix prefix, List<RecordKey> changedKeys) {
-    ChangeList changes = new ChangeList();
+    ChangeList changes = new ChangeList(new ChangeList.SegmentPool());
     for (RecordKey key : changedKeys) {
       byte[] value = prefix.read(key);
       if (isReadByWrites(key)) {
@@ -219,7 +220,7 @@ public final class FrameApplier {
       return null;
     }
     CommittedPrefix prefix = null;
-    ChangeList changes = new ChangeList();
+    ChangeList changes = new ChangeList(segmentPool);
     Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
     boolean areChangesKnown = true;
     boolean areVerdictsKnown = true;
@@ -280,7 +281,7 @@ public final class FrameApplier {
         effects, previous.getPosition().toBuilder().setCsn(frames.getLast().getToCsn()).build());
     StateView state = store.openView();
     SetReader setReader = new SetReader(state, previous.getSetRecords());
-    ChangeList changes = new ChangeList();
+    ChangeList changes = new ChangeList(segmentPool);
     Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
     Map<SessionKey, VerdictRun> recentRuns = new HashMap<>();
     int verdictCount = 0;

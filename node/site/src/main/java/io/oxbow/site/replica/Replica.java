@@ -554,6 +554,10 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     publishedVector = subtractCommitted(publishedVector.merge(finished.insertedVector()));
     sessions.finishRebase();
     runner.finishRebase();
+    // The watches' queue reads the changes later.
+    if (batch != null && batch.changes() != null && viewChanges.isEmpty()) {
+      batch.changes().releaseSegments();
+    }
     if (batch != null) {
       listener.onCommitsPublished(
           batch.verdictSequences() == null ? null : batch.verdictSequences().keySet());

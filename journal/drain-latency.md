@@ -63,7 +63,7 @@ sessions, so a nice value counts only within a node. The guess was that one sess
 | Both, and `SCHED_IDLE` | 152 | 20.6 | 23.4 | 346 |
 | One session, short and long slices, and the members' workers at nice 10 | 54 | 17.6 | 6.1 | 58 |
 
-Every variant was worse than the default, so none was kept. The CPUs are about 80% busy, and the threads of connected sites wait for one about as long as they run.
+No variant was better than the default, so none was kept. They may not be worse: see the stalls below. The CPUs are about 80% busy, and the threads of connected sites wait for one about as long as they run.
 
 **Roofline.** The heal costs about 410 CPU-seconds, or 13 s of all 32 cores, where the uplinks need 4.6 s. So this storm is limited by the machine, and 56 nodes wait for its CPUs throughout.
 
@@ -75,7 +75,12 @@ Every variant was worse than the default, so none was kept. The CPUs are about 8
 | Members | 69 | 142 |
 | Of that: workers, preparers, sorting for flushes, the write log | 15, none, 6, none | 31, 24, 13, 5 |
 
-What is left of the regression is the members'. On machines of their own, their CPU time does not delay a site.
+What is left of the heal time's regression is the members'. On machines of their own, their CPU time does not delay a site.
+
+**Stalls that are not explained.** Three later runs of `0c94d0b9` on a quieter host had an acknowledgement p99 of 65, 204 and 109 ms, against 37, 29 and 25 ms with 0.1.0, although their p50 was 6 to 7 ms
+([measurements.md](measurements.md#sites-at-0c94d0b9)). Three separate warehouse clusters that drained side by side on that machine all had 311 to 365 ms, which no run on the 8-core machines came near.
+That suggests the shared disk, as in [site-pacing.md](site-pacing.md#the-storm-of-17-sites-a-miss-and-a-regression), where deleting the views' files stalled every sync. These runs did not time the disk, so it is not shown.
+The next run should time a bare synced write, with and without `replay.checkpoint_writes` above the backlog.
 
 ## Steady load
 
@@ -90,8 +95,10 @@ What is left of the regression is the members'. On machines of their own, their 
 | Sites, CPU s | 43, 39, 41 | 45, 41, 43 | 44, 39, 48 |
 | Members, CPU s | 36, 32, 33 | 44, 38, 40 | 45, 37, 49 |
 
-`TimeSlices` is not the cause, and neither are the sites: a profile of the busiest node's loop has 12,801 samples against 12,444, and the same shape. The machine has less idle time, for two reasons:
+Short slices do not restore the latency on this machine, and the sites cost no more: a profile of the busiest node's loop has 12,801 samples against 12,444, and the same shape. The machine has less idle time, for two reasons:
 
 - The members use a fifth more. Their main loops doubled, since progress is reported every 5 ms in place of 20, and the write log adds a wake-up for each command. Each is about 1.5% of the
   machine, and a fixed cost that a fleet's larger commands amortize, so neither was changed. The rest is the workers, and compilation that has not ended after 20 s.
 - The driver uses a fifth more, since its sessions now run the Java client's outbox. Its lag counts as latency.
+
+On 32 cores the p50 is 1.7 to 2.0 ms against 1.6 to 1.8. The p99 is 5.0 to 6.1 ms against 3.4 to 3.8, and that part of the regression is not explained. Short slices were not tried there.

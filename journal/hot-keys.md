@@ -42,6 +42,8 @@ At first a shift also ran past queued insertions, so a merge of two tails shifte
 
 Tracing makes an append slower, so only a key that most recent appends write is traced.
 
+In three alternating runs on 8 cores, the view was 2.17, 2.26 and 1.86 s stale, against 5.1 to 5.4 s with 0.1.0. The target of 2 s is met in one of them.
+
 ## Shifts in the simulator
 
 The simulator's workloads had no dominant key, so its seeds did not shift. A detector that traces every stock record made them shift, and a planted double shift then failed 5 of 8 seeds, but

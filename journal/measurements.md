@@ -106,3 +106,108 @@ The 24-site storm was then alternated with the former admission settings. The sh
 | --- | --- | --- |
 | `4ed52f0` | 900001 to 910080 | **Seed 908412 failed**; see [bugs.md](bugs.md) |
 | `1b93fa3` | 908412, 950001 to 950150, and 1000001 to 1010080 | All pass. The last range had 209,312 snapshots, 19,790,773 duplicates, 2,001,055 lone-node writes and 23,505 leader changes |
+
+## Sites at `0c94d0b9`
+
+In the order run, alternating with release 0.1.0. No run had a violation. The long tails, `snapshot`, `replay` and the capacity ran on 8-core machines.
+
+| Benchmark | Release 0.1.0 | `0c94d0b9` |
+| --- | --- | --- |
+| `storm`, 17 sites, 7 cut: heal, s | 13.1, 9.3, 9.5 | 16.3, 15.7, 14.4 |
+| Acknowledgement p99, ms | 37, 29, 25 | 65, 204, 109 |
+| Read p99, ms | 25, 20, 18 | 22, 132, 43 |
+| Waiting for the host, with the runs that followed, CPU s | 60, 2, 2 | 34, 24, 10 |
+| `steady`, 3 sites: acknowledgement p99, ms | 3.76, 3.74, 3.44 | 4.99, 5.06, 6.05 |
+| Capacity, single writes/s | 7,680; 6,533; 5,931 | 5,470; 5,817; 6,112 |
+| Capacity, batched writes/s | 34,833; 33,341; 32,440 | 24,652; 23,473; 26,457 |
+| Single writes/s on 8 CPUs of the 32-core machine, beside three other benchmarks | 8,606; 8,353; 10,783 | 6,463; 7,776; 11,631 |
+| `long-tail`, 400,000: restart, s | 7.58, 6.76, 6.66 | 4.84, 4.38, 4.12 |
+| Heal, s | 7.54, 6.75, 7.02 | 13.04, 13.00, 14.25 |
+| `snapshot`: heal, s | 6.47, 6.69, 6.58 | 7.09, 6.87, 6.85 |
+| `replay`, `hot-key`: staleness, s | 5.10, 5.44, 5.41 | 2.17, 2.26, 1.86 |
+| `replay`, `disjoint`: CPU s | 1.00, 0.93, 1.00 | 1.10, 1.27, 1.12 |
+
+The warehouse runs with 40,000 records are the default ones of [drain-latency.md](drain-latency.md#the-scheduler), whose build was a few commits earlier.
+
+Batched capacity is a quarter below that of 0.1.0. That was not examined; the two builds also differ in their members and their drivers, which share the machine.
+
+The tail of 12,000,000 writes was built in 315 s, restarted in 10.0 s and healed in 218 s. Its longest read took 4.1 s. The three views shrank from 6.4 GB each during the drain, and the disk's free space never fell below 1.7 GB of the 3.0 at its start.
+
+In `catch_up.py` at 200 MB, a returning node's peers read 168 MB and wrote 142 MB without sending a snapshot, where the runs below read 9 to 16 MB. A compaction at the peers is the likely cause.
+
+## Earlier figures of stalls and catching up
+
+The stalls are of `d6114524`, and catching up is of `8aee115b`, which the tables call "Now". A member's memory was level at 4.2 GiB over 490,000,000 writes of `bench commit` in an earlier build.
+
+### Costly batches and other stalls
+
+These ran with all 11 nodes on one 8-core machine, once on each of three such machines. `tools/bench/scripts/costly_batch.py` sends one batch of 1,000 writes to a site node.
+The table has the longest waits of other clients, which should grow by at most 100 ms and 500 ms.
+
+| Batch | Acknowledgement at that node | Verdict at another site |
+| --- | --- | --- |
+| None | 14-29 ms | 26-41 ms |
+| A procedure of 3,000,000 steps | 49-120 ms | 61-114 ms |
+| `book_dock` on one dock day, second and third batch | 30-86 ms | 148-397 ms |
+| The same, as the first bookings after the nodes' start | **184-252 ms** | **472-928 ms** |
+
+| `tools/bench/scripts/site_stalls.py` | Measured |
+| --- | --- |
+| Merging two tails of 400,000 reservations, until all three nodes show both | 17-19 s |
+| Grouping 100,000 exceptions (`--writes 100000`, one run on a busy shared machine, like the next two rows) | 1.4-1.7 s |
+| Acknowledgement p99 of one client meanwhile | 19 ms, against 16 ms between the groupings |
+| Listing exceptions after 100,000 were deleted | 108 ms, in slices, the first time; then at most 2 ms |
+| A `latest` scan of 1,000 records of 3.8 KB at 5 Mbit/s | 6.3 s |
+
+### Catching up
+
+Each figure is the range of three runs, one on each of three 8-core virtual machines, alternating with release 0.1.0. A machine runs all nodes, behind uplinks of 20 Mbit/s and 50 ms.
+The data fits the page cache. Every answer was checked.
+
+| `./oxbow bench snapshot`: 1,000,000 new records, under load | Target | 0.1.0 | Now |
+| --- | --- | --- | --- |
+| Heal time, s, for 5.5 s on the wire | 9.2 | 6.1-7.4 | 6.1-7.9 |
+| Runs within the foreground limits | 3 | **1** | **1** |
+| Worst window's acknowledgement p99, ms | 20 | **9-151** | **12-59** |
+
+`tools/bench/scripts/catch_up.py --records N` rewrites 10,000 records of 1 KB during each outage, without other load. The target is at most 1.5 times the bytes and CPU time in ten times the data.
+Reads include sockets, and CPU time includes idle work and compilation.
+
+| Stored data | 0.1.0, 20 MB | 0.1.0, 200 MB | Now, 20 MB | Now, 200 MB |
+| --- | --- | --- | --- | --- |
+| **A site returns**, s | 2.9-3.0 | 2.8-3.1 | 3.0-3.1 | 2.9-3.1 |
+| Sent, MB | 6.4 | 6.4-6.5 | 6.5 | 6.5 |
+| Members: read, MB | 27-28 | **177-178** | 13-15 | 14-15 |
+| Members: written, MB | 0-12 | 0-0.5 | 0 | 0 |
+| Members: CPU time, s | 4.1-5.1 | 3.0-5.7 | 4.4-5.7 | 2.7-6.2 |
+| Site's three nodes: read, MB | 46-119 | **199-241** | 125-171 | **171-240** |
+| Site's three nodes: written, MB | 44-112 | 199-239 | 123-149 | 169-237 |
+| Site's three nodes: CPU time, s | 3.6-5.9 | 3.1-7.0 | 4.8-6.4 | 4.0-6.4 |
+| **A site node returns**, s, with its start | 1.0-2.0 | 1.9-3.0 | 1.3-2.2 | 2.0-2.6 |
+| Sent, MB | 6.2 | 6.2 | 6.2-11.7 | **10.0-16.8** |
+| Peers: read, MB | 20-29 | **176-179** | 6-11 | **9-16** |
+| Peers: CPU time, s | 0.4-0.6 | **0.9-1.7** | 0.2-0.6 | 0.4-0.6 |
+| The node: read, MB | 70-85 | 28-61 | 57-86 | **112-180** |
+| The node: written, MB | 50-58 | 16-48 | 43-61 | 91-156 |
+| The node: CPU time, s | 3.2-5.1 | 3.6-6.5 | 3.7-5.9 | 5.2-6.9 |
+| **Another site subscribes**, s | 5.3-5.4 | 50 | 5.4-5.6 | 51 |
+| Its longest verdict meanwhile, s | 5.3-5.4 | 50 | 0.24-0.30 | 0.57-0.68 |
+
+Most of what the receivers read and write is compaction. A returning node may get the same frames from both peers.
+
+On five 8-core members with TLS, `bench commit --workload warehouse --records 10000 --sites 120 --writes 2400000 --live-sites 180 --live-rate 222 --outage 40s`
+alternated with the same plus `--truncated` and 64 MiB of `log.retention_bytes`. The target is 1.3 times the heal time from the log.
+
+| 120 sites return | From the log | From behind it |
+| --- | --- | --- |
+| Heal time, s | 15.9, 13.6, 14.7 | 16.7, 15.8, **45.5** |
+| Transfers for each site | 0 | 1 |
+| Downloaded for each write, bytes | 180-187 | 169-217 |
+| A member's disk writes for each write, bytes | 270-530 | 340-1,650 |
+| A member's file reads for each write, bytes | 80-270 | 120-1,100 |
+| Live verdict p99, ms | **254-328** | **276-367** |
+
+[journal/catching-up.md](catching-up.md) has what is known about the slow run.
+
+In one run of `tools/bench/scripts/site_disk_use.py --seconds 600` on a shared 32-core machine, a site node took 1,200,000 bookings and cancellations with a peer down and every retention
+at 20 s. From the 40th second on, its directory stayed between 15 and 27 MiB, and it ended at 20 MiB.

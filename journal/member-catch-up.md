@@ -30,6 +30,7 @@ Comparing files by hash would survive a change of sender, but reads both stores 
 A resumed checkpoint may be older than the Raft log by then. That no longer matters, because an incremental one can follow it.
 
 The receiver waits for a silent sender as long as a new download would take to get as far, plus 30 s. That is at most twice the cost of the best choice in hindsight.
+The fixed 30 s were wrong when the quorum needed the receiver: they were 30 s without commits ([bugs.md](bugs.md), seed 6005464). They are 3 s in that case. The proportional part stays, since a sender that returns saves that much.
 
 Under the warehouse load, a copy of 8.35 GB was interrupted by a kill of the receiver, a pause of 18 s and a kill of the sender. Shortly after the third, 2.97 GB had been sent for 2.78 GB received, so the whole copy would have sent **1.02 times** its size.
 It was not run to its end. It ran at only about 48 MB/s on those busy machines; the cause was not found. `RebuildTest` finishes a copy through four interruptions.

@@ -28,6 +28,9 @@ final class CheckpointFetch {
   private static final int MAX_TICKS_BEFORE_MANIFEST = 3 * RETRY_TICKS;
   private static final int MAX_TICKS_DURING_TRANSFER = 30 * RETRY_TICKS;
 
+  /** Replaces {@code MAX_TICKS_DURING_TRANSFER} while commits wait for this member. */
+  private static final int MAX_TICKS_BLOCKING_COMMITS = 3 * RETRY_TICKS;
+
   /** How far requests may catch up with the rate limit, since timers fire late. */
   private static final long MAX_BURST_NANOS = 50_000_000;
 
@@ -64,6 +67,10 @@ final class CheckpointFetch {
   private long nextRequestNanos;
   private boolean requestScheduled;
   private int silentTicks;
+
+  /** The consecutive ticks without a response in which the quorum needed this member. */
+  private int blockingTicks;
+
   private int ticksUntilRetry;
   private boolean closed;
 
@@ -103,11 +110,16 @@ final class CheckpointFetch {
    *
    * @param receiving whether part of a message has arrived, as on a link that is slow but alive
    * @param isolated whether no peer is reachable, so that no other sender would do better
+   * @param neededForQuorum whether the other members cannot commit without this one
    */
-  void runTick(boolean connected, boolean receiving, boolean isolated) {
+  void runTick(boolean connected, boolean receiving, boolean isolated, boolean neededForQuorum) {
+    boolean awaitsSender = files == null || transferring;
+    blockingTicks = neededForQuorum && awaitsSender ? blockingTicks + 1 : 0;
     if (transferring && (window.isEmpty() || receiving)) {
       resetTimeouts();
-    } else if (!isolated && ++silentTicks > getMaxSilentTicks()) {
+    } else if (!isolated
+        && (++silentTicks > getMaxSilentTicks()
+            || blockingTicks > MAX_TICKS_BLOCKING_COMMITS + getRepeatedDownloadTicks())) {
       listener.onEnd(null);
     } else if (--ticksUntilRetry <= 0 && connected) {
       ticksUntilRetry = RETRY_TICKS;
@@ -124,6 +136,7 @@ final class CheckpointFetch {
         handleManifest(response.getManifest());
       } else if (response.getIsCreating()) {
         senderIsCreating = true;
+        blockingTicks = 0;
       } else if (response.hasUnavailablePosition()
           && response.getUnavailablePosition() == request.getAfterPosition()) {
         listener.onRefusal();
@@ -144,9 +157,14 @@ final class CheckpointFetch {
     if (files == null && !request.hasResumedCheckpointId() && !senderIsCreating) {
       return MAX_TICKS_BEFORE_MANIFEST;
     }
+    return MAX_TICKS_DURING_TRANSFER + getRepeatedDownloadTicks();
+  }
+
+  /** Returns how long a new download would take to get as far as this one. */
+  private long getRepeatedDownloadTicks() {
     long bytes = files == null ? resumedBytes : files.getWrittenBytes();
     long downloadMillis = bytes * 1000 / context.settings().checkpointBytesPerSecond();
-    return MAX_TICKS_DURING_TRANSFER + downloadMillis / context.getHeartbeatMillis();
+    return downloadMillis / context.getHeartbeatMillis();
   }
 
   private void handleManifest(Manifest received) {
@@ -256,6 +274,7 @@ final class CheckpointFetch {
 
   private void resetTimeouts() {
     silentTicks = 0;
+    blockingTicks = 0;
     ticksUntilRetry = RETRY_TICKS;
   }
 

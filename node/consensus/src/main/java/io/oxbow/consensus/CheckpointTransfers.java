@@ -45,6 +45,7 @@ final class CheckpointTransfers {
   private boolean closed;
 
   private volatile boolean isolated;
+  private volatile boolean neededForQuorum;
 
   // Owned by the Raft loop.
   private final Host host;
@@ -98,6 +99,10 @@ final class CheckpointTransfers {
 
   void setIsolated(boolean isolated) {
     this.isolated = isolated;
+  }
+
+  void setNeededForQuorum(boolean neededForQuorum) {
+    this.neededForQuorum = neededForQuorum;
   }
 
   void handleReport(String peer, Report report) {
@@ -222,7 +227,10 @@ final class CheckpointTransfers {
     source.runTick();
     if (fetch != null) {
       fetch.runTick(
-          links.isConnected(fetch.getPeer()), links.isReceiving(fetch.getPeer()), isolated);
+          links.isConnected(fetch.getPeer()),
+          links.isReceiving(fetch.getPeer()),
+          isolated,
+          neededForQuorum);
     }
     context.checkpointLoop().schedule(context.getHeartbeatMillis(), this::runTick);
   }

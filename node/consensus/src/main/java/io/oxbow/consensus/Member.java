@@ -173,6 +173,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       readIndexRequests.add(catchUpIndex);
     }
     checkpoints.setIsolated(messenger.links().getConnectedPeers().isEmpty());
+    checkpoints.setNeededForQuorum(checkpoints.isFetching() && isNeededForQuorum());
     catchUp.runTick(leader);
     holds.runTick();
     applyRetention();
@@ -285,6 +286,18 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
                 peerReports.hasRecentReport(voter, report -> report.getAppliedIndex() >= index));
     catchUp.handleSpaceShortage(
         core.getLeader(), index, missingBytes, isStateSuperseded, () -> stateDurableIndex = 0);
+  }
+
+  /** Returns whether this member reaches a quorum, but none of other voters that have caught up. */
+  private boolean isNeededForQuorum() {
+    Membership membership = log.getLatestMembership();
+    return Quorums.isQuorum(
+            membership, voter -> voter.equals(context.name()) || peerReports.isReachable(voter))
+        && !Quorums.isQuorum(
+            membership,
+            voter ->
+                peerReports.isReachable(voter)
+                    && peerReports.hasRecentReport(voter, Report::getCanLead));
   }
 
   private void discardReplies(String member) {

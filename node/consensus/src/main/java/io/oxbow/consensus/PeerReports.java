@@ -35,6 +35,14 @@ final class PeerReports {
     return report != null && condition.test(report);
   }
 
+  /** Returns whether {@code peer} reports, and has recently received a report of this member. */
+  boolean isReachable(String peer) {
+    return hasRecentReport(
+        peer,
+        report ->
+            tickCount - report.getEchoedTick() <= 2 * MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT);
+  }
+
   void recordReport(String peer, Report report) {
     reportsByPeer.put(peer, new ReceivedReport(report, tickCount));
   }

@@ -11,6 +11,7 @@ import io.oxbow.storage.UnusableDirectoryException;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 /** Checkpoint transfer, and members that have lost their state, log or metadata. */
@@ -171,6 +172,24 @@ class RebuildTest {
     group.getNode(sender).crash();
 
     group.simulation.runUntil(() -> group.getMember(receiver).isCaughtUp(), TIMEOUT_MILLIS);
+  }
+
+  @Test
+  void memberThatTheQuorumNeedsLeavesAnIsolatedSenderEarly() {
+    assertCommitsResumeDuringTransfer(
+        (group, names) -> group.simulation.getNetwork().isolate(names));
+  }
+
+  @Test
+  void memberThatTheQuorumNeedsLeavesASenderThatReceivesNothingEarly() {
+    assertCommitsResumeDuringTransfer(
+        (group, names) -> {
+          for (String target : names) {
+            group.founders.stream()
+                .filter(source -> !source.equals(target))
+                .forEach(source -> group.simulation.getNetwork().cutOneWay(source, target));
+          }
+        });
   }
 
   @Test
@@ -346,6 +365,23 @@ class RebuildTest {
     group.simulation.runUntil(() -> group.history.getCommandCount() == expectedCount, 30_000);
 
     assertThat(group.founders).allMatch(name -> group.getStatus(name).term() == term);
+  }
+
+  /** Applies {@code fault} to the sender of a transfer and to one other member. */
+  private static void assertCommitsResumeDuringTransfer(BiConsumer<TestGroup, List<String>> fault) {
+    TestGroup group = startTruncatedGroup(SLOW_TRANSFER);
+    String sender = group.awaitLeader().getName();
+    String other = group.getFollowers().getLast();
+    String receiver = startTransfer(group);
+    group.simulation.runFor(1_000);
+    fault.accept(group, List.of(sender, other));
+    long faultMillis = group.simulation.getNowMillis();
+
+    group.commitCommands(1);
+
+    // The new download takes 10 s. Waiting for the first sender would add over 30 s.
+    assertThat(group.simulation.getNowMillis() - faultMillis).isLessThan(22_000);
+    assertThat(group.getCount(receiver, FETCHED)).isOne();
   }
 
   private static TestGroup startTruncatedGroup(ConsensusSettings settings) {

@@ -3,6 +3,7 @@ package io.oxbow.engine;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -28,11 +29,13 @@ public final class SessionMarks {
     this.catalog = catalog;
     Map<String, String> holders = new TreeMap<>();
     for (SiteRecord site : catalog.getSites()) {
-      for (String partition : site.subscriptions().getNames()) {
-        holders.merge(
-            partition,
-            site.replicaSet(),
-            (first, second) -> first.equals(second) ? first : SEVERAL_SETS);
+      for (PartitionSet partitions : List.of(site.subscriptions(), site.writablePartitions())) {
+        for (String partition : partitions.getNames()) {
+          holders.merge(
+              partition,
+              site.replicaSet(),
+              (first, second) -> first.equals(second) ? first : SEVERAL_SETS);
+        }
       }
     }
     holdersByPartition = new NameIndex<>(holders);
@@ -42,7 +45,10 @@ public final class SessionMarks {
     return catalog;
   }
 
-  /** Returns whether a replica set other than {@code writingSet} holds {@code changedKey}. */
+  /**
+   * Returns whether a replica set other than {@code writingSet} holds {@code changedKey} or may
+   * write it. One that only writes it may subscribe while a copy of the write is still tentative.
+   */
   public boolean needsMark(RecordKey changedKey, String writingSet) {
     String holder =
         holdersByPartition.get(changedKey.getEncoded(), 0, changedKey.getPartitionLength());

@@ -261,7 +261,7 @@ Two runs of each further variant, on a quiet machine. None left the defaults' ra
 | 20 ms; 384 KiB | | 683,000; 50 ms |
 | 15 ms; 384 KiB | 138 ms | 658,000 and 607,000; 41 and 103 ms |
 
-The defaults are now 20 ms and 512 KiB. A quiet storm's live p99 went from 158-185 ms to 130-147. [docs/reference/performance.md](../docs/reference/performance.md#commit-group-against-postgresql) has the resulting ratio.
+The defaults are now 20 ms and 512 KiB. A quiet storm's live p99 went from 158-185 ms to 130-147. The resulting rate was about twice PostgreSQL's.
 
 ### Roofline now
 

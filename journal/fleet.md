@@ -1,6 +1,6 @@
 # The whole fleet
 
-905 processes on 80 machines; [docs/reference/performance.md](../docs/reference/performance.md) has the setup and the final figures. Later runs have 125 and 41 processes. The machines are 8-core virtual machines, 3 ms apart, with traffic tunnelled in software.
+905 processes on 80 machines; [docs/reference/performance.md](../docs/reference/performance.md#the-whole-fleet) has the current figures. Some runs have 125, 95 or 41 processes. The machines are 8-core virtual machines, 3 ms apart, with traffic tunnelled in software.
 Their speed differs, and the commit group moved to the less contended ones after run 3. Each run is single, and most contain several changes, so few gains are isolated.
 
 ## Every run
@@ -129,7 +129,59 @@ Both have `--cut-sites 5 --backlog 400000 --rate 133.33 --load-seconds 15 --warm
 The last row was worse for verdicts than the leader's loss. The new machine was 99 to 100% busy for 20 s, and the site with the worst window has its first node there, which its scanners prefer. That they, or the uplink, moved to a node that was ready
 but short of CPU is a guess; it was not profiled. The driver recorded 10 refusals that were safe to retry, and two audit requests that were reset and then repeated. The four `late_steps` are those of the two restarted machines.
 
-## Open
+## The storms of release 0.2.0
+
+Both have 905 nodes, `--cut-sites 120 --backlog 400000`, TLS and default settings. Release 0.1.0 had healed this storm in 156 s, at 341,000 verdicts a second.
+
+| | Run 16 | Run 17 |
+| --- | --- | --- |
+| Build; seed | abb5e9ee; 2027 | 0c94d0b9; 2028 |
+| Seconds of initial load, warm-up, outage and measurement | 30, 30, 90, 190 | 30, 25, 65, 135 |
+| Backlog | 48,521,622 | 44,449,851 |
+| Heal time; verdicts/s | 154.5 s; 343,000 | 95.1 s; 498,000 |
+| Acknowledgement, read and live verdict p99 | 64, 26, 219 ms | 53, 9 and 60 **seconds** |
+| The drivers' lag in the heal, p99 | 2 ms | 422 ms |
+| Writes checked; violations | 60,865,262; 0 | 53,795,639; **392**, all `AlwaysWritable` |
+
+Run 16 had hints, and gained nothing; [provisional-passes.md](provisional-passes.md) has what changed after it. In run 17 the members were 25 to 30% idle.
+
+**Run 17 was spoiled by a saving.** Its load machines got 3 cores, because the drivers of run 16 had used 1.4 each on average. But a driver needs several while it compiles its code and opens its TLS connections,
+and the tunnel takes one. Each entry below is the worst second's acknowledgement p99 and the worst second's lag of that driver's own event loop, in seconds:
+
+| Seconds after the links returned | Driver 1 | Driver 2 | Driver 0 | Driver 8 |
+| --- | --- | --- | --- | --- |
+| -90 to -75 | 10; 4.6 | 13; 6.2 | 11; 5.3 | 13; 6.6 |
+| -45 to -30 | 0.12; 0.05 | 21; 0.45 | 47; 1.9 | 53; 3.9 |
+| -15 to 0 | 0.12; 0.04 | 0.08; 0.03 | 0.22; 0.10 | 79; 4.5 |
+| 45 to 60 | 0.11; 0.03 | 0.04; 0.02 | 0.07; 0.03 | 88; 0.85 |
+| 60 to 75 | 0.11; 0.03 | 0.03; 0.01 | 0.10; 0.04 | 0.20; 0.06 |
+
+Every driver's waits ended when its own lag did, although the drivers' sites share the site machines. The five violations that the report prints are at three sites of driver 0, and all end within 20 ms of one another.
+
+Run 18 repeated one driver's share on the same build, with 8 cores for it: 30 sites on eight new machines, 12 of them cut, and members of 3 cores. The longest sampled wait at the cold start was 1.7 s, the backlog was complete,
+and 5,379,607 writes had no violation. It healed in 47 s, bound by its small members. The full fleet was not run again, since the machine time had run out. So the attribution rests on these two observations.
+
+## Data size with release 0.1.0
+
+Five commit nodes on 2 cores each, with a 256 MiB heap, 64 MiB of write-back cache and 64 MiB of store memory. Eight clients loaded records of 1 KB with random keys and contents.
+The figures are those of one follower. The operating system's page cache was not limited, so **reads did not wait for a disk**.
+
+| Records | 500,000 | 2,000,000 | 6,000,000 |
+| --- | --- | --- | --- |
+| Store on disk | 0.52 GB | 2.07 GB | 6.52 GB |
+| Peak resident memory | 490 MB | 507 MB | 520 MB |
+| Records loaded per second | 13,500 | 14,700 | 14,100 |
+| Single write to its verdict: p50, p99 | 15, 47 ms | 13, 35 ms | 10, 28 ms |
+| Random read, 6 clients: p50, p99 | 0.4, 8.6 ms | 4.0, 18 ms | 1.4, 9.5 ms |
+| Store size over the records' size | 1.03 | 1.03 | 1.08 |
+| Bytes written per byte loaded, with both logs | 5.3 | 7.1 | 10.5 |
+| Restart after SIGKILL | 5.6 s | 5.4 s | 4.2 s |
+| Rebuild from an empty disk | 31 s | 106 s | 342 s |
+
+Memory, load rate and restart time are flat up to 12 times the node's memory. A rebuild is linear. The table's rebuilds predate the download window;
+with it, 817 MB took 4.3 to 7.7 s in six runs (105-192 MB/s), with five members on four cores and a round trip of up to 20 ms (`oxbow fault wipe`).
+
+## Open after release 0.1.0
 
 - **No run held the foreground limits.** In run 15 acknowledgements missed theirs even before the links returned. An acknowledgement crosses the 2 to 3 ms network twice, on site machines that are half busy or more. How much of its p99 is the product's was not separated.
 - The cold-start fix has run across machines only at 12 sites. The 40-site and 300-site runs predate it; at 300 sites the stall had shown as waits of up to 23 s for verdicts. The first seconds of load still cost up to 3 s.

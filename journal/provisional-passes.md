@@ -47,6 +47,15 @@ The slowest member prepared 3,144 blocks and the fastest 5,973. The 248 moves ra
 
 Headquarters writes to each site twice a second, so nine blocks in ten had a stale key, which only the executor found. It then executed that key's component itself, and read the store for it.
 
+### With cold records
+
+With 3,000,000 pallets and 352 MiB of caches, 24,000,000 writes drained at 74,000 a second at 98af2cd6, and the members were 15 to 45% idle. The live load alone took 2 to 5 cores of each.
+Hints spread the backlog's reads, but every member reads the records of every live write: 33,000 reads a second, at about 50 µs each. On the leader those reads took 1.4 cores, the repeated passes that deferred reads cause 0.6,
+and compaction 0.6. Preparing blocks took 0.1. Even with no idle time, the backlog would reach only about 200,000 a second.
+
+Giving live blocks hints too, with `pipeline.prepared_block_bytes=128`, drained 2,400,000 writes at 209,000 a second. But it did so by starving the live load, whose p99 was 10.8 s:
+a live block waits behind the backlog's for a preparer of low priority. **A lane for live blocks in the preparer is the next design to try.** It was not built.
+
 ## Roofline
 
 One member in a storm of 48,000,000 writes at a25931fd, while the group decided 680,000 backlog and 40,000 live writes a second. The five machines were equally fast in that run.
@@ -68,10 +77,12 @@ The target of 800,000 needs the members 85% busy, and they were 82% busy at 670,
 The profile is flat. The largest single items are reads of the store for live writes (0.17 cores), the decompression of blocks (0.15) and the kernel's page cache under the flushes (0.23).
 The rate also falls by a sixth during a storm, as the backlog evicts the live sites' records from the cache: store reads rose from 1,700 a second to 6,900.
 
-**Five members on one machine pay for this design.** Each does 3 µs of work for a write that it did not prepare, where a follower of release 0.1.0 did 1.5 and kept no write log.
+**Five members on one machine pay for this design.** On 16 cores they decide 468,000 to 539,000 reservations a second, against 878,000 to 1,121,000 with release 0.1.0, in three alternating runs.
+Each spends 5.3 µs on a write. By a profile, 1.5 of that is its fifth of the preparation, 0.85 decoding and installing, 1.0 flushing, and 0.3 each the write log and the executor. A follower of release 0.1.0 spent 1.5 in all.
+No item is large enough to restore the old rate.
 
 ## Not built
 
 - **A second loop for installing.** It would split the executor's time about 55 to 45, but add a hop for every object, and make the final pass read commands that are not in the cache yet.
 - **Not waiting for the slowest member.** It gains only where machines differ, and leaves that member minutes behind.
-- **Hints for live blocks.** They would save about half a core on each member, but put the preparation and a message on the path of every live verdict.
+- **Hints for live blocks on small records.** They would save about half a core on each member, but put the preparation and a message on the path of every live verdict.

@@ -59,3 +59,22 @@ whose workers have a low priority, took longer than the 5 s that are meant for a
 The second cause is not fixed. Torture puts the peers' traffic on their uplinks, and with a backlog every entry is overdue, so all nine links between two sites' nodes are busy. The upload and the snapshot each got
 280 kB/s of 2,500, and so did the peer's new entries, which suggests nine copies of each. The set committed 380 writes/s, and installed a snapshot every 25 to 40 s. One sender and one receiver for each pair of sites would
 remove the copies; that needs a failover of its own, and was not tried.
+
+## Runs after these fixes
+
+Each had `--sites 4 --rate 40`, and the standard ones `--secure`. Two ran at a time on a 32-core machine that other work kept at a load of 45 to 190. Writes are those that the checker saw, including the initial load.
+The table has every run of this series.
+
+| Commit | Workload | Minutes | Seed | Writes | Node and uplink faults | Of them `block_disk`, `damage_file`, `slow_node` | Device faults | Unread pages | Costly writes | Longest verdict gap | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| d4442af9 | Standard | 30 | 206248733422422 | 452,049 | 832 | 32, 33, 33 | 3,778 | 9,993 | 7,200 | 6.9 s | Passed |
+| d4442af9 | Warehouse, 200,000 records | 30 | 198933312807470 | 881,040 sent, 486,221 with a verdict | 0 | | | | | | Failed in the initial load; see above |
+| d94376b3 | Warehouse, 5,000 records | 30 | 126429850625512 | 482,076 | 896 | 38, 37, 39 | 4,176 | 1,163 | 7,200 | 3.5 s | Passed |
+| 1c6489d2 | Warehouse, 200,000 records | 20 | 198933312807470 | 1,201,407 | 632 | 28, 28, 27 | 2,976 | 1,297 | 5,400 | 6.1 s | Passed, after an initial load of about 12 minutes |
+| 0c94d0b9 | Standard | 30 | 216923152256565 | 458,279 | 904 | 38, 38, 37 | 4,101 | 11,665 | 7,200 | 3.9 s | Passed |
+| 0c94d0b9 | Warehouse, 5,000 records | 30 | 163916713910770 | 481,574 | 904 | 39, 39, 38 | 4,230 | 1,175 | 7,200 | 3.0 s | Passed |
+
+The fourth run repeats the failed seed with the fix for slow flushes. The machine was less loaded then, so the evidence for that fix is its test, not this run. After its faults, a peer site had no feed for 40 s while it
+fetched an added partition, and the run completed no prefetch. That was not investigated.
+
+The fifth run counted one verdict more than acknowledgements. A roaming scanner's write got `sequence_gap` at two nodes, and the next reply acknowledged its successor. The write had one verdict and one CSN.

@@ -49,7 +49,8 @@ Each comparison below is one run of each variant, at the same time, at a load av
 | C2 for the tests of `node/commit` | 198 against 199 CPU-s: compiling costs what it saves | No |
 | The simulator's tests with their whole heap from the start | Collections stayed at 13% of the JVM's time | No |
 
-Only fewer seeds, fewer clusters or slower heartbeats would reach 15 minutes, and each of those checks less or checks another system.
+With these changes, two runs on two cores took 33 and 39 minutes, as the load differed, and 3,200 and 3,230 CPU-seconds. The run of 37 minutes had used 3,240 for 1,424 tests,
+so the changes only paid for the tests that were added since. Only fewer seeds, fewer clusters or slower heartbeats would reach 15 minutes, and each of those checks less or checks another system.
 
 `LongTailTest` compared two heap sizes in the JVM that all simulated tests share, and failed when 660 KB were freed between the two. Running alone did not prevent that, so it now measures in a new JVM.
 

@@ -118,6 +118,26 @@ All 2,665 rows were then equal byte for byte, apart from 57 that two later expir
 
 It left two weaknesses. A binding conflict does not bind a second copy that a failover left at another node; that happened once, and the write was listed. And a reservation whose principal is revoked no longer expires, because a scheduled call needs its principal's rights. The site gets an exception for each.
 
+### The last runs
+
+Sixteen runs with new seeds, two at a time on a saturated machine: twelve on `0c94d0b9` and four on `c237687f`. They had node faults, old and damaged disks, clock jumps, peer sites, a hot key, five restores and two upgrades.
+
+| Promise | Evidence |
+| --- | --- |
+| `AlwaysWritable` | No write was refused for good, and no outbox kept one. The slowest small submission took 12.1 s. The harness does not limit that time, and its faults include killing a whole site |
+| `AcknowledgedWriteSurvives` | 1,575,200 acknowledged writes are in the log. Restores lost 2,487 more that headquarters had accepted, as the manual says |
+| `ExactlyOneVerdict`, `CommitIsDurable` | 1,568,047 verdicts equal the log, and 498,959 rejections have a reason; 6,009 linearizable reads; 73,354 lost verdicts came back unchanged or listed |
+| `AtMostOnce` | 1,709,843 unique ids, 25,138 scheduled calls and 722 retried exceptions |
+| `SerialExecution` | 1,328,582 verdicts equal the model's; 6,979 pallets have one holder |
+| `IdenticalPrefix`, `Convergence` | 841 final scans and 71,490 committed reads, watch updates and feed pages |
+| `SessionGuarantees` | 18,062 checks of read-your-writes, 201,716 of monotonic reads, 59,499 of monotonic writes |
+| `ConsistentView` | 107,522 reads and watch updates keep the accounts' sum |
+| `OwnedOutcomeStands` | 155,029 predictions of site scope |
+| The upgrade from 0.1.0 | Two runs, in which one site stayed cut off on 0.1.0 with 67,000 tentative writes. 0.1.0 then refused both kinds of data directory, and named the format versions |
+
+The check of `OwnedOutcomeStands` was stricter than the manual, which excepts a restore, and it reported one write in each of two runs with a late report. In both, the recovery ran an earlier copy from a shared
+partition into the owned one, with another result. The check now accepts a changed prediction only if the recovery's report lists that write. The second of those histories was checked again with this rule, not run again.
+
 ### Changed tests
 
 | Test or check | As strict as before? |

@@ -51,3 +51,4 @@ had ended. Ending the fault now releases them; the timeout is unchanged.
 | `simulate`, seed 5120396 at commit 98af2cd6; `DeliveryTest` | `Convergence`: a scanner that had roamed still had 19 of 181 writes in its outbox 93 s later | Many of them were forbidden at the new site, and each node that had left a batch unanswered had to confirm each refusal. The Java client reset its backoff only after a batch without an error, so most confirmations waited 1 s. The TypeScript client does not wait before a confirmation. | The backoff doubles only while the chain fails at the same write or an earlier one. From the same state, 141 writes took 12 s; they had taken 67 s. |
 | `simulate`, seed 6005464 at commit 0c94d0b9; `RebuildTest` | `Convergence`: nothing committed for 30 s, although three of five members reached each other and had a leader | One of the three was downloading a checkpoint from a member that had been cut off. It waited 30 s for that sender to return, and could acknowledge no entry meanwhile. | While the quorum needs the receiver, it waits 3 s, plus the time to repeat its download as before. The tests took 42 s to commit before the fix, with a download of 10 s; their limit is 22 s. |
 | `simulate`, seed 6008400 at commit 0c94d0b9, 1 of 10,000; `SessionMarksTest` | `ConsistentView`: a view ran a write whose commit it included | The write committed through another site while no other replica set held its partition, so it left no mark. A site that had a copy then subscribed to the partition. | A partition that another set may write gets marks too. A site that is given both rights after the commit still lacks the mark. |
+| `simulate`, seeds 6002505 and 6004011 at commit 0c94d0b9, 2 of 9,500; `RetentionTest` | Verdicts took over a minute on a healthy network, and the simulator ran out of memory | The expiry sweep proposed the same records again while its earlier commands were in flight. Once commits were slow, its 1,000 commands a second kept them slow. | One expiry is in flight at a time. |

@@ -96,6 +96,27 @@ final class RetentionTest {
     assertThat(group.listRecords("hq-1", "global")).isEqualTo(stock);
   }
 
+  @Test
+  void expiryIsNotProposedAgainWhileItIsInFlight() {
+    settings.retention = new RetentionSettings(5_000, 5_000, 30_000, 1_000, 10, 100);
+    TestGroup group = new TestGroup(8, settings);
+    ScriptedSite site = group.addSite("site-1");
+    site.addEntry(createReceipt(site, 1, 1));
+    site.waitUntilDrained();
+    long startCsn = site.position.getCsn();
+    for (String member : TestGroup.MEMBERS) {
+      if (!member.equals(group.getLeader())) {
+        group.simulation.getNetwork().setDelayMillis(group.getLeader(), member, 100);
+      }
+    }
+
+    group.simulation.runFor(20_000);
+
+    assertThat(site.listVerdicts("s")).isEmpty();
+    // One command expires the site's verdict, and one those of headquarters.
+    assertThat(site.position.getCsn() - startCsn).isLessThanOrEqualTo(3);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"depot-1", "site-1", "site-3"})
   void verdictsOfARemovedReplicaSetExpire(String name) {

@@ -160,6 +160,18 @@ public final class Admission {
     return leadership != null && leadership.submitSection(kind, submitterId, payload);
   }
 
+  /** Queues a step of {@link VerdictExpiry}, if this member leads. */
+  void submitExpiry(byte[] payload) {
+    if (leadership != null) {
+      leadership.submitExpiry(payload);
+    }
+  }
+
+  /** Returns whether this term has queued an expiry that the leader has yet to execute. */
+  boolean hasPendingExpiry() {
+    return leadership != null && leadership.hasPendingExpiry();
+  }
+
   /** Queues a step as backlog. {@code onFinished} is called only while {@code term} lasts. */
   public void submitRecoveryStep(
       long term, byte[] payload, int rawBytes, Consumer<CommandResult.Status> onFinished) {

@@ -44,6 +44,8 @@ final class AdmissionTerm {
   private final UploadBalancer balancer;
   private final List<MemberSession> sessions = new ArrayList<>();
   private final SubmissionQueue memberQueue = new SubmissionQueue(_ -> {});
+  private boolean hasPendingExpiry;
+  private final SubmissionQueue expiryQueue = new SubmissionQueue(_ -> hasPendingExpiry = false);
   private boolean hasEnded;
   private int backlogLinkCount;
   private long backlogWriteCount;
@@ -160,11 +162,22 @@ final class AdmissionTerm {
         >= settings.backlogTotalBytes()) {
       return false;
     }
-    Command.Section section = new Command.Section(kind, Catalog.HEADQUARTERS, submitterId, payload);
-    int sizeBytes = payload.length;
-    proposer.submit(
-        memberQueue, new Submission(section, sizeBytes, sizeBytes < settings.commandBytes(), 1));
+    proposer.submit(memberQueue, createSubmission(kind, submitterId, payload));
     return true;
+  }
+
+  void submitExpiry(byte[] payload) {
+    hasPendingExpiry = true;
+    proposer.submit(expiryQueue, createSubmission(Command.Kind.EXPIRY, 0, payload));
+  }
+
+  boolean hasPendingExpiry() {
+    return hasPendingExpiry;
+  }
+
+  private Submission createSubmission(Command.Kind kind, long submitterId, byte[] payload) {
+    Command.Section section = new Command.Section(kind, Catalog.HEADQUARTERS, submitterId, payload);
+    return new Submission(section, payload.length, payload.length < settings.commandBytes(), 1);
   }
 
   void onApplied(CommandResult result, long csn) {
@@ -178,6 +191,7 @@ final class AdmissionTerm {
     hasEnded = true;
     List.copyOf(sessions).forEach(MemberSession::close);
     proposer.withdraw(memberQueue);
+    proposer.withdraw(expiryQueue);
     proposer.withdrawCostlyLane();
   }
 

@@ -1,6 +1,5 @@
 package io.oxbow.commit.admission;
 
-import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.RunReference;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.CommitState;
@@ -110,6 +109,11 @@ public final class VerdictExpiry {
       scheduleStep(false);
       return;
     }
+    // A step would find the same records again, and its duplicates would delay all commands.
+    if (admission.hasPendingExpiry()) {
+      scheduleStep(true);
+      return;
+    }
     String currentSet = replicaSet;
     SetRecords set = new SetRecords(replicaSet);
     RecordKey afterKey = lastKey;
@@ -124,12 +128,13 @@ public final class VerdictExpiry {
   }
 
   private void finishStep(Step step, String nextSet) {
-    boolean proposed =
-        step.payload().length > 0
-            && admission.submitSection(Command.Kind.EXPIRY, 0, step.payload());
+    boolean hasExpiredRecords = step.payload().length > 0;
+    if (hasExpiredRecords) {
+      admission.submitExpiry(step.payload());
+    }
     lastKey = step.lastKey();
     replicaSet = nextSet;
-    scheduleStep(proposed);
+    scheduleStep(hasExpiredRecords);
   }
 
   /** Returns the next set in rotation. The catalog forgets a removed set; its records remain. */

@@ -20,6 +20,8 @@ A seed reproduces its failure at the parent of the commit that fixed it. Bugs th
 | The same, 13 of 300 seeds, and 3 of 1,000 after a first fix | A view ran a write without its predecessor | A lagging peer lacked a predecessor that had committed through another site. Later: a lagging node's deferred copy sorted before the copy that another node had run, and that node's later writes still ran. | The first names a CSN to wait for. For the second, replay defers the successors of any copy that waits. |
 | `simulate`, with cloned outboxes, 1 of 300 seeds | A read with the token lacked acknowledged writes | A copy of them waited for the CSN of a later token, which the coverage check ignored. | Such a read waits. |
 | `simulate`, with reopened outboxes, 2 of 700 seeds | A final status became tentative | Merging two tokens of eight marks evicted the newest mark. Merging in CSN order was not enough, since both can have one CSN. | Marks are merged by their age. |
+| `simulate`, seed 6001773 at commit 0c94d0b9; `SiteRecoveryTest` | `SessionGuarantees`: a second recovery ran a session's writes after their successors. None was lost or ran twice | Some nodes had missed the first recovery, so their copies were postponed to its generation. The same replay step already held that generation's writes, and ran them first. | A step holds the writes of one generation. |
+| Reading that fix; `SiteRecoveryTest` | A second recovery ran a reservation before its session's receipt, and rejected it | Only the receipt had a verdict in the newer generation, and no older copy of it was reported, so nothing postponed the reservation. | A write also moves behind its predecessor's newer copy. [site-recovery.md](site-recovery.md#left-open) has the cases that remain. |
 
 Three failures were faults of the test. The workload let a shared reservation draw on one site's own partition, so another site's release was rightly
 `forbidden`, which the model does not know. And the fault injector could back up a disk after flipping a bit in it, and restore it later (seed 619).

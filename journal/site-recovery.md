@@ -93,6 +93,10 @@ A node that missed a recovery reports verdicts of an older generation than its p
 | Record the CSN of each verdict above generation 0, and move an older copy behind it when its turn comes | Chosen. A first recovery writes and reads nothing more |
 
 The session's later writes move with the copy. Otherwise one that only the older node holds would run before a write that it requires.
+For the same reason a write moves behind the newer copy of the preceding sequence.
+
+A replay step ends with its generation. The leader reads a step before it runs, so a step that spanned two ran the newer writes before those that it had just postponed
+(seed 6001773 at 0c94d0b9). Ending the step in the executor would also work, but would log the rest of it twice.
 
 ## Undoing writes
 
@@ -109,6 +113,9 @@ A step now has at most twice the writes that the previous one ran, and the same 
 
 ## Left open
 
+- Two cases can still reorder a session across generations. Both are from reading the code, and have no test. A write that only older nodes report looks up only the preceding
+  sequence, so it can run before an earlier write if no node reports that sequence; a fix needs a range read in the executor. And if its predecessor ran late in the
+  newer generation, it follows that predecessor past its own successors.
 - The restore seeds draw neither archives nor undo, and lose no site disks.
 - With batches of 500 from each of three sites on one stock record, on an overloaded machine, the recovery ended and every write committed.
   Two sites then still had 0.5 to 1.2 million tentative writes after two minutes. The cause was not isolated; every write of such a tail reads the changed record.

@@ -425,6 +425,44 @@ final class SiteRecoveryTest {
         .isLessThan(fleet.commitWrite(NODE_A, createReceipt("a", 2, 5)).csn());
   }
 
+  /**
+   * The second site misses generation 1, so sequence 2 has a verdict only in generation 0, and
+   * sequences 1 and 3 have one in generation 1. Node a reports their older copies if it misses that
+   * generation too.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeOfAnOlderGenerationRunsBetweenItsPredecessorAndSuccessor(boolean hasOlderCopies) {
+    startFleet(SETTINGS);
+    List<WriteRequest> writes =
+        List.of(
+            createReceipt("roaming", 1, 50),
+            createReservation("roaming", 2, 120),
+            createReceipt("roaming", 3, 5));
+    for (int index = 0; index < writes.size(); index++) {
+      fleet.commitWrite(index == 1 ? OTHER_NODE : NODE_A, writes.get(index));
+      runbook.waitForCommonStock();
+    }
+    fleet.cutSite(RecoveryCluster.OTHER_SITE);
+    if (hasOlderCopies) {
+      fleet.killNodes(List.of(NODE_A));
+    }
+    recoverGroup(5);
+    fleet.waitUntil(() -> fleet.getStatus(NODE_B).csn() > 1L << 45);
+    fleet.simulation.runFor(5000);
+    MEMBERS.forEach(fleet::wipeNode);
+    network.healAll();
+    if (hasOlderCopies) {
+      fleet.cluster.startNode(NODE_A);
+    }
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(35);
+    assertThat(writes.stream().map(write -> fleet.commitWrite("hq-1", write).csn())).isSorted();
+    assertThat(listWrites()).isEmpty();
+  }
+
   @Test
   void archiveReplaysARecovery(@TempDir Path archive) {
     startFleetWithArchive(archive);

@@ -55,7 +55,8 @@ final class RecoveryWriter {
   /**
    * Stages the write again behind its copy of a later generation, if one is staged, and returns
    * whether it did. The newest verdict then decides, and this one is compared with the result. The
-   * session's later writes of the older generation follow it, since they may require it.
+   * session's later writes of the older generation follow it, since they may require it. For the
+   * same reason, a write also moves behind its predecessor's copy of a later generation.
    */
   boolean tryPostponeWrite(RecoveredWrite recovered, long csn) {
     ReportedWrite report = recovered.report();
@@ -63,15 +64,15 @@ final class RecoveryWriter {
       return false;
     }
     SessionKey session = recovered.pending().session.key;
+    long sequence = recovered.pending().sequence;
     long newestCsn = 0;
     for (int generation = Histories.getGeneration(report.getOrderCsn()) + 1;
         generation < step.getGeneration();
         generation++) {
-      long orderCsn =
-          Math.max(
-              readOrderCsn(session, recovered.pending().sequence, generation),
-              readOrderCsn(session, 0, generation));
-      newestCsn = Math.max(newestCsn, orderCsn);
+      // Sequence 0 has the CSN to which the session was last postponed.
+      for (long orderSequence : new long[] {0, sequence - 1, sequence}) {
+        newestCsn = Math.max(newestCsn, readOrderCsn(session, orderSequence, generation));
+      }
     }
     if (newestCsn == 0) {
       return false;

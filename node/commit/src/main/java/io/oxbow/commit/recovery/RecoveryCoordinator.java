@@ -5,6 +5,7 @@ import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SiteRecord;
@@ -221,6 +222,9 @@ final class RecoveryCoordinator {
   /**
    * Returns at most twice as many writes as the previous step has run. The logs keep a step whole,
    * so full steps that a budget ends early would make them grow quadratically.
+   *
+   * <p>The writes are of one generation. A step may postpone a write to a later generation, whose
+   * writes must therefore be read after that step has run.
    */
   private ReportedWrites readStagedWrites(StateView view, List<ReportedWrite> previousStep) {
     KeyRange range = KeyRange.ofPrefix(keys.getStagedPrefix());
@@ -237,11 +241,20 @@ final class RecoveryCoordinator {
       for (long bytes = 0;
           record != null && bytes < REPLAY_STEP_BYTES && writes.getWritesCount() < maxWriteCount;
           record = cursor.readNextLive()) {
-        writes.addWrites(RecoveryRecords.decodeValue(ReportedWrite.parser(), record.value()));
+        ReportedWrite write = RecoveryRecords.decodeValue(ReportedWrite.parser(), record.value());
+        if (writes.getWritesCount() > 0
+            && getSortGeneration(write) != getSortGeneration(writes.getWrites(0))) {
+          break;
+        }
+        writes.addWrites(write);
         bytes += record.getSizeBytes();
       }
     }
     return writes.build();
+  }
+
+  private static int getSortGeneration(ReportedWrite write) {
+    return Histories.getGeneration(RecoveryRecords.getSortCsn(write));
   }
 
   private long countWritesBefore(List<ReportedWrite> writes, RecordKey key) {

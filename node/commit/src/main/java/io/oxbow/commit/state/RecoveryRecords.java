@@ -52,6 +52,13 @@ public record RecoveryRecords(int generation) {
     }
   }
 
+  /**
+   * Returns the CSN by which {@code write} is staged: {@code Long.MAX_VALUE} if it is tentative.
+   */
+  public static long getSortCsn(ReportedWrite write) {
+    return write.hasOrderCsn() ? write.getOrderCsn() : Long.MAX_VALUE;
+  }
+
   public RecordKey getRangesPrefix() {
     return createKey('c', _ -> {});
   }
@@ -94,7 +101,7 @@ public record RecoveryRecords(int generation) {
     return createKey(
         'w',
         key -> {
-          key.writeLong(write.hasOrderCsn() ? write.getOrderCsn() : Long.MAX_VALUE);
+          key.writeLong(getSortCsn(write));
           key.writeLong(
               write.getVerdict().isEmpty() || write.getPostponed()
                   ? Long.MAX_VALUE

@@ -211,3 +211,20 @@ alternated with the same plus `--truncated` and 64 MiB of `log.retention_bytes`.
 
 In one run of `tools/bench/scripts/site_disk_use.py --seconds 600` on a shared 32-core machine, a site node took 1,200,000 bookings and cancellations with a peer down and every retention
 at 20 s. From the 40th second on, its directory stayed between 15 and 27 MiB, and it ended at 20 MiB.
+
+## The commit group and the simulator before release 0.2.0
+
+| Figures in performance.md | Build |
+| --- | --- |
+| The first two storms of 48,000,000 writes, and the latency targets | a25931fd |
+| The third storm, the leader's kills and the warehouse workload | 98af2cd6 |
+| PostgreSQL | 2c85c0ce |
+| The whole fleet | 0c94d0b9 |
+| A dead member, and 20 ms between the members | a1af2381 |
+
+The commit group's hot path did not change between those builds. The run with 20 ms delayed all that the members sent by 10 ms, and shortened the stand-ins' own round trip to 40 ms.
+
+| Build | Seeds | Result; [bugs.md](bugs.md) has the causes |
+| --- | --- | --- |
+| 98af2cd6 | 1,000 from each of 5080000, 5090000, 5100000, 5110000 and 5120000 | 4 failed: two by a hidden exception, one by a slow client and one by the simulated store. All 39 planted bugs were caught by seed 13 |
+| 0c94d0b9 | About 9,500 of 6000000 to 6009999 | 5 failed: two by repeated expiry, one each by a silent checkpoint sender, a missing mark and the order of a recovery. Repeated expiry also exhausted one process's heap |

@@ -228,3 +228,4 @@ The commit group's hot path did not change between those builds. The run with 20
 | --- | --- | --- |
 | 98af2cd6 | 1,000 from each of 5080000, 5090000, 5100000, 5110000 and 5120000 | 4 failed: two by a hidden exception, one by a slow client and one by the simulated store. All 39 planted bugs were caught by seed 13 |
 | 0c94d0b9 | About 9,500 of 6000000 to 6009999 | 5 failed: two by repeated expiry, one each by a silent checkpoint sender, a missing mark and the order of a recovery. Repeated expiry also exhausted one process's heap |
+| e56eace3 | 8,234, from 6002600, 7200000, 7210000 and 7220000 | **Seed 7220989 failed, and is [not fixed](site-recovery.md#left-open)** |

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.oxbow</groupId>
     <artifactId>oxbow-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>oxbow-system-tests</artifactId>
@@ -19,6 +19,12 @@
       <groupId>io.oxbow</groupId>
       <artifactId>oxbow-cli</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.oxbow</groupId>
+      <artifactId>oxbow-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

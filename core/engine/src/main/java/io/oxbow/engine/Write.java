@@ -40,7 +40,7 @@ public final class Write {
   /** The most writes of other sessions that a write requires, and the most that it skips. */
   public static final int MAX_REFERENCE_COUNT = 1024;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   // Flags of the content.
   private static final int REJECT_ON_PREDICTED_CONFLICT = 1;
@@ -284,7 +284,7 @@ public final class Write {
     return predictionStart;
   }
 
-  /** Returns 1 for a write that release 0.1.0 accepted. */
+  /** Returns 1, 2 or 3 for a write that release 0.1.0, 0.2.0 or this one accepted. */
   public int getFormatVersion() {
     return buffer[start];
   }

@@ -49,7 +49,7 @@ class WriteTest {
             + "0300d00fd209";
     Write stored = Write.wrap(HexFormat.of().parseHex("01" + fields + "0000"));
 
-    assertThat(HexFormat.of().formatHex(write.getEncoded())).isEqualTo("02" + fields + "000000");
+    assertThat(HexFormat.of().formatHex(write.getEncoded())).isEqualTo("03" + fields + "000000");
     assertThat(write.getContentHash())
         .isEqualTo(stored.getContentHash())
         .isEqualTo(-8039421063212993466L);

@@ -16,11 +16,11 @@ import java.util.List;
  *
  * @param timeMillis the leader's wall clock, which dates the verdicts for retention
  * @param memoryBytes the limit of its {@code MemoryBudget}, which all members must agree on
- * @param formatVersion 1 for a command that release 0.1.0 logged, which must keep its effects
+ * @param formatVersion 1 or 2 if release 0.1.0 or 0.2.0 logged it; it must keep its effects
  */
 public record Command(
     long timeMillis, long memoryBytes, List<Section> sections, int formatVersion) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   public Command(long timeMillis, long memoryBytes, List<Section> sections) {
     this(timeMillis, memoryBytes, sections, FORMAT_VERSION);

@@ -23,6 +23,8 @@ public enum ErrorCode {
   SEQUENCE_REUSED(409, false),
   /** An earlier write of the same session in this batch was refused. */
   PREDECESSOR_REFUSED(409, true),
+  /** The request's {@code validation_scope} is not the node's. Resend with the response's. */
+  SCOPE_CHANGED(409, true),
   /** An operator's command does not apply to the current state. */
   FAILED_PRECONDITION(409, false),
   /** The verdict or the changes are past their retention. */

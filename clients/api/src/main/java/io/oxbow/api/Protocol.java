@@ -4,6 +4,12 @@ package io.oxbow.api;
 public final class Protocol {
   public static final String SESSION_TOKEN_HEADER = "Oxbow-Session-Token";
 
+  /** Names the site, catalog and role with which the answering node validates writes. */
+  public static final String VALIDATION_SCOPE_HEADER = "Oxbow-Validation-Scope";
+
+  /** The query parameter that lets a node accept a batch's writes in one validation scope only. */
+  public static final String VALIDATION_SCOPE_PARAMETER = "validation_scope";
+
   /** The {@code field} of a 413 that concerns the request line or the headers, not the body. */
   public static final String HEADERS_FIELD = "headers";
 

@@ -72,6 +72,8 @@ public final class Catalog {
   /** The last CSN that revoked a credential or closed a procedure version, or 0. */
   private final long fleetCutoffCsn;
 
+  private final String versionTag;
+
   private Catalog(Builder records) {
     this.records = records;
     sites = List.copyOf(records.sites.values());
@@ -115,6 +117,11 @@ public final class Catalog {
       partitions.addAll(site.writablePartitions().getNames());
     }
     records.retiredSites.values().forEach(this::indexNodes);
+    // A later catalog either has a newer record, or has only lost records.
+    versionTag =
+        records.recordVersions.values().stream().max(Long::compare).orElse(0L)
+            + "."
+            + records.recordVersions.size();
   }
 
   private void indexNodes(SiteRecord site) {
@@ -199,6 +206,11 @@ public final class Catalog {
   /** Returns the revision from which a topology file must have been edited; 0 before the first. */
   public long getTopologyRevision() {
     return records.topology.revision();
+  }
+
+  /** Returns a text that differs between catalogs, unless they differ only in revocations. */
+  public String getVersionTag() {
+    return versionTag;
   }
 
   public Owners getOwners() {
@@ -367,6 +379,7 @@ public final class Catalog {
     private final Map<String, Revocation> revokedCredentials = new TreeMap<>();
     private final Map<String, Revocation> revokedPrincipals = new TreeMap<>();
     private final Map<String, IndexRecord> indexes = new TreeMap<>();
+    private final Map<String, Long> recordVersions = new TreeMap<>();
     private TopologyRecord topology = TopologyRecord.EMPTY;
     private Restores restores = Restores.NONE;
 
@@ -378,6 +391,10 @@ public final class Catalog {
         return;
       }
       String name = key.getKey();
+      if (!name.startsWith(REVOKED_CREDENTIAL_PREFIX)
+          && !name.startsWith(REVOKED_PRINCIPAL_PREFIX)) {
+        update(recordVersions, name, "", value == null ? null : version);
+      }
       if (name.startsWith(SITE_PREFIX)) {
         update(sites, name, SITE_PREFIX, value == null ? null : SiteRecord.decode(value, version));
       } else if (name.startsWith(PROCEDURE_PREFIX)) {
@@ -461,6 +478,7 @@ public final class Catalog {
       copy.procedureCsns.putAll(procedureCsns);
       copy.versionStates.putAll(versionStates);
       copy.indexes.putAll(indexes);
+      copy.recordVersions.putAll(recordVersions);
       copy.topology = topology;
       copy.restores = restores;
       copy.revokedCredentials.putAll(revokedCredentials);

@@ -134,6 +134,11 @@ public interface NodeService extends ReadService, AutoCloseable {
 
   NodeStatus getStatus();
 
+  /** Returns a token that covers {@code token}, with as few marks as this node can give it. */
+  default SessionToken compactToken(SessionToken token) {
+    return token;
+  }
+
   /** Returns the blocks of the node's site, tentative ones included. Headquarters has none. */
   default DeviceBlocks getDeviceBlocks() {
     return DeviceBlocks.NONE;

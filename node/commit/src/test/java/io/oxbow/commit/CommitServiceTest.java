@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.TestGroup.Reply;
+import io.oxbow.engine.Caller;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Role;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
@@ -16,12 +18,15 @@ import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.ValidationScope;
 import io.oxbow.service.WatchCursor;
 import io.oxbow.service.WatchPage;
 import io.oxbow.service.WatchRequest;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNode;
@@ -56,6 +61,63 @@ final class CommitServiceTest {
     assertThat(submit(createReceiptRequest(3, 2))).containsExactly(Refusal.createSequenceGap(3, 2));
     assertThat(readStock(follower, NO_TOKEN, ReadView.LATEST).value().version())
         .isEqualTo(first.csn());
+  }
+
+  @Test
+  void retryThatTheCatalogNowForbidsGetsItsFirstVerdict() {
+    WriteStatus first = (WriteStatus) submit(createReceiptRequest(1, 1)).getFirst();
+    giveGlobalPartitionAnOwner();
+
+    List<WriteResult> results = submit(createReceiptRequest(1, 1), createReceiptRequest(2, 1));
+
+    assertThat(results.getFirst()).usingRecursiveComparison().isEqualTo(first);
+    assertThat(((Refusal) results.getLast()).code()).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(submit(createReceiptRequest(1, 2))).containsExactly(Refusal.createSequenceReused(1));
+  }
+
+  @Test
+  void isolatedMemberGivesNoFinalRefusal() {
+    submit(createReceiptRequest(1, 1));
+    giveGlobalPartitionAnOwner();
+    group.simulation.getNetwork().isolate(List.of(follower));
+    group.simulation.runFor(5_000);
+
+    assertThat(((Refusal) submit(createReceiptRequest(1, 1)).getFirst()).code())
+        .isEqualTo(ErrorCode.COMMIT_UNREACHABLE);
+  }
+
+  @Test
+  void retryWithALowerRoleIsNotRefusedWhileItsFirstCopyIsForwarded() {
+    WriteRequest request =
+        WriteRequest.createCall(
+            "s",
+            1,
+            "put_site",
+            Map.of("site", "site-1", "subscriptions", List.of(), "writable_partitions", List.of()));
+    Caller admin = new Caller("ana", "ana-key", Role.ADMIN, Caller.ANY_SITE);
+    group
+        .getMember(follower)
+        .submitWrites(
+            new RequestContext(admin, SessionToken.EMPTY),
+            List.of(new WriteSubmission(request)),
+            0,
+            Responders.create((_, _) -> {}, _ -> {}));
+
+    assertThat(((Refusal) submit(request).getFirst()).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    group.simulation.runFor(1_000);
+    assertThat(submit(request).getFirst()).isInstanceOf(WriteStatus.class);
+  }
+
+  @Test
+  void writeIsAcceptedOnlyInTheValidationScopeThatItNames() {
+    CommitNode node = group.getMember(follower);
+    String oldScope = ValidationScope.format(node.getCatalog(), "hq", TestGroup.SCANNER);
+    group.addSite("site-1");
+    group.simulation.runFor(1_000);
+    String newScope = ValidationScope.format(node.getCatalog(), "hq", TestGroup.SCANNER);
+
+    assertThat(((Refusal) submitInScope(oldScope)).code()).isEqualTo(ErrorCode.SCOPE_CHANGED);
+    assertThat(submitInScope(newScope)).isInstanceOf(WriteStatus.class);
   }
 
   @Test
@@ -201,6 +263,28 @@ final class CommitServiceTest {
 
   private List<WriteResult> submit(WriteRequest... requests) {
     return group.submit(follower, TestGroup.SCANNER, List.of(requests)).value();
+  }
+
+  private WriteResult submitInScope(String scope) {
+    RequestContext context = new RequestContext(TestGroup.SCANNER, SessionToken.EMPTY, scope);
+    List<WriteSubmission> writes = List.of(new WriteSubmission(createReceiptRequest(1, 1)));
+    return group
+        .<List<WriteResult>>call(
+            reply -> group.getMember(follower).submitWrites(context, writes, 0, reply))
+        .value()
+        .getFirst();
+  }
+
+  private void giveGlobalPartitionAnOwner() {
+    List<String> partitions = List.of("global");
+    group.runAdminWrite(
+        "put_site",
+        Map.of(
+            "site", "site-1",
+            "subscriptions", partitions,
+            "writable_partitions", partitions,
+            "owned_partitions", partitions));
+    group.simulation.runFor(1_000);
   }
 
   private WatchPage watchNotes(WatchCursor cursor) {

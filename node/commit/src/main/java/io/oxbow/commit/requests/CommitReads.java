@@ -8,6 +8,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.replication.SetReader;
@@ -26,8 +27,11 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -87,26 +91,61 @@ public final class CommitReads implements ReadService {
         responder,
         (state, token, mayWait) -> {
           SessionRecord record = StoredVerdicts.readSession(state, key);
-          if (sequence < 1 || !record.isDecided(sequence)) {
-            return mayWait ? null : Answer.createRefusal(Refusal.createWriteNotFound(sequence));
-          }
-          Verdict first = null;
-          for (String replicaSet : record.getReplicaSets()) {
-            Verdict verdict =
-                new SetReader(state, new SetRecords(replicaSet)).findVerdict(key, sequence);
-            if (verdict != null) {
-              first =
-                  Verdict.selectEarlier(
-                      first,
-                      isReadable.test(verdict, replicaSet) ? verdict : verdict.withholdDetail());
+          return switch (findVerdict(state, key, record, sequence, isReadable)) {
+            case null ->
+                mayWait ? null : Answer.createRefusal(Refusal.createWriteNotFound(sequence));
+            case Refusal refusal -> Answer.createRefusal(refusal);
+            case WriteStatus verdict ->
+                Answer.createResponse(verdict, advanceToken(context, token, key, record));
+          };
+        });
+  }
+
+  /** Responds with the results of those of {@code ids} that were decided when it was called. */
+  void findLatestVerdicts(
+      RequestContext context, List<WriteId> ids, Responder<Map<WriteId, WriteResult>> responder) {
+    BiPredicate<Verdict, String> isReadable = createDetailFilter(context);
+    reads.read(
+        SessionToken.EMPTY,
+        true,
+        0,
+        responder,
+        (state, token, mayWait) -> {
+          Map<WriteId, WriteResult> results = new HashMap<>();
+          for (WriteId id : ids) {
+            SessionKey key = SessionKey.of(context.caller().principal(), id.session());
+            SessionRecord record = StoredVerdicts.readSession(state, key);
+            WriteResult result = findVerdict(state, key, record, id.sequence(), isReadable);
+            if (result != null) {
+              results.put(id, result);
             }
           }
-          return first == null
-              ? Answer.createRefusal(Refusal.createVerdictExpired(sequence))
-              : Answer.createResponse(
-                  WriteStatus.fromVerdict(session, first),
-                  advanceToken(context, token, key, record));
+          return Answer.createResponse(results, token);
         });
+  }
+
+  /** Returns the verdict, a refusal if it has expired, or null if the write is not decided. */
+  private static @Nullable WriteResult findVerdict(
+      StateView state,
+      SessionKey key,
+      SessionRecord record,
+      long sequence,
+      BiPredicate<Verdict, String> isReadable) {
+    if (sequence < 1 || !record.isDecided(sequence)) {
+      return null;
+    }
+    Verdict first = null;
+    for (String replicaSet : record.getReplicaSets()) {
+      Verdict verdict = new SetReader(state, new SetRecords(replicaSet)).findVerdict(key, sequence);
+      if (verdict != null) {
+        first =
+            Verdict.selectEarlier(
+                first, isReadable.test(verdict, replicaSet) ? verdict : verdict.withholdDetail());
+      }
+    }
+    return first == null
+        ? Refusal.createVerdictExpired(sequence)
+        : WriteStatus.fromVerdict(key.getSession(), first);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
@@ -19,15 +20,20 @@ import io.oxbow.service.DryRun;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
+import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.ValidationScope;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the writes that a commit node receives, and answers with verdicts. Main loop. */
@@ -41,6 +47,11 @@ public final class CommitWrites {
   private final WriteForwarder forwarder;
   private final MemberReadiness readiness;
   private final WriteValidator validator = new WriteValidator();
+  private final Set<ForwardedBatch> forwardedBatches =
+      Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** Writes that are on their way into the log. */
+  private record ForwardedBatch(String principal, List<WriteRequest> requests) {}
 
   public CommitWrites(
       Clock clock,
@@ -108,57 +119,121 @@ public final class CommitWrites {
       RequestContext context,
       List<WriteSubmission> submissions,
       Responder<List<WriteResult>> responder) {
-    ByteWriter payload = new ByteWriter(256 * submissions.size());
-    List<@Nullable Refusal> refusals = new ArrayList<>(submissions.size());
-    Set<String> refusedSessions = new HashSet<>();
-    int forwardedCount = 0;
-    long endCostSteps = validator.getTotalCostSteps() + MAX_VALIDATION_STEPS;
-    for (WriteSubmission submission : submissions) {
-      String session = submission.request().session();
-      Refusal refusal =
-          refusedSessions.contains(session)
-              ? Refusal.createPredecessorRefused()
-              : appendWrite(context, submission, payload, endCostSteps);
-      refusals.add(refusal);
-      if (refusal == null) {
-        forwardedCount++;
-      } else {
-        refusedSessions.add(session);
-      }
-    }
-    if (forwardedCount == 0) {
-      respond(context, refusals, List.of(), responder);
-    } else {
-      forwarder.submitBatch(
-          payload.toByteArray(),
-          forwardedCount,
-          results -> respond(context, refusals, results, responder));
-    }
+    forwardWrites(context, submissions, null, responder);
   }
 
+  /**
+   * Forwards the valid writes. An invalid one may be the retry of a write that an earlier catalog
+   * or role allowed, so its first copy is looked up before it is refused.
+   *
+   * @param firstCopies the result of each write's first copy, or null before that look-up
+   */
+  private void forwardWrites(
+      RequestContext context,
+      List<WriteSubmission> submissions,
+      @Nullable Function<WriteId, @Nullable WriteResult> firstCopies,
+      Responder<List<WriteResult>> responder) {
+    ByteWriter payload = new ByteWriter(256 * submissions.size());
+    List<@Nullable WriteResult> localResults = new ArrayList<>(submissions.size());
+    Set<String> refusedSessions = new HashSet<>();
+    List<WriteRequest> forwarded = new ArrayList<>(submissions.size());
+    long endCostSteps = validator.getTotalCostSteps() + MAX_VALIDATION_STEPS;
+    Refusal scopeRefusal =
+        ValidationScope.check(context, state.getApplied().catalog(), Catalog.HEADQUARTERS);
+    for (WriteSubmission submission : submissions) {
+      WriteRequest request = submission.request();
+      WriteResult result =
+          refusedSessions.contains(request.session())
+              ? Refusal.createPredecessorRefused()
+              : scopeRefusal;
+      try {
+        result = result != null ? result : appendWrite(context, submission, payload, endCostSteps);
+      } catch (WriteRefusedException e) {
+        if (firstCopies == null) {
+          lookUpFirstCopies(context, submissions, responder);
+          return;
+        }
+        result = answerInvalidWrite(request, firstCopies.apply(request.getId()), e);
+      }
+      localResults.add(result);
+      if (result == null) {
+        forwarded.add(request);
+      } else if (result instanceof Refusal) {
+        refusedSessions.add(request.session());
+      }
+    }
+    if (forwarded.isEmpty()) {
+      respond(context, localResults, List.of(), responder);
+      return;
+    }
+    ForwardedBatch batch = new ForwardedBatch(context.caller().principal(), forwarded);
+    forwardedBatches.add(batch);
+    forwarder.submitBatch(
+        payload.toByteArray(),
+        forwarded.size(),
+        results -> {
+          forwardedBatches.remove(batch);
+          respond(context, localResults, results, responder);
+        });
+  }
+
+  private void lookUpFirstCopies(
+      RequestContext context,
+      List<WriteSubmission> submissions,
+      Responder<List<WriteResult>> responder) {
+    // Collected before the read, since such a copy may commit just after it.
+    Set<WriteId> forwardedIds = new HashSet<>();
+    for (ForwardedBatch batch : forwardedBatches) {
+      if (batch.principal().equals(context.caller().principal())) {
+        batch.requests().forEach(request -> forwardedIds.add(request.getId()));
+      }
+    }
+    reads.findLatestVerdicts(
+        context,
+        submissions.stream().map(submission -> submission.request().getId()).toList(),
+        Responders.create(
+            (verdicts, _) ->
+                forwardWrites(
+                    context,
+                    submissions,
+                    id ->
+                        verdicts.containsKey(id) || !forwardedIds.contains(id)
+                            ? verdicts.get(id)
+                            : WriteForwarder.createOutcomeUnknown(),
+                    responder),
+            refusal -> forwardWrites(context, submissions, _ -> refusal, responder)));
+  }
+
+  private static WriteResult answerInvalidWrite(
+      WriteRequest request, @Nullable WriteResult firstCopy, WriteRefusedException cause) {
+    if (firstCopy instanceof WriteStatus verdict
+        && verdict.contentHash() != Write.computeContentHash(request)) {
+      return Refusal.createSequenceReused(request.sequence());
+    }
+    return firstCopy == null ? Refusal.fromException(cause) : firstCopy;
+  }
+
+  /** Returns a refusal if the batch has no room for the write, which a later request may have. */
   private @Nullable Refusal appendWrite(
-      RequestContext context, WriteSubmission submission, ByteWriter payload, long endCostSteps) {
+      RequestContext context, WriteSubmission submission, ByteWriter payload, long endCostSteps)
+      throws WriteRefusedException {
     if (validator.getTotalCostSteps() >= endCostSteps) {
       return new Refusal(
           ErrorCode.OVERLOADED,
           "checking the batch's earlier writes took " + MAX_VALIDATION_STEPS + " steps");
     }
-    Write write;
-    try {
-      write =
-          validator.validate(
-              state.getApplied().catalog(),
-              removeDecidedPredecessor(context, submission.request())
-                  .withCsns(state.getApplied().csn(), 0),
-              context.caller(),
-              Catalog.HEADQUARTERS,
-              clock.getWallClockMillis());
-    } catch (WriteRefusedException e) {
-      return Refusal.fromException(e);
-    }
+    Write write =
+        validator.validate(
+            state.getApplied().catalog(),
+            removeDecidedPredecessor(context, submission.request())
+                .withCsns(state.getApplied().csn(), 0),
+            context.caller(),
+            Catalog.HEADQUARTERS,
+            clock.getWallClockMillis());
     if (payload.getLength() + Integer.BYTES + write.getLength() > Admission.MAX_SECTION_BYTES) {
       return new Refusal(
-          ErrorCode.TOO_LARGE, "the batch exceeds " + Admission.MAX_SECTION_BYTES + " bytes");
+          payload.getLength() == 0 ? ErrorCode.TOO_LARGE : ErrorCode.OVERLOADED,
+          "the batch exceeds " + Admission.MAX_SECTION_BYTES + " bytes");
     }
     payload.writeBytes(write.getEncoded());
     return null;
@@ -176,14 +251,14 @@ public final class CommitWrites {
 
   private static void respond(
       RequestContext context,
-      List<@Nullable Refusal> refusals,
+      List<@Nullable WriteResult> localResults,
       List<WriteResult> forwardedResults,
       Responder<List<WriteResult>> responder) {
-    List<WriteResult> results = new ArrayList<>(refusals.size());
+    List<WriteResult> results = new ArrayList<>(localResults.size());
     Iterator<WriteResult> forwarded = forwardedResults.iterator();
     SessionToken token = context.token();
-    for (Refusal refusal : refusals) {
-      WriteResult result = refusal == null ? forwarded.next() : refusal;
+    for (WriteResult localResult : localResults) {
+      WriteResult result = localResult == null ? forwarded.next() : localResult;
       results.add(result);
       if (result instanceof WriteStatus status) {
         SessionKey session = SessionKey.of(context.caller().principal(), status.session());

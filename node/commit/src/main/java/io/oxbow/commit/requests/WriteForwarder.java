@@ -169,7 +169,7 @@ public final class WriteForwarder implements LeaderLink.Listener {
     return result instanceof Refusal refusal && refusal.code().isRetrySafe();
   }
 
-  private static Refusal createOutcomeUnknown() {
+  static Refusal createOutcomeUnknown() {
     return new Refusal(
         ErrorCode.OUTCOME_UNKNOWN,
         "the write may have committed; retry with the same session and sequence");

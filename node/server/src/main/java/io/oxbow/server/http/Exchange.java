@@ -28,6 +28,7 @@ import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.ValidationScope;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -42,11 +43,13 @@ import org.slf4j.LoggerFactory;
 final class Exchange {
   static final AsciiString SESSION_TOKEN = AsciiString.cached(Protocol.SESSION_TOKEN_HEADER);
 
+  private static final AsciiString VALIDATION_SCOPE =
+      AsciiString.cached(Protocol.VALIDATION_SCOPE_HEADER);
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
   private static final int MAX_SESSION_TOKENS = 64;
   private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
   private static final AsciiString EXPOSED_HEADERS =
-      AsciiString.cached(Protocol.SESSION_TOKEN_HEADER + ", Retry-After");
+      AsciiString.cached(Protocol.SESSION_TOKEN_HEADER + ", Retry-After, " + VALIDATION_SCOPE);
 
   /** No response header holds a client's text, so none needs validation. */
   private static final HttpHeadersFactory HEADERS =
@@ -103,7 +106,10 @@ final class Exchange {
   }
 
   RequestContext getContext() {
-    return new RequestContext(getCaller(), forkGuard.toServiceToken(Objects.requireNonNull(token)));
+    return new RequestContext(
+        getCaller(),
+        forkGuard.toServiceToken(Objects.requireNonNull(token)),
+        query.getText(Protocol.VALIDATION_SCOPE_PARAMETER));
   }
 
   ForkGuard getForkGuard() {
@@ -368,6 +374,12 @@ final class Exchange {
   private void addCommonHeaders(boolean isLast) {
     if (token != null) {
       responseHeaders.add(SESSION_TOKEN, encodeToken());
+    }
+    if (identity != null) {
+      ApiContext api = server.api();
+      responseHeaders.add(
+          VALIDATION_SCOPE,
+          ValidationScope.format(api.service().getCatalog(), api.self().site(), identity.caller()));
     }
     responseHeaders.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     if (isLast) {

@@ -74,7 +74,11 @@ final class OperatorEndpoints {
     details.put("software_version", Release.VERSION);
     details.put("site_urls", api.getSiteUrls());
     fields.put("details", details);
-    exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, fields));
+    // Clients merge their session tokens with this request, which a node serves in any state.
+    exchange.<Map<String, Object>>callService(
+        responder ->
+            responder.respond(fields, api.service().compactToken(exchange.getContext().token())),
+        body -> exchange.sendJson(HttpResponseStatus.OK, json -> writeValue(json, body)));
   }
 
   /** Describes the loaded keys, from which a rotation learns whether its next step is safe. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The API's operations. The OpenAPI file describes exactly these. */
 enum Route {
   SUBMIT_WRITE("POST", "/v1/writes", Role.SCANNER, "wait_ms"),
-  SUBMIT_BATCH("POST", "/v1/writes/batch", Role.SCANNER, "wait_ms"),
+  SUBMIT_BATCH("POST", "/v1/writes/batch", Role.SCANNER, "wait_ms", "validation_scope"),
   DRY_RUN_WRITE("POST", "/v1/writes/dry-run", Role.SCANNER),
   GET_RECORD("GET", "/v1/records/{partition}/{key}", Role.READER, "view"),
   SCAN_RECORDS("GET", "/v1/records/{partition}", Role.READER, "prefix", "after", "limit", "view"),

@@ -3,10 +3,10 @@ package io.oxbow.engine;
 import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
-import io.oxbow.engine.value.Values;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +29,10 @@ public final class ExceptionProcedures {
   private static final String CSN_PARAMETER = "\"csn\": {\"type\": \"int\", \"min\": 1}";
   private static final String CSNS_PARAMETER =
       "\"csns\": {\"type\": \"list\", \"items\": {\"type\": \"int\", \"min\": 1}, \"max\": %s}"
+          .formatted(MAX_CSN_COUNT);
+
+  private static final String IDS_PARAMETER =
+      "\"ids\": {\"type\": \"list\", \"items\": \"name\", \"max\": %s, \"optional\": true}"
           .formatted(MAX_CSN_COUNT);
 
   private ExceptionProcedures() {}
@@ -55,13 +59,22 @@ public final class ExceptionProcedures {
             "args.replica_set",
             "must be '" + site.replicaSet() + "', the accepting site's replica set");
       }
+      ValueNode arguments = decodeArguments(write);
+      for (String name : List.of("ids", "resolution_digests")) {
+        ValueNode list = arguments.getField(name);
+        if (list.isPresent()
+            && list.getElements().size() != arguments.getField("csns").getElements().size()) {
+          throw list.createError("must have one element for each of csns");
+        }
+      }
     }
 
     @Override
     boolean canExecuteAtSite(Write write, RecordReader reader) {
       ValueNode replicaSet = decodeArguments(write).getField("replica_set");
       return !replicaSet.isPresent()
-          || reader.holdsPartition(createExceptionKey(replicaSet.getString(), 1));
+          || reader.holdsPartition(
+              new ExceptionLocation(replicaSet.getString(), 1).createExceptionKey());
     }
 
     @Override
@@ -93,68 +106,58 @@ public final class ExceptionProcedures {
 
     @Override
     Execution executeOnList(String replicaSet, Write write, RecordReader reader) {
-      long csn = getCsn(decodeArguments(write).getField("csn"));
-      return Execution.createApplied(null, createExceptionKey(replicaSet, csn), null);
+      ExceptionLocation location = findLocation(replicaSet, decodeArguments(write), reader);
+      SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
+      effects.put(location.createExceptionKey(), null);
+      RecordKey previousKey = location.createPreviousResolutionKey();
+      if (ExceptionIndex.isHeldBy(reader) && reader.read(previousKey) != null) {
+        effects.put(previousKey, null);
+      }
+      return Execution.createSuccess(Outcome.APPLIED, null, effects);
     }
   }
 
-  /** Resolves those of {@code csns} that are open. An earlier resolution stays. */
+  /**
+   * Resolves those of {@code csns} that are open. An earlier resolution stays. With {@code
+   * restore}, an exception that was reopened gets the resolution back that it had before.
+   */
   static final class Resolve extends ListProcedure {
     Resolve() {
       super(
           RESOLVE,
           """
-          %s, "note": {"type": "string", "max": %s, "optional": true},
+          %s, %s, "note": {"type": "string", "max": %s, "optional": true},
+          "restore": {"type": "bool", "optional": true},
           "retry_session": {"type": "name", "optional": true}
           """
-              .formatted(CSNS_PARAMETER, MAX_NOTE_BYTES));
+              .formatted(CSNS_PARAMETER, IDS_PARAMETER, MAX_NOTE_BYTES));
     }
 
     @Override
     Execution executeOnList(String replicaSet, Write write, RecordReader reader) {
       ValueNode arguments = decodeArguments(write);
       ValueNode retrySession = arguments.getField("retry_session");
+      boolean isRestoring = arguments.getField("restore").withDefault(false).getBoolean();
       byte[] resolution =
-          new ExceptionResolution(
-                  write.getSessionKey().getPrincipal(),
-                  write.getSite(),
-                  write.getAcceptTimeMillis(),
+          ExceptionResolution.create(
+                  write,
                   arguments.getField("note").withDefault("").getString(),
                   retrySession.isPresent() ? retrySession.getString() : null)
               .encode();
       SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
       long readBytes = 0;
-      for (ValueNode element : arguments.getField("csns").getElements()) {
-        long csn = getCsn(element);
-        RecordKey key = createResolutionKey(replicaSet, csn);
+      for (ExceptionLocation location : findLocations(replicaSet, arguments, reader)) {
+        RecordKey key = location.createResolutionKey();
+        ExceptionResolution stored = ExceptionResolution.readFrom(reader, key);
         byte[] exception =
-            reader.read(key) == null ? reader.read(createExceptionKey(replicaSet, csn)) : null;
+            stored == null || LockedRetry.isCompletedBy(write, reader, stored)
+                ? reader.read(location.createExceptionKey())
+                : null;
         if (exception != null) {
-          readBytes += exception.length;
-          if (readBytes > MAX_READ_BYTES) {
-            throw AbortException.createLimitExceeded("the exceptions' byte count", MAX_READ_BYTES);
-          }
-          effects.put(key, resolution);
-        }
-      }
-      return Execution.createSuccess(Outcome.APPLIED, null, effects);
-    }
-  }
-
-  /** Deletes resolutions. That of a retry stays, or the write could take effect a second time. */
-  static final class Reopen extends ListProcedure {
-    Reopen() {
-      super(REOPEN, CSNS_PARAMETER);
-    }
-
-    @Override
-    Execution executeOnList(String replicaSet, Write write, RecordReader reader) {
-      SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
-      for (ValueNode element : decodeArguments(write).getField("csns").getElements()) {
-        RecordKey key = createResolutionKey(replicaSet, getCsn(element));
-        byte[] resolution = reader.read(key);
-        if (resolution != null && ExceptionResolution.decode(resolution).retrySession() == null) {
-          effects.put(key, null);
+          readBytes = addReadBytes(readBytes, exception);
+          byte[] previous =
+              isRestoring ? reader.read(location.createPreviousResolutionKey()) : null;
+          effects.put(key, previous == null ? resolution : previous);
         }
       }
       return Execution.createSuccess(Outcome.APPLIED, null, effects);
@@ -162,9 +165,45 @@ public final class ExceptionProcedures {
   }
 
   /**
-   * Is rejected unless the exception is open. A retry requires it, and thus takes effect once.
-   * Another node's writes can commit between those of a retry, so with {@code retry_session} it
-   * also locks the exception against other retries until {@link EndRetry}.
+   * Deletes resolutions. That of a retry stays, or the write could take effect a second time. So
+   * does one that differs from its element of {@code resolution_digests}.
+   */
+  static final class Reopen extends ListProcedure {
+    Reopen() {
+      super(
+          REOPEN,
+          """
+          %s, %s, "resolution_digests": {"type": "list", "items": "name", "max": %s, "optional": true}
+          """
+              .formatted(CSNS_PARAMETER, IDS_PARAMETER, MAX_CSN_COUNT));
+    }
+
+    @Override
+    Execution executeOnList(String replicaSet, Write write, RecordReader reader) {
+      ValueNode arguments = decodeArguments(write);
+      List<ExceptionLocation> locations = findLocations(replicaSet, arguments, reader);
+      List<String> digests = listStrings(arguments.getField("resolution_digests"));
+      SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
+      for (int index = 0; index < locations.size(); index++) {
+        ExceptionLocation location = locations.get(index);
+        ExceptionResolution resolution =
+            ExceptionResolution.readFrom(reader, location.createResolutionKey());
+        if (resolution != null
+            && resolution.retrySession() == null
+            && (digests.isEmpty() || digests.get(index).equals(formatDigest(resolution)))) {
+          effects.put(location.createResolutionKey(), null);
+          if (write.getFormatVersion() >= 3) {
+            effects.put(location.createPreviousResolutionKey(), resolution.encode());
+          }
+        }
+      }
+      return Execution.createSuccess(Outcome.APPLIED, null, effects);
+    }
+  }
+
+  /**
+   * Is rejected unless the exception is open. With {@code retry_session} it also locks the
+   * exception against other retries until {@link EndRetry}.
    */
   static final class CheckOpen extends ListProcedure {
     CheckOpen() {
@@ -177,29 +216,27 @@ public final class ExceptionProcedures {
     Execution executeOnList(String replicaSet, Write write, RecordReader reader) {
       ValueNode arguments = decodeArguments(write);
       long csn = getCsn(arguments.getField("csn"));
-      if (reader.read(createResolutionKey(replicaSet, csn)) != null
-          || reader.read(createExceptionKey(replicaSet, csn)) == null) {
-        return Execution.createConflict(
-            "exception_not_open",
-            "exception " + csn + " was already resolved, so its write is not retried",
-            Map.of("csn", csn));
+      ExceptionLocation location = findLocation(replicaSet, arguments, reader);
+      if (reader.read(location.createResolutionKey()) != null
+          || reader.read(location.createExceptionKey()) == null) {
+        return ExceptionRetry.createNotOpenRejection(csn);
       }
       ValueNode session = arguments.getField("retry_session");
       if (!session.isPresent()) {
         return Execution.NO_CHANGE;
       }
-      RecordKey lockKey = createRetryLockKey(replicaSet, csn);
+      RecordKey lockKey = location.createRetryLockKey();
       byte[] lock = reader.read(lockKey);
       return lock == null
-          ? Execution.createApplied(null, lockKey, Values.fromJava(session.getString()))
-          : Execution.createConflict(
-              "retry_running",
-              "another retry of exception " + csn + " has not ended",
-              Map.of("csn", csn, "retry_session", ValueNode.decode("lock", lock).getString()));
+          ? Execution.createApplied(null, lockKey, ExceptionRetry.encodeLock(session.getString()))
+          : ExceptionRetry.createLockedRejection(csn, lock);
     }
   }
 
-  /** Removes the lock that {@link CheckOpen} took for {@code retry_session}, if it took one. */
+  /**
+   * Removes the lock that {@link CheckOpen} took for {@code retry_session}, if it took one. The
+   * commit group ends a stranded {@link LockedRetry} itself, since its call may have committed.
+   */
   static final class EndRetry extends ListProcedure {
     EndRetry() {
       super(END_RETRY, CSN_PARAMETER + ", \"retry_session\": \"name\"");
@@ -208,27 +245,54 @@ public final class ExceptionProcedures {
     @Override
     Execution executeOnList(String replicaSet, Write write, RecordReader reader) {
       ValueNode arguments = decodeArguments(write);
-      RecordKey lockKey = createRetryLockKey(replicaSet, getCsn(arguments.getField("csn")));
-      byte[] ownLock = Values.fromJava(arguments.getField("retry_session").getString());
-      return Arrays.equals(reader.read(lockKey), ownLock)
+      String session = arguments.getField("retry_session").getString();
+      if (write.getFormatVersion() >= 3 && ExceptionRetry.parseSessionCsn(session) != 0) {
+        return Execution.NO_CHANGE;
+      }
+      RecordKey lockKey = findLocation(replicaSet, arguments, reader).createRetryLockKey();
+      return Arrays.equals(reader.read(lockKey), ExceptionRetry.encodeLock(session))
           ? Execution.createApplied(null, lockKey, null)
           : Execution.NO_CHANGE;
     }
   }
 
-  private static RecordKey createRetryLockKey(String replicaSet, long csn) {
-    return ExceptionResolution.createKey(replicaSet, ExceptionResolution.RETRY_LOCK_KEY_TAG, csn);
+  /** Returns an element of {@code resolution_digests}. */
+  public static String formatDigest(ExceptionResolution resolution) {
+    return Long.toHexString(resolution.computeDigest());
+  }
+
+  private static ExceptionLocation findLocation(
+      String replicaSet, ValueNode arguments, RecordReader reader) {
+    long csn = getCsn(arguments.getField("csn"));
+    return ExceptionIndex.findLocation(reader, new ExceptionLocation(replicaSet, csn), null);
+  }
+
+  private static List<ExceptionLocation> findLocations(
+      String replicaSet, ValueNode arguments, RecordReader reader) {
+    List<String> ids = listStrings(arguments.getField("ids"));
+    List<ExceptionLocation> locations = new ArrayList<>();
+    for (ValueNode csn : arguments.getField("csns").getElements()) {
+      locations.add(
+          ExceptionIndex.findLocation(
+              reader,
+              new ExceptionLocation(replicaSet, getCsn(csn)),
+              ids.isEmpty() ? null : ids.get(locations.size())));
+    }
+    return locations;
+  }
+
+  private static long addReadBytes(long readBytes, byte[] exception) {
+    if (readBytes + exception.length > MAX_READ_BYTES) {
+      throw AbortException.createLimitExceeded("the exceptions' byte count", MAX_READ_BYTES);
+    }
+    return readBytes + exception.length;
+  }
+
+  private static List<String> listStrings(ValueNode list) {
+    return list.withDefault(List.of()).getElements().stream().map(ValueNode::getString).toList();
   }
 
   private static long getCsn(ValueNode argument) {
     return argument.getLong(1, Long.MAX_VALUE);
-  }
-
-  private static RecordKey createExceptionKey(String replicaSet, long csn) {
-    return ExceptionResolution.createKey(replicaSet, ExceptionResolution.EXCEPTION_KEY_TAG, csn);
-  }
-
-  private static RecordKey createResolutionKey(String replicaSet, long csn) {
-    return ExceptionResolution.createKey(replicaSet, ExceptionResolution.RESOLUTION_KEY_TAG, csn);
   }
 }

@@ -25,7 +25,30 @@ public record ExceptionResolution(
   public static final byte RESOLUTION_KEY_TAG = 'r';
 
   /** The first byte of the key of an exception's retry lock, whose value is the retry's session. */
-  static final byte RETRY_LOCK_KEY_TAG = 'l';
+  public static final byte RETRY_LOCK_KEY_TAG = 'l';
+
+  static final byte PREVIOUS_RESOLUTION_KEY_TAG = 'p';
+
+  private static final byte BACKDATED_KEY_TAG = 'c';
+
+  static ExceptionResolution create(Write write, String note, @Nullable String retrySession) {
+    return new ExceptionResolution(
+        write.getSessionKey().getPrincipal(),
+        write.getSite(),
+        write.getAcceptTimeMillis(),
+        note,
+        retrySession);
+  }
+
+  static @Nullable ExceptionResolution readFrom(RecordReader reader, RecordKey key) {
+    byte[] value = reader.read(key);
+    return value == null ? null : decode(value);
+  }
+
+  /** Returns the key that a command of version 2 rewrites when it lists under an earlier CSN. */
+  public static RecordKey createBackdatedKey(String replicaSet) {
+    return RecordKey.of(Catalog.getSetPartition(replicaSet), new byte[] {BACKDATED_KEY_TAG});
+  }
 
   public static RecordKey createKey(String replicaSet, byte tag, long csn) {
     return RecordKey.of(
@@ -35,7 +58,9 @@ public record ExceptionResolution(
 
   /** Returns whether {@code key}, which is internal, is that of an exception or a resolution. */
   public static boolean isExceptionOrResolutionKey(RecordKey key) {
-    return hasKeyTag(key, EXCEPTION_KEY_TAG) || hasKeyTag(key, RESOLUTION_KEY_TAG);
+    return hasKeyTag(key, EXCEPTION_KEY_TAG)
+        || hasKeyTag(key, RESOLUTION_KEY_TAG)
+        || hasKeyTag(key, PREVIOUS_RESOLUTION_KEY_TAG);
   }
 
   /** Returns whether {@code key}, which is internal, is that of a retry lock. */
@@ -60,7 +85,17 @@ public record ExceptionResolution(
         retrySession.isPresent() ? retrySession.getString() : null);
   }
 
-  byte[] encode() {
+  /** Hashes who resolved the exception and how, which is known before the write is accepted. */
+  public long computeDigest() {
+    byte[] fields = new ExceptionResolution(principal, "", 0, note, retrySession).encode();
+    return ByteHashing.computeHash(fields, 0, fields.length);
+  }
+
+  ExceptionResolution withNote(String newNote) {
+    return new ExceptionResolution(principal, site, timeMillis, newNote, retrySession);
+  }
+
+  public byte[] encode() {
     Map<String, Object> fields =
         new HashMap<>(
             Map.of("principal", principal, "site", site, "time_millis", timeMillis, "note", note));

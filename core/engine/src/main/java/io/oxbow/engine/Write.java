@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * content:    flags, requires (distances back), [required ids], procedure name (empty if inline),
  *             arguments
  * acceptance: procedure version, compiled program, sequence, accept time
- * context:    presence flags, [accepted CSN], [awaited CSN], [link], [observed values]
+ * context:    presence flags, [accepted CSN], [awaited CSN], [link], [retry], [observed values]
  * prediction: 0 or outcome code + 1, then the result or the binding reason
  * </pre>
  *
@@ -51,6 +51,7 @@ public final class Write {
   private static final int HAS_AWAITED_CSN = 2;
   private static final int HAS_LINK = 4;
   private static final int HAS_OBSERVED = 8;
+  private static final int HAS_RETRY = 16;
 
   private static final Role[] ROLES_BY_RANK = {Role.SCANNER, Role.SUPERVISOR, Role.ADMIN};
   private static final long[] NO_SEQUENCES = {};
@@ -128,6 +129,9 @@ public final class Write {
     if (hasField(HAS_LINK)) {
       var _ = WriteLink.readFrom(reader, sequence);
     }
+    if (hasField(HAS_RETRY)) {
+      var _ = ExceptionRetry.readFrom(reader);
+    }
     observedStart =
         hasField(HAS_OBSERVED) ? reader.skip(reader.readLength()) : reader.getPosition();
     predictionStart = reader.getPosition();
@@ -136,7 +140,8 @@ public final class Write {
     checkRange("role", roleRank, ROLES_BY_RANK.length - 1);
     checkRange(
         "flags", flags, REJECT_ON_PREDICTED_CONFLICT | (formatVersion == 1 ? 0 : HAS_REQUIRED_IDS));
-    checkRange("context flags", contextFlags, 2 * HAS_OBSERVED - 1);
+    checkRange(
+        "context flags", contextFlags, 2 * (formatVersion < 3 ? HAS_OBSERVED : HAS_RETRY) - 1);
     checkRange("accepted CSN", acceptedCsn, Long.MAX_VALUE);
     checkRange("procedure version", version, Integer.MAX_VALUE);
     checkRange("sequence - 1", sequence - 1, Long.MAX_VALUE - 1);
@@ -305,6 +310,18 @@ public final class Write {
   /** Returns what precedes the write, or null if that is the session's previous sequence. */
   public @Nullable WriteLink getLink() {
     return hasField(HAS_LINK) ? WriteLink.readFrom(createContextReader(HAS_LINK), sequence) : null;
+  }
+
+  /** Returns the exception that the write retries, or null. */
+  public @Nullable ExceptionRetry getRetry() {
+    if (!hasField(HAS_RETRY)) {
+      return null;
+    }
+    ByteReader reader = createContextReader(HAS_LINK);
+    if (hasField(HAS_LINK)) {
+      var _ = WriteLink.readFrom(reader, sequence);
+    }
+    return ExceptionRetry.readFrom(reader);
   }
 
   /** Returns the array that holds the encoding, at {@link #getOffset}. */
@@ -529,10 +546,12 @@ public final class Write {
     if (link != null && link.isImpliedBy(request.session(), request.sequence())) {
       link = null;
     }
+    ExceptionRetry retry = request.retry();
     writer.writeByte(
         (request.acceptedCsn() == 0 ? 0 : HAS_ACCEPTED_CSN)
             | (request.awaitedCsn() == 0 ? 0 : HAS_AWAITED_CSN)
-            | (link == null ? 0 : HAS_LINK));
+            | (link == null ? 0 : HAS_LINK)
+            | (retry == null ? 0 : HAS_RETRY));
     if (request.acceptedCsn() != 0) {
       writer.writeVarint(request.acceptedCsn());
     }
@@ -541,6 +560,9 @@ public final class Write {
     }
     if (link != null) {
       link.writeTo(writer);
+    }
+    if (retry != null) {
+      retry.writeTo(writer);
     }
   }
 

@@ -147,7 +147,7 @@ public final class WriteExecutor {
   private static @Nullable RecordKey findCounterKey(
       Catalog catalog, Write write, RecordReader reader) {
     RecordKey key = reader instanceof CounterReader counters ? counters.getCounterKey() : null;
-    if (key == null || write.getProcedureVersion() == 0) {
+    if (key == null || write.getProcedureVersion() == 0 || write.getRetry() != null) {
       return null;
     }
     for (IndexRecord index : catalog.getMaintainedIndexes()) {
@@ -212,6 +212,20 @@ public final class WriteExecutor {
     }
     record.checkCallable(context.isScheduledCall());
     checkRole(write, record.getRequiredRole());
+    ExceptionRetry retry = write.getRetry();
+    if (retry == null && isCommitGroup) {
+      retry = LockedRetry.findRetry(write, reader);
+    }
+    if (retry == null) {
+      return runStoredProcedure(catalog, write, record, reader);
+    }
+    checkRole(write, Role.SUPERVISOR);
+    return retry.runCall(
+        catalog, write, reader, () -> runStoredProcedure(catalog, write, record, reader));
+  }
+
+  private Execution runStoredProcedure(
+      Catalog catalog, Write write, ProcedureRecord record, RecordReader reader) {
     boolean isSuperseded = catalog.getProcedure(record.name(), record.version() + 1) != null;
     if (isSuperseded) {
       rows.enableJoins();

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param link what precedes the write, or null for the session's previous sequence
  * @param acceptedCsn set by the accepting node; see {@link Write#getAcceptedCsn}
  * @param awaitedCsn set by the accepting node; see {@link Write#getAwaitedCsn}
+ * @param retry the exception that the write retries, or null
  * @param program the compiled form, if {@link WriteValidator#compile} has attached it
  */
 public record WriteRequest(
@@ -34,6 +35,7 @@ public record WriteRequest(
     @Nullable WriteLink link,
     long acceptedCsn,
     long awaitedCsn,
+    @Nullable ExceptionRetry retry,
     byte @Nullable [] program) {
   public static final int LATEST_VERSION = 0;
 
@@ -106,6 +108,12 @@ public record WriteRequest(
     return copy.createRequest();
   }
 
+  public WriteRequest withRetry(ExceptionRetry newRetry) {
+    Copy copy = new Copy(this);
+    copy.retry = newRetry;
+    return copy.createRequest();
+  }
+
   WriteRequest withProgram(byte[] newProgram) {
     Copy copy = new Copy(this);
     copy.program = newProgram;
@@ -127,6 +135,7 @@ public record WriteRequest(
         null,
         0,
         0,
+        null,
         null);
   }
 
@@ -141,6 +150,7 @@ public record WriteRequest(
     private @Nullable WriteLink link;
     private long acceptedCsn;
     private long awaitedCsn;
+    private @Nullable ExceptionRetry retry;
     private byte @Nullable [] program;
 
     Copy(WriteRequest original) {
@@ -153,6 +163,7 @@ public record WriteRequest(
       link = original.link;
       acceptedCsn = original.acceptedCsn;
       awaitedCsn = original.awaitedCsn;
+      retry = original.retry;
       program = original.program;
     }
 
@@ -170,6 +181,7 @@ public record WriteRequest(
           link,
           acceptedCsn,
           awaitedCsn,
+          retry,
           program);
     }
   }

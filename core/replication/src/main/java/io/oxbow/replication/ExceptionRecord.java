@@ -1,5 +1,6 @@
 package io.oxbow.replication;
 
+import io.oxbow.engine.ExceptionIndex;
 import io.oxbow.engine.Write;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -9,7 +10,7 @@ import java.util.List;
 /**
  * A write that needs a supervisor's attention.
  *
- * @param verdict its CSN is also the exception's id
+ * @param verdict the write's verdict; a duplicate of the write is listed at a later CSN
  * @param causes encoded reasons; empty if the write is listed only because its verdict differs from
  *     the prediction that its scanner was told
  */
@@ -22,6 +23,11 @@ public record ExceptionRecord(Write write, Verdict verdict, List<byte[]> causes)
   private static final int VERSION_WITHOUT_CAUSES = 1;
 
   private static final int FORMAT_VERSION = 2;
+
+  /** See {@link ExceptionIndex}. */
+  public String computeId() {
+    return ExceptionIndex.computeId(write, verdict.outcome());
+  }
 
   public byte[] encode() {
     ByteWriter output = new ByteWriter(write.getLength() + 128);

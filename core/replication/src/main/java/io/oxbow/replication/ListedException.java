@@ -1,5 +1,6 @@
 package io.oxbow.replication;
 
+import io.oxbow.engine.ExceptionLocation;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.replication.state.Effect;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,15 @@ public record ListedException(
     boolean isTentative) {
   public long getCsn() {
     return SetRecords.getKeyNumber(record.key());
+  }
+
+  public ExceptionLocation getLocation() {
+    return new ExceptionLocation(replicaSet, getCsn());
+  }
+
+  /** See {@link ExceptionLocation#computeDigest}. */
+  public long computeDigest() {
+    return getLocation().computeDigest(resolution);
   }
 
   public ExceptionRecord decodeRecord() {

@@ -1,6 +1,7 @@
 package io.oxbow.replication;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionLocation;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
@@ -15,10 +16,12 @@ import java.util.Arrays;
  *
  * <ul>
  *   <li>{@code "blocks/" site}: the site's {@link io.oxbow.engine.DeviceBlocks}.
- *   <li>{@code 'c'}: a marker that is rewritten when an exception is added under an earlier CSN.
- *   <li>{@code 'e' csn}: an {@link ExceptionRecord}.
+ *   <li>{@code 'c'}: a marker that a command of version 2 rewrites when it lists under an earlier
+ *       CSN.
+ *   <li>{@code 'e' csn}: an {@link ExceptionRecord}, which was listed at that CSN.
  *   <li>{@code 'l' csn}: the session of the retry that has locked that exception.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.
+ *   <li>{@code 'p' csn}: the resolution that the exception had when it was last reopened.
  *   <li>{@code 'r' csn}: that exception's {@link ExceptionResolution}.
  *   <li>{@code 'v' session 0x00 lastSequence}: a {@link VerdictRun}.
  * </ul>
@@ -26,7 +29,6 @@ import java.util.Arrays;
  * Numbers in keys are 8 bytes, big-endian.
  */
 public final class SetRecords {
-  private static final byte BACKDATED_EXCEPTION = 'c';
   private static final byte ORIGIN = 'o';
   private static final byte VERDICT_RUN = 'v';
   private static final byte[] PARTITION_PREFIX =
@@ -84,18 +86,17 @@ public final class SetRecords {
   }
 
   public RecordKey createBackdatedExceptionKey() {
-    return RecordKey.of(partition, new byte[] {BACKDATED_EXCEPTION});
+    return ExceptionResolution.createBackdatedKey(getReplicaSet());
   }
 
   public RecordKey createResolutionKey(long csn) {
     return appendNumber(resolutionPrefix, csn);
   }
 
-  /** Returns the key of the exception that has the resolution with {@code resolutionKey}. */
-  public static RecordKey toExceptionKey(RecordKey resolutionKey) {
-    byte[] encoded = resolutionKey.getEncoded().clone();
-    encoded[resolutionKey.getPartitionLength() + 1] = ExceptionResolution.EXCEPTION_KEY_TAG;
-    return RecordKey.wrap(encoded);
+  /** Returns the location of the exception that has {@code key} as its resolution or lock. */
+  public static ExceptionLocation toExceptionLocation(RecordKey key) {
+    return new ExceptionLocation(
+        key.getPartition().substring(PARTITION_PREFIX.length), getKeyNumber(key));
   }
 
   public RecordKey createOriginKey(long originId) {

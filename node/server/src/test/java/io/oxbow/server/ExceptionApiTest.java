@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
+import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
@@ -129,29 +130,29 @@ final class ExceptionApiTest extends FleetTestBase {
 
     assertThat(service.submissions)
         .extracting(submission -> Values.toJson(submission.request().args()))
-        .containsExactly("{\"csns\":[1,2],\"note\":\"done\",\"replica_set\":\"site-001\"}");
+        .containsExactly(
+            "{\"csns\":[1,2],\"ids\":[\"%s\",\"%s\"],\"note\":\"done\",\"replica_set\":\"site-001\"}"
+                .formatted(getId(1), getId(2)));
   }
 
   @Test
   void retryIsGuardedAndCannotItselfBeRetried() throws Exception {
     supervisor.post("/v1/exceptions/2/retry", "{}").assertProblem(ErrorCode.FAILED_PRECONDITION);
     supervisor.post("/v1/exceptions/1/retry", "{}");
-    List<WriteRequest> writes = service.submissions.stream().map(each -> each.request()).toList();
-    assertThat(writes)
-        .extracting(write -> write.procedure() + write.requires())
-        .containsExactly(
-            "check_exception_open[]",
-            "claim_pallet[1]",
-            "resolve_exceptions[2]",
-            "end_exception_retry[]");
-    assertThat(writes.getLast().args()).isEqualTo(writes.getFirst().args());
+    assertThat(service.submissions).hasSize(1);
+    WriteRequest retry = service.submissions.getFirst().request();
+    assertThat(retry.procedure()).isEqualTo("claim_pallet");
+    assertThat(retry.retry()).isEqualTo(new ExceptionRetry(1, getId(1), ""));
 
     addException(
-        WriteRequest.createCall(writes.getFirst().session(), 5, "claim_pallet", Map.of())
-            .withVersion(1),
+        WriteRequest.createCall(retry.session(), 5, "claim_pallet", Map.of()).withVersion(1),
         Outcome.CONFLICT,
         Dependencies.createRejection(null, 1).getDetail());
     supervisor.post("/v1/exceptions/5/retry", "{}").assertProblem(ErrorCode.FAILED_PRECONDITION);
+  }
+
+  private String getId(int csn) {
+    return service.exceptions.get(csn - 1).computeId();
   }
 
   private static WriteRequest createCall(long sequence, String procedure, String palletId) {

@@ -51,6 +51,8 @@ public final class VerdictExpiry {
   private final Executor readers;
   private final Admission admission;
   private final StoreClock storeClock;
+  private final LockedRetrySweep lockedRetries =
+      new LockedRetrySweep(run -> RunHeader.decode(run).commitTimeMillis());
   private String replicaSet = Catalog.HEADQUARTERS;
   private @Nullable RecordKey lastKey;
 
@@ -166,10 +168,13 @@ public final class VerdictExpiry {
         });
   }
 
-  /** Sweeps a set's resolutions, and then its runs. */
+  /** Sweeps a set's retries of release 0.2.0, its resolutions, and then its runs. */
   private Step findExpiredRecords(
       StateView view, SetRecords set, @Nullable RecordKey afterKey, long heldCsn) {
     ByteWriter payload = new ByteWriter(256);
+    if (afterKey == null) {
+      lockedRetries.appendRetries(view, state.getApplied().catalog(), set, payload);
+    }
     if (afterKey != null && !afterKey.startsWith(set.getResolutionPrefix())) {
       return findExpiredRuns(view, set, afterKey, heldCsn, payload);
     }

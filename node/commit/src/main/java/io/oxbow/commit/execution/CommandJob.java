@@ -74,7 +74,7 @@ final class CommandJob {
     this.formatVersion = command.formatVersion();
     int expectedWrites = estimateExecutedWrites(command, hints.keySet());
     records = new WorkingSet(state, predecessors, budget, KEYS_PER_WRITE * expectedWrites);
-    runner = new CommandWriteRunner(records, executor, expectedWrites);
+    runner = new CommandWriteRunner(records, executor, expectedWrites, formatVersion);
     sessions = new CommandSessions(state, records, formatVersion);
     for (Command.Section section : command.sections()) {
       LoadedHint hint = hints.get(sections.size());

@@ -109,7 +109,7 @@ final class CommandPass {
                 measureSection(recovery.source(), () -> runRecovery(recovery));
             case DecodedSection.Expiry expiry -> {
               if (csn < maxCsn) {
-                MaintenanceSteps.runExpiry(records, sessions, expiry, ++csn);
+                MaintenanceSteps.runExpiry(records, sessions, recorder.getCatalog(), expiry, ++csn);
               }
               yield new SectionResult(Status.COMPLETED, 0);
             }

@@ -3,6 +3,7 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.engine.ArgumentPartitions;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionIndex;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
@@ -29,6 +30,7 @@ final class CommandWriteRunner implements RecordReader {
 
   private final WorkingSet records;
   private final WriteExecutor executor;
+  private final int commandVersion;
 
   /** The reads and effects of all executions, as parallel arrays. */
   private Slot[] accessedSlots;
@@ -48,7 +50,9 @@ final class CommandWriteRunner implements RecordReader {
   /** Later stages compare the lists, which is quick for the same instance. */
   private final Map<String, List<String>> singlePartitionLists = new HashMap<>();
 
-  CommandWriteRunner(WorkingSet records, WriteExecutor executor, int writeCount) {
+  CommandWriteRunner(
+      WorkingSet records, WriteExecutor executor, int writeCount, int commandVersion) {
+    this.commandVersion = commandVersion;
     this.records = records;
     this.executor = executor;
     accessedSlots = new Slot[ACCESSES_PER_WRITE * (writeCount + 1)];
@@ -56,9 +60,13 @@ final class CommandWriteRunner implements RecordReader {
   }
 
   static boolean isMispredicted(Write write, Execution execution) {
+    return isMispredicted(write, execution.getOutcome(), execution.getDetail());
+  }
+
+  static boolean isMispredicted(Write write, Outcome outcome, byte @Nullable [] detail) {
     return write.getPredictedOutcome() == Outcome.DEFERRED
-        ? execution.getOutcome() == Outcome.CONFLICT
-        : write.differsFromPrediction(execution);
+        ? outcome == Outcome.CONFLICT
+        : write.differsFromPrediction(outcome, detail);
   }
 
   int getExecutionCount() {
@@ -154,6 +162,12 @@ final class CommandWriteRunner implements RecordReader {
     byte[] value = records.read(slot);
     recordAccess(slot, value);
     return value;
+  }
+
+  /** An older command must read what it did at the members that have flushed it. */
+  @Override
+  public boolean holdsPartition(RecordKey key) {
+    return commandVersion >= 3 || !ExceptionIndex.isIndexKey(key);
   }
 
   /** Defers the write while speculating, so that it runs in its turn. */

@@ -149,13 +149,14 @@ sealed interface DecodedSection {
     for (ReportedWrite report : step.getReplay().getWritesList()) {
       PendingWrite pending = prepare.apply(Write.wrap(report.getWrite().toByteArray()));
       pending.isRecovered = true;
+      pending.previousVerdict = ReportCodec.decodeVerdict(pending.sequence, report.getVerdict());
       writes.add(
           new RecoveredWrite(
               sourcesBySet.computeIfAbsent(
                   report.getReplicaSet(), set -> new Source(set, new SetRecords(set), 0)),
               pending,
               report,
-              ReportCodec.decodeVerdict(pending.sequence, report.getVerdict())));
+              pending.previousVerdict));
     }
     return new Recovery(source, step, stagedWrites, writes);
   }

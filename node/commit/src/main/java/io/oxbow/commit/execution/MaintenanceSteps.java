@@ -1,22 +1,34 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionLocation;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.IndexStep;
+import io.oxbow.engine.LockedRetry;
+import io.oxbow.engine.SessionKey;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.Effect;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** The sections that the leader submits itself. Each takes one CSN, and gets no verdict. */
 final class MaintenanceSteps {
   private MaintenanceSteps() {}
 
   static void runExpiry(
-      WorkingSet records, CommandSessions sessions, DecodedSection.Expiry expiry, long csn) {
+      WorkingSet records,
+      CommandSessions sessions,
+      Catalog catalog,
+      DecodedSection.Expiry expiry,
+      long csn) {
     for (Effect replacement : expiry.replacements()) {
       if (ExceptionResolution.isExceptionOrResolutionKey(replacement.key())) {
         expireException(records, replacement, csn);
+        continue;
+      }
+      if (ExceptionResolution.isRetryLockKey(replacement.key())) {
+        endLockedRetry(records, sessions, catalog, replacement, csn);
         continue;
       }
       records.write(records.getSlot(replacement.key()), csn, replacement.value());
@@ -31,8 +43,28 @@ final class MaintenanceSteps {
     Slot slot = records.getSlot(resolution.key());
     if (Arrays.equals(records.readNow(slot), resolution.value())) {
       records.write(slot, csn, null);
-      records.write(records.getSlot(SetRecords.toExceptionKey(resolution.key())), csn, null);
+      ExceptionLocation location = SetRecords.toExceptionLocation(resolution.key());
+      records.write(records.getSlot(location.createExceptionKey()), csn, null);
+      Slot previous = records.getSlot(location.createPreviousResolutionKey());
+      if (records.readNow(previous) != null) {
+        records.write(previous, csn, null);
+      }
     }
+  }
+
+  /** {@code retry} has the key of the lock, and the resolution for a call that has committed. */
+  private static void endLockedRetry(
+      WorkingSet records, CommandSessions sessions, Catalog catalog, Effect retry, long csn) {
+    ExceptionResolution resolution = ExceptionResolution.decode(retry.getLiveValue());
+    SessionKey session =
+        SessionKey.of(resolution.principal(), Objects.requireNonNull(resolution.retrySession()));
+    LockedRetry.listFinalEffects(
+            catalog,
+            key -> records.readNow(records.getSlot(key)),
+            SetRecords.toExceptionLocation(retry.key()).replicaSet(),
+            resolution,
+            sessions.getRecord(sessions.getSession(session)).isCommitted(LockedRetry.CALL_SEQUENCE))
+        .forEach((key, value) -> records.write(records.getSlot(key), csn, value));
   }
 
   /** Returns the catalog after the step. */

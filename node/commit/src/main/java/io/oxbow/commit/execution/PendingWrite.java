@@ -55,6 +55,9 @@ final class PendingWrite extends CommandWrite {
   /** Whether a site reported the write after a restore. */
   boolean isRecovered;
 
+  /** The verdict that a recovered write had in the lost history, if known. */
+  @Nullable Verdict previousVerdict;
+
   /** The last pass that ran the write, as opposed to skipping it or rejecting it by a rule. */
   int runPass;
 

@@ -152,7 +152,7 @@ final class RecoveryWriter {
     return result;
   }
 
-  private static boolean isChanged(Verdict previous, @Nullable Verdict current) {
+  static boolean isChanged(Verdict previous, @Nullable Verdict current) {
     if (current == null) {
       return previous.outcome() != Outcome.CONFLICT;
     }

@@ -8,8 +8,6 @@ import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.Write;
-import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
@@ -33,6 +31,7 @@ final class VerdictWriter {
   private final WorkingSet records;
   private final long timeMillis;
   private final int commandVersion;
+  private final ExceptionWriter exceptions;
   private final List<OpenRun> runs = new ArrayList<>();
 
   /** By version, so that a run which is written again replaces its first form. */
@@ -77,6 +76,7 @@ final class VerdictWriter {
     this.records = records;
     this.timeMillis = timeMillis;
     this.commandVersion = commandVersion;
+    exceptions = new ExceptionWriter(state, records, commandVersion);
   }
 
   /** Records the verdict of an executed write. */
@@ -115,36 +115,14 @@ final class VerdictWriter {
     return run;
   }
 
-  /**
-   * Lists the write once at each replica set that a cause names, and at its own if mispredicted.
-   */
+  /** See {@link ExceptionWriter#addExceptions}. */
   void addExceptions(
       Source source,
       CommandWrite pending,
       Verdict verdict,
       boolean isMispredicted,
       List<ExceptionCause> causes) {
-    if (!isMispredicted && causes.isEmpty()) {
-      return;
-    }
-    Map<RecordKey, List<byte[]>> reasonsByKey = new LinkedHashMap<>();
-    if (isMispredicted) {
-      reasonsByKey.put(source.setRecords().createExceptionKey(verdict.csn()), new ArrayList<>());
-    }
-    for (ExceptionCause cause : causes) {
-      String replicaSet = cause.replicaSet();
-      SetRecords set = replicaSet == null ? source.setRecords() : new SetRecords(replicaSet);
-      reasonsByKey
-          .computeIfAbsent(set.createExceptionKey(verdict.csn()), _ -> new ArrayList<>())
-          .add(cause.reason());
-    }
-    reasonsByKey.forEach(
-        (key, reasons) ->
-            pending.session.derivedSlots.add(
-                writeRecord(
-                    key,
-                    verdict.csn(),
-                    new ExceptionRecord(pending.getWrite(), verdict, reasons).encode())));
+    exceptions.addExceptions(source, pending, verdict, isMispredicted, causes);
   }
 
   /**
@@ -167,7 +145,7 @@ final class VerdictWriter {
               "sequence " + pending.sequence + " already belongs to a write with different content",
               Map.of("csn", first.csn()));
       verdict = createVerdict(pending, rejection, csn);
-      addExceptions(source, pending, verdict, true, List.of());
+      exceptions.addRejectedDuplicate(source, pending, verdict);
     } else if (first == null && commandVersion > 1) {
       // A look-up answers "expired", since this may as well be a retry of a committed write.
       Execution unverifiable =
@@ -177,7 +155,7 @@ final class VerdictWriter {
                   + pending.sequence
                   + " was already used, and its expired verdict cannot show whether by the same content",
               Map.of());
-      addExceptions(source, pending, createVerdict(pending, unverifiable, csn), true, List.of());
+      exceptions.addRejectedDuplicate(source, pending, createVerdict(pending, unverifiable, csn));
     } else if (first != null
         && ownRun == null
         && commandVersion > 1
@@ -186,7 +164,12 @@ final class VerdictWriter {
       verdict = first.withholdDetail();
     }
     if (first != null && verdict != null && verdict.csn() == first.csn() && commandVersion > 1) {
-      addCopyException(source, pending, record, verdict, csn);
+      // The set's own run may have a withheld result, which differs from every prediction.
+      Verdict complete =
+          isMispredicted(pending, verdict) ? findFirstVerdict(pending, record) : null;
+      if (complete != null) {
+        exceptions.addCopyException(catalog, source, pending, record, complete, verdict, csn);
+      }
     }
     if (ownRun == null) {
       OpenRun run = extendRun(source, pending, verdict == null, csn);
@@ -197,37 +180,8 @@ final class VerdictWriter {
     }
   }
 
-  /**
-   * Lists a write whose duplicate has another prediction than the verdict, since the client may
-   * have had only that answer. The entry has the verdict's CSN, so a write is listed once at most,
-   * and cannot be retried twice.
-   *
-   * @param verdict the first verdict, as the duplicate's replica set may see it
-   */
-  private void addCopyException(
-      Source source, PendingWrite duplicate, SessionRecord record, Verdict verdict, long csn) {
-    if (duplicate.isRecovered || !differsFromPrediction(duplicate.write, verdict)) {
-      return;
-    }
-    // A withheld result differs from every prediction.
-    Verdict first = findFirstVerdict(duplicate, record);
-    RecordKey key = source.setRecords().createExceptionKey(verdict.csn());
-    boolean isListed =
-        hasRecord(key)
-            || record.getReplicaSets().stream()
-                .anyMatch(set -> hasRecord(new SetRecords(set).createExceptionKey(verdict.csn())));
-    if (first != null && differsFromPrediction(duplicate.write, first) && !isListed) {
-      writeRecord(key, csn, new ExceptionRecord(duplicate.write, verdict, List.of()).encode());
-      writeRecord(source.setRecords().createBackdatedExceptionKey(), csn, new byte[] {1});
-    }
-  }
-
-  private static boolean differsFromPrediction(Write write, Verdict verdict) {
-    return write.differsFromPrediction(verdict.outcome(), verdict.detail());
-  }
-
-  private boolean hasRecord(RecordKey key) {
-    return records.readNow(records.getTable().getRuleSlot(key)) != null;
+  private static boolean isMispredicted(PendingWrite pending, Verdict verdict) {
+    return CommandWriteRunner.isMispredicted(pending.write, verdict.outcome(), verdict.detail());
   }
 
   /** Returns the verdict of the write that first used the sequence, or null if it has expired. */

@@ -153,6 +153,11 @@ public final class SessionRecord {
     return (rejectedWindow[getWordIndex(sequence)] & 1L << sequence) != 0;
   }
 
+  /** Returns whether {@code sequence} is known to have committed. */
+  public boolean isCommitted(long sequence) {
+    return hasOutcome(sequence) && !isRejected(sequence);
+  }
+
   /** Advances the mark to at least {@code sequence}, and leaves the passed sequences open. */
   public void skipThrough(long sequence) {
     if (sequence > highWaterMark) {

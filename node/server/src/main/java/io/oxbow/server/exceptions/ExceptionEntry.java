@@ -2,10 +2,13 @@ package io.oxbow.server.exceptions;
 
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionIndex;
+import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ListedException;
@@ -13,8 +16,6 @@ import io.oxbow.replication.Verdict;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record ExceptionEntry(
     ListedException listed, Write write, Verdict verdict, List<byte[]> causes, boolean isReadable) {
-  private static final Pattern RETRY_SESSION = Pattern.compile("retry-(\\d+)-[0-9a-f-]{36}");
-
   public static ExceptionEntry create(ListedException listed, Caller caller, Catalog catalog) {
     ExceptionRecord record = listed.decodeRecord();
     boolean isReadable = canReadWrite(record, caller, catalog);
@@ -57,9 +56,18 @@ public record ExceptionEntry(
     return verdict.outcome() == Outcome.MERGED ? "alternative_taken" : "result_changed";
   }
 
-  /** Returns a new session for the writes that retry this exception. */
-  public String createRetrySession() {
-    return "retry-" + listed.getCsn() + "-" + UUID.randomUUID();
+  /** See {@link ExceptionIndex}. */
+  public String computeId() {
+    return ExceptionIndex.computeId(write, verdict.outcome());
+  }
+
+  /** Returns the write that retries this exception. A predicted conflict is binding. */
+  public WriteRequest createRetry(String note) {
+    long csn = listed.getCsn();
+    String session = ExceptionRetry.SESSION_PREFIX + csn + "-" + UUID.randomUUID();
+    return WriteRequest.createCall(session, 1, write.getProcedure(), write.getArgs())
+        .withRejectOnPredictedConflict(true)
+        .withRetry(new ExceptionRetry(csn, computeId(), note));
   }
 
   /** Returns why the write cannot be sent again at {@code nodeSite}, or null if it can. */
@@ -74,9 +82,9 @@ public record ExceptionEntry(
       return "its write does not call a stored procedure";
     }
     // Only the original's resolution keeps the write from taking effect twice.
-    Matcher retrySession = RETRY_SESSION.matcher(write.getSessionKey().getSession());
-    if (retrySession.matches()) {
-      return "its write is itself a retry, of exception " + retrySession.group(1);
+    long retriedCsn = ExceptionRetry.parseSessionCsn(write.getSessionKey().getSession());
+    if (retriedCsn != 0) {
+      return "its write is itself a retry, of exception " + retriedCsn;
     }
     // Elsewhere the write would have other rights, and its holdings would go to another site.
     return write.getSite().equals(nodeSite)

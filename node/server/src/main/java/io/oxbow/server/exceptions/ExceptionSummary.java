@@ -16,6 +16,7 @@ public final class ExceptionSummary {
     private final ExceptionEntry first;
     private long count;
     private long lastCsn;
+    private long digest;
 
     private Group(long id, ExceptionEntry first) {
       this.id = id;
@@ -37,6 +38,10 @@ public final class ExceptionSummary {
     public long getLastCsn() {
       return lastCsn;
     }
+
+    public long getDigest() {
+      return digest;
+    }
   }
 
   private final ExceptionQuery query;
@@ -51,6 +56,7 @@ public final class ExceptionSummary {
   private long resolvedCount;
   private long groupCount;
   private long lastCsn;
+  private long digest;
 
   public ExceptionSummary(ExceptionQuery query, long afterCsn, int limit) {
     this.query = query;
@@ -87,6 +93,11 @@ public final class ExceptionSummary {
     return lastCsn;
   }
 
+  /** Returns the digest of the matches, with which a change can require that they are unchanged. */
+  public long getDigest() {
+    return digest;
+  }
+
   private boolean addEntry(ExceptionEntry entry, long groupId) {
     ListedException listed = entry.listed();
     if (listed.resolution() == null) {
@@ -99,6 +110,8 @@ public final class ExceptionSummary {
     }
     long csn = listed.getCsn();
     lastCsn = Math.max(lastCsn, csn);
+    long entryDigest = listed.computeDigest();
+    digest ^= entryDigest;
     if (countsBySet.merge(listed.replicaSet(), 1L, Long::sum) == 1) {
       groupsById.clear();
     }
@@ -111,6 +124,7 @@ public final class ExceptionSummary {
     if (group != null) {
       group.count++;
       group.lastCsn = csn;
+      group.digest ^= entryDigest;
     }
     return true;
   }

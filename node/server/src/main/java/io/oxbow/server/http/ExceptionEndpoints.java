@@ -5,7 +5,6 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.ExceptionProcedures;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionScan;
@@ -22,17 +21,21 @@ import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Lists exceptions, and resolves, reopens and retries them by ordinary writes. */
 final class ExceptionEndpoints {
   private interface ResponseBody {
     void writeTo(ExceptionJson json) throws IOException;
+  }
+
+  private interface ChangeBody {
+    void writeTo(ExceptionJson json, boolean isTentative) throws IOException;
   }
 
   private final ApiContext api;
@@ -87,103 +90,78 @@ final class ExceptionEndpoints {
   }
 
   void resolveExceptions(Exchange exchange) {
-    ExceptionRequests.Body body = ExceptionRequests.parseBody(exchange, "csns", "note");
     changeExceptions(
         exchange,
-        body,
-        ExceptionCriteria.State.OPEN,
-        ExceptionProcedures.RESOLVE,
-        Map.of("note", body.note()));
+        ExceptionRequests.parseBody(exchange, "csns", "note", "restore"),
+        ExceptionCriteria.State.OPEN);
   }
 
   void reopenExceptions(Exchange exchange) {
     changeExceptions(
-        exchange,
-        ExceptionRequests.parseBody(exchange, "csns"),
-        ExceptionCriteria.State.RESOLVED,
-        ExceptionProcedures.REOPEN,
-        Map.of());
+        exchange, ExceptionRequests.parseBody(exchange, "csns"), ExceptionCriteria.State.RESOLVED);
   }
 
   /** Resolves one exception of the node's own list, and answers with the write's status. */
   void clearException(Exchange exchange) {
-    WriteRequest request =
-        WriteRequest.createCall(
-            WriteParser.createOneWriteSession(),
-            1,
-            ExceptionProcedures.RESOLVE,
-            Map.of("csns", List.of(ExceptionRequests.parseCsn(exchange))));
-    submitWrites(
+    long csn = ExceptionRequests.parseCsn(exchange);
+    findEntry(
         exchange,
-        List.of(request),
-        statuses -> WriteEndpoints.sendStatus(exchange, statuses.getFirst()));
+        csn,
+        entry ->
+            submitWrite(
+                exchange,
+                WriteRequest.createCall(
+                    WriteParser.createOneWriteSession(),
+                    1,
+                    ExceptionProcedures.RESOLVE,
+                    entry == null
+                        ? Map.of("csns", List.of(csn))
+                        : Map.of("csns", List.of(csn), "ids", List.of(entry.computeId())))));
   }
 
   void retryException(Exchange exchange) {
     long csn = ExceptionRequests.parseCsn(exchange);
     String note = ExceptionRequests.parseBody(exchange, "note").note();
-    List<ExceptionEntry> found = new ArrayList<>();
-    ExceptionQuery query = requests.createQuery(exchange, ExceptionCriteria.createThrough(csn));
-    runScan(
+    findEntry(
         exchange,
-        query.createScan(csn - 1, found::add),
-        () -> {
-          if (found.isEmpty()) {
+        csn,
+        entry -> {
+          if (entry == null) {
             throw new ProblemException(
                 ErrorCode.NOT_FOUND,
                 "csn",
                 "site " + api.self().site() + " has no exception with CSN " + csn);
           }
-          String obstacle = found.getFirst().findRetryObstacle(api.self().site());
+          String obstacle = entry.findRetryObstacle(api.self().site());
           if (obstacle != null) {
             throw new ProblemException(
                 ErrorCode.FAILED_PRECONDITION,
                 null,
                 "exception " + csn + " cannot be retried: " + obstacle);
           }
-          submitWrites(
-              exchange,
-              createRetryWrites(found.getFirst(), note),
-              statuses -> WriteEndpoints.sendStatus(exchange, statuses.get(1)));
+          submitWrite(exchange, entry.createRetry(note));
         });
   }
 
-  /**
-   * The repeated write runs only while the exception is open, and resolves it only if it succeeds.
-   * A predicted conflict is binding, so that the supervisor's answer is final. The last write has a
-   * session of its own, so that it also runs after a refusal of the repeated write.
-   */
-  private static List<WriteRequest> createRetryWrites(ExceptionEntry entry, String note) {
-    long csn = entry.listed().getCsn();
-    Write write = entry.write();
-    String session = entry.createRetrySession();
-    Map<String, ?> lock = Map.of("csn", csn, "retry_session", session);
-    return List.of(
-        WriteRequest.createCall(session, 1, ExceptionProcedures.CHECK_OPEN, lock),
-        WriteRequest.createCall(session, 2, write.getProcedure(), write.getArgs())
-            .withRequires(List.of(1L))
-            .withRejectOnPredictedConflict(true),
-        WriteRequest.createCall(
-                session,
-                3,
-                ExceptionProcedures.RESOLVE,
-                Map.of("csns", List.of(csn), "note", note, "retry_session", session))
-            .withRequires(List.of(2L)),
-        WriteRequest.createCall(session + ".end", 1, ExceptionProcedures.END_RETRY, lock));
+  private void findEntry(Exchange exchange, long csn, Consumer<@Nullable ExceptionEntry> onFound) {
+    List<ExceptionEntry> found = new ArrayList<>();
+    ExceptionQuery query = requests.createQuery(exchange, ExceptionCriteria.createThrough(csn));
+    runScan(
+        exchange,
+        query.createScan(csn - 1, found::add),
+        () -> onFound.accept(found.isEmpty() ? null : found.getFirst()));
   }
 
+  /** Resolves the matches if {@code state} is that of open entries, and otherwise reopens them. */
   private void changeExceptions(
-      Exchange exchange,
-      ExceptionRequests.Body body,
-      ExceptionCriteria.State state,
-      String procedure,
-      Map<String, Object> commonArguments) {
+      Exchange exchange, ExceptionRequests.Body body, ExceptionCriteria.State state) {
     NavigableSet<Long> csns = body.csns();
     ExceptionCriteria filter = ExceptionRequests.parseFilter(exchange.getQuery(), state);
     if (csns == null && exchange.getQuery().getText("through") == null) {
       throw ProblemException.createInvalid(
           "through", "pass csns or through, so that no exception changes that you have not seen");
     }
+    Long expectedDigest = ExceptionRequests.parseHash(exchange.getQuery(), "digest");
     ExceptionSelection selection = new ExceptionSelection();
     ExceptionScan scan =
         requests
@@ -195,35 +173,66 @@ final class ExceptionEndpoints {
                   if (csns != null && !csns.contains(csn)) {
                     return csn < csns.last();
                   }
-                  ExceptionResolution resolution = entry.listed().resolution();
-                  boolean isRetried = resolution != null && resolution.retrySession() != null;
-                  return isRetried || selection.addException(entry.listed());
+                  selection.addException(entry);
+                  return expectedDigest != null || !selection.hasMore();
                 });
+    boolean isResolving = state == ExceptionCriteria.State.OPEN;
+    // A digest covers neither the site nor the time of a resolution.
+    ExceptionResolution resolution =
+        isResolving
+            ? new ExceptionResolution(exchange.getCaller().principal(), "", 0, body.note(), null)
+            : null;
     runScan(
         exchange,
         scan,
-        () ->
-            submitWrites(
-                exchange,
-                createBatchWrites(selection, procedure, commonArguments),
-                statuses -> sendChange(exchange, selection, statuses)));
+        () -> {
+          checkDigest(selection, expectedDigest);
+          submitWrites(
+              exchange,
+              createBatchWrites(selection, isResolving, body),
+              statuses ->
+                  sendChange(
+                      exchange,
+                      statuses,
+                      (json, isTentative) ->
+                          json.writeChange(
+                              selection,
+                              isTentative,
+                              expectedDigest != null,
+                              batch -> body.restore() ? null : batch.computeDigest(resolution))));
+        });
+  }
+
+  private static void checkDigest(ExceptionSelection selection, @Nullable Long expectedDigest) {
+    if (expectedDigest != null
+        && selection.getSelectedCount() > 0
+        && selection.getMatchDigest() != expectedDigest) {
+      throw new ProblemException(
+          ErrorCode.FAILED_PRECONDITION,
+          "digest",
+          "the matching exceptions have changed since they were listed, so none was changed");
+    }
   }
 
   private static List<WriteRequest> createBatchWrites(
-      ExceptionSelection selection, String procedure, Map<String, Object> commonArguments) {
+      ExceptionSelection selection, boolean isResolving, ExceptionRequests.Body body) {
     String session = WriteParser.createOneWriteSession();
+    String procedure = isResolving ? ExceptionProcedures.RESOLVE : ExceptionProcedures.REOPEN;
     List<WriteRequest> writes = new ArrayList<>();
     for (ExceptionSelection.Batch batch : selection.getBatches()) {
-      Map<String, Object> arguments = new HashMap<>(commonArguments);
-      arguments.put("replica_set", batch.replicaSet());
-      arguments.put("csns", batch.csns());
+      Map<String, Object> arguments = batch.createArguments();
+      if (isResolving) {
+        arguments.put("note", body.note());
+      }
+      if (body.restore()) {
+        arguments.put("restore", true);
+      }
       writes.add(WriteRequest.createCall(session, writes.size() + 1L, procedure, arguments));
     }
     return writes;
   }
 
-  private void sendChange(
-      Exchange exchange, ExceptionSelection selection, List<WriteStatus> statuses) {
+  private void sendChange(Exchange exchange, List<WriteStatus> statuses, ChangeBody body) {
     for (WriteStatus status : statuses) {
       if (status.outcome() == Outcome.CONFLICT) {
         throw new ProblemException(
@@ -236,9 +245,14 @@ final class ExceptionEndpoints {
     boolean isTentative = statuses.stream().anyMatch(WriteStatus::isTentative);
     exchange.sendJson(
         HttpResponseStatus.OK,
-        json ->
-            new ExceptionJson(json, api.self().site(), Map.of())
-                .writeChange(selection, isTentative));
+        json -> body.writeTo(new ExceptionJson(json, api.self().site(), Map.of()), isTentative));
+  }
+
+  private void submitWrite(Exchange exchange, WriteRequest write) {
+    submitWrites(
+        exchange,
+        List.of(write),
+        statuses -> WriteEndpoints.sendStatus(exchange, statuses.getFirst()));
   }
 
   /** Answers with the first refusal, if there is one. */

@@ -15,6 +15,8 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the responses of {@link ExceptionEndpoints} at a node of {@code nodeSite}. */
 record ExceptionJson(
@@ -36,6 +38,7 @@ record ExceptionJson(
     json.writeNumberField("resolved_count", summary.getResolvedCount());
     json.writeNumberField("group_count", summary.getGroupCount());
     json.writeNumberField("last_csn", summary.getLastCsn());
+    writeHashField("digest", summary.getDigest());
     json.writeObjectFieldStart("counts_by_replica_set");
     for (Map.Entry<String, Long> count : summary.getCountsBySet().entrySet()) {
       json.writeNumberField(count.getKey(), count.getValue());
@@ -44,9 +47,10 @@ record ExceptionJson(
     json.writeArrayFieldStart("groups");
     for (ExceptionSummary.Group group : summary.getPage().getItems()) {
       json.writeStartObject();
-      json.writeStringField("id", HexFormat.of().toHexDigits(group.getId()));
+      writeHashField("id", group.getId());
       json.writeNumberField("count", group.getCount());
       json.writeNumberField("last_csn", group.getLastCsn());
+      writeHashField("digest", group.getDigest());
       json.writeFieldName("first");
       writeEntry(group.getFirst());
       json.writeEndObject();
@@ -56,15 +60,31 @@ record ExceptionJson(
     json.writeEndObject();
   }
 
-  void writeChange(ExceptionSelection selection, boolean isTentative) throws IOException {
+  /**
+   * @param hasAllMatches whether the scan continued after the selection was full
+   * @param computeNewDigest returns a batch's digest after the change, or null if it is unknown
+   */
+  void writeChange(
+      ExceptionSelection selection,
+      boolean isTentative,
+      boolean hasAllMatches,
+      Function<ExceptionSelection.Batch, @Nullable Long> computeNewDigest)
+      throws IOException {
     json.writeStartObject();
     json.writeNumberField("count", selection.getSelectedCount());
     json.writeBooleanField("tentative", isTentative);
     json.writeBooleanField("has_more", selection.hasMore());
+    if (hasAllMatches) {
+      writeHashField("remaining_digest", selection.getRemainingDigest());
+    }
     json.writeArrayFieldStart("changed");
     for (ExceptionSelection.Batch batch : selection.getBatches()) {
       json.writeStartObject();
       json.writeStringField("replica_set", batch.replicaSet());
+      Long digest = computeNewDigest.apply(batch);
+      if (digest != null) {
+        writeHashField("digest", digest);
+      }
       json.writeArrayFieldStart("csns");
       for (long csn : batch.csns()) {
         json.writeNumber(csn);
@@ -76,6 +96,10 @@ record ExceptionJson(
     json.writeEndObject();
   }
 
+  private void writeHashField(String name, long hash) throws IOException {
+    json.writeStringField(name, HexFormat.of().toHexDigits(hash));
+  }
+
   private void writeCursorFields(CsnPage<?> page, long afterCsn) throws IOException {
     json.writeNumberField("next", page.getNextCursor(afterCsn));
     json.writeBooleanField("has_more", page.hasMore());
@@ -85,6 +109,9 @@ record ExceptionJson(
     ListedException listed = entry.listed();
     json.writeStartObject();
     ResponseJson.writeOriginFields(json, listed.getCsn(), entry.write());
+    json.writeStringField("id", entry.computeId());
+    json.writeNumberField("verdict_csn", entry.verdict().csn());
+    writeHashField("digest", listed.computeDigest());
     if (!entry.write().isInline()) {
       json.writeStringField("procedure", entry.write().getProcedure());
       ResponseJson.writeValueField(json, "args", entry.getArguments());

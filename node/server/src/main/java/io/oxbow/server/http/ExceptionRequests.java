@@ -27,7 +27,7 @@ final class ExceptionRequests {
   static final String ALL_SITES = "*";
 
   /** A request's body, whose fields are optional. */
-  record Body(@Nullable NavigableSet<Long> csns, String note) {}
+  record Body(@Nullable NavigableSet<Long> csns, String note, boolean restore) {}
 
   private final ApiContext api;
 
@@ -86,18 +86,22 @@ final class ExceptionRequests {
   }
 
   static ExceptionCriteria parseFilter(QueryParameters query, ExceptionCriteria.State state) {
-    String group = query.getText("group");
-    if (group != null && !group.matches("[0-9a-f]{16}")) {
-      throw createInvalid("group", "group must be a group's id, which has 16 hexadecimal digits");
-    }
     return new ExceptionCriteria(
         state,
         query.getLong("through", Long.MAX_VALUE, 0, Long.MAX_VALUE),
-        group == null ? null : HexFormat.fromHexDigitsToLong(group),
+        parseHash(query, "group"),
         query.getText("code"),
         query.getText("procedure"),
         query.getText("principal"),
         query.getText("search"));
+  }
+
+  static @Nullable Long parseHash(QueryParameters query, String name) {
+    String text = query.getText(name);
+    if (text != null && !text.matches("[0-9a-f]{16}")) {
+      throw createInvalid(name, name + " must have the 16 hexadecimal digits that a list gave");
+    }
+    return text == null ? null : HexFormat.fromHexDigitsToLong(text);
   }
 
   static long parseCsn(Exchange exchange) {
@@ -106,7 +110,7 @@ final class ExceptionRequests {
 
   static Body parseBody(Exchange exchange, String... fieldNames) {
     if (exchange.getRequest().bodyLength() == 0) {
-      return new Body(null, "");
+      return new Body(null, "", false);
     }
     try {
       ValueNode body = ValueNode.decode("body", RequestJson.readBody(exchange, Values::readJson));
@@ -117,16 +121,17 @@ final class ExceptionRequests {
         throw noteField.createError(
             "must have at most " + ExceptionProcedures.MAX_NOTE_BYTES + " bytes");
       }
+      boolean restore = body.getField("restore").withDefault(false).getBoolean();
       ValueNode csnsField = body.getField("csns");
       if (!csnsField.isPresent()) {
-        return new Body(null, note);
+        return new Body(null, note, restore);
       }
       NavigableSet<Long> csns = new TreeSet<>();
       csnsField.getElements().forEach(csn -> csns.add(csn.getLong(1, Long.MAX_VALUE)));
       if (csns.isEmpty()) {
         throw csnsField.createError("must not be empty");
       }
-      return new Body(csns, note);
+      return new Body(csns, note, restore);
     } catch (InvalidFieldException e) {
       throw createInvalid(e.getPath(), Objects.requireNonNull(e.getMessage()));
     }

@@ -274,6 +274,7 @@ final class WriteParser {
             createLink(),
             0,
             0,
+            null,
             null),
         minCopies,
         writesFollowReads);

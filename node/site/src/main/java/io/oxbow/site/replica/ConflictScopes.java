@@ -87,6 +87,10 @@ final class ConflictScopes {
     if (footprint == null || write.getAwaitedCsn() != 0 || !write.getRequiredIds().isEmpty()) {
       return false;
     }
+    // Headquarters can resolve the exception.
+    if (write.getRetry() != null) {
+      return false;
+    }
     for (long required : write.getRequires()) {
       // A decided write does not count: if its verdict has expired here, a rejection is unknown.
       if (reader.read(VirtualRecords.createSiteScopeKey(write.getSessionKey(), required)) == null) {

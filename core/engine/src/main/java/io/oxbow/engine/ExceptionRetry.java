@@ -1,0 +1,162 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.MalformedDataException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a call of a stored procedure the retry of an exception. That one write checks that the
+ * exception is open, runs, and resolves the exception if it succeeds.
+ *
+ * @param csn the exception's CSN on the list of the accepting site
+ * @param id see {@link ExceptionIndex}; null for the call of a {@link LockedRetry}
+ */
+public record ExceptionRetry(long csn, @Nullable String id, String note) {
+  public static final String SESSION_PREFIX = "retry-";
+
+  /** The code of a retry whose exception is resolved or absent. */
+  public static final String NOT_OPEN = "exception_not_open";
+
+  private static final Pattern SESSION_PATTERN =
+      Pattern.compile(SESSION_PREFIX + "(\\d{1,18})-[0-9a-f-]{36}");
+  private static final int MAX_ID_LENGTH = 32;
+
+  /** Returns the CSN of the exception that {@code session} retries, or 0 for another session. */
+  public static long parseSessionCsn(String session) {
+    Matcher matcher = SESSION_PATTERN.matcher(session);
+    return matcher.matches() ? Long.parseLong(matcher.group(1)) : 0;
+  }
+
+  void writeTo(ByteWriter writer) {
+    writer.writeVarint(csn);
+    writer.writeString(id == null ? "" : id);
+    writer.writeString(note);
+  }
+
+  static ExceptionRetry readFrom(ByteReader reader) {
+    long csn = reader.readVarint();
+    String id = reader.readString();
+    String note = reader.readString();
+    int noteBytes = note.getBytes(StandardCharsets.UTF_8).length;
+    if (csn < 1
+        || id.isEmpty()
+        || id.length() > MAX_ID_LENGTH
+        || noteBytes > ExceptionProcedures.MAX_NOTE_BYTES) {
+      throw new MalformedDataException(
+          "retry has CSN %d, an id of length %d and a note of %d bytes"
+              .formatted(csn, id.length(), noteBytes));
+    }
+    return new ExceptionRetry(csn, id, note);
+  }
+
+  /** Runs {@code call}, the procedure of {@code write}, unless the exception forbids a retry. */
+  Execution runCall(Catalog catalog, Write write, RecordReader reader, Supplier<Execution> call) {
+    SiteRecord site = catalog.getAcceptingSite(write);
+    ExceptionLocation named =
+        new ExceptionLocation(site == null ? Catalog.HEADQUARTERS : site.replicaSet(), csn);
+    List<ExceptionLocation> entries =
+        listEntries(catalog, reader, ExceptionIndex.findLocation(reader, named, id), id);
+    Execution rejection = findRejection(reader, entries);
+    if (rejection != null) {
+      return rejection;
+    }
+    Execution execution = call.get();
+    if (execution.getOutcome() != Outcome.APPLIED && execution.getOutcome() != Outcome.MERGED) {
+      return execution;
+    }
+    byte[] resolution =
+        ExceptionResolution.create(write, note, write.getSessionKey().getSession()).encode();
+    SequencedMap<RecordKey, byte @Nullable []> effects = execution.copyEffects();
+    entries.forEach(entry -> effects.put(entry.createResolutionKey(), resolution));
+    if (id != null && ExceptionIndex.isHeldBy(reader)) {
+      effects.put(ExceptionIndex.createRetriedKey(id), resolution);
+    }
+    return execution.withEffects(effects);
+  }
+
+  /** Returns the entry at {@code location} and then the write's others, or none if it is absent. */
+  static List<ExceptionLocation> listEntries(
+      Catalog catalog, RecordReader reader, ExceptionLocation location, @Nullable String id) {
+    if (reader.read(location.createExceptionKey()) == null) {
+      return List.of();
+    }
+    Set<ExceptionLocation> candidates = new LinkedHashSet<>(List.of(location));
+    if (ExceptionIndex.isHeldBy(reader)) {
+      if (id != null) {
+        candidates.addAll(ExceptionIndex.readListing(reader, id).listLocations());
+      }
+      // Release 0.2.0 could list duplicates on several lists, all under the verdict's CSN.
+      if (reader.read(ExceptionResolution.createBackdatedKey(location.replicaSet())) != null) {
+        for (SiteRecord site : catalog.getSites()) {
+          candidates.add(new ExceptionLocation(site.replicaSet(), location.csn()));
+        }
+      }
+    }
+    return candidates.stream()
+        .filter(candidate -> reader.read(candidate.createExceptionKey()) != null)
+        .toList();
+  }
+
+  private @Nullable Execution findRejection(RecordReader reader, List<ExceptionLocation> entries) {
+    List<RecordKey> resolutionKeys = new ArrayList<>();
+    entries.forEach(entry -> resolutionKeys.add(entry.createResolutionKey()));
+    if (id != null && ExceptionIndex.isHeldBy(reader)) {
+      resolutionKeys.add(ExceptionIndex.createRetriedKey(id));
+    }
+    for (RecordKey key : resolutionKeys) {
+      ExceptionResolution resolution = ExceptionResolution.readFrom(reader, key);
+      if (resolution != null && resolution.retrySession() != null) {
+        return Execution.createConflict(
+            NOT_OPEN,
+            "%s at %s had already retried exception %d, and that retry took effect"
+                .formatted(resolution.principal(), resolution.site(), csn),
+            Map.of("csn", csn, "retry_session", resolution.retrySession()));
+      }
+    }
+    // The call of a locked retry requires the write that found the exception open and locked it.
+    if (id == null) {
+      return null;
+    }
+    if (entries.isEmpty() || reader.read(entries.getFirst().createResolutionKey()) != null) {
+      return createNotOpenRejection(csn);
+    }
+    for (ExceptionLocation entry : entries) {
+      byte[] lock = reader.read(entry.createRetryLockKey());
+      if (lock != null) {
+        return createLockedRejection(csn, lock);
+      }
+    }
+    return null;
+  }
+
+  static Execution createNotOpenRejection(long csn) {
+    return Execution.createConflict(
+        NOT_OPEN,
+        "exception " + csn + " was already resolved, so its write is not retried",
+        Map.of("csn", csn));
+  }
+
+  static Execution createLockedRejection(long csn, byte[] lock) {
+    return Execution.createConflict(
+        "retry_running",
+        "another retry of exception " + csn + " has not ended",
+        Map.of("csn", csn, "retry_session", ValueNode.decode("lock", lock).getString()));
+  }
+
+  static byte[] encodeLock(String session) {
+    return Values.fromJava(session);
+  }
+}

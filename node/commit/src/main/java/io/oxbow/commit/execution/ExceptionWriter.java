@@ -1,0 +1,223 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.execution.DecodedSection.Source;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionCause;
+import io.oxbow.engine.ExceptionIndex;
+import io.oxbow.engine.ExceptionIndex.Listing;
+import io.oxbow.engine.ExceptionLocation;
+import io.oxbow.engine.ExceptionResolution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the exceptions of a final or provisional pass, each under the CSN at which it is listed,
+ * and their records in the {@link ExceptionIndex}.
+ */
+final class ExceptionWriter {
+  private final CommitState state;
+  private final WorkingSet records;
+  private final int commandVersion;
+
+  /** By replica set, the last CSN at which a command of version 2 listed a duplicate. */
+  private @Nullable Map<String, Long> backdatingCsns;
+
+  ExceptionWriter(CommitState state, WorkingSet records, int commandVersion) {
+    this.state = state;
+    this.records = records;
+    this.commandVersion = commandVersion;
+  }
+
+  /**
+   * Lists the write once at each replica set that a cause names, and at its own if mispredicted.
+   */
+  void addExceptions(
+      Source source,
+      CommandWrite write,
+      Verdict verdict,
+      boolean isMispredicted,
+      List<ExceptionCause> causes) {
+    if (!isMispredicted && causes.isEmpty()) {
+      return;
+    }
+    Map<String, List<byte[]>> reasonsBySet = new LinkedHashMap<>();
+    if (isMispredicted) {
+      reasonsBySet.put(source.replicaSet(), new ArrayList<>());
+    }
+    for (ExceptionCause cause : causes) {
+      String replicaSet = cause.replicaSet() == null ? source.replicaSet() : cause.replicaSet();
+      reasonsBySet.computeIfAbsent(replicaSet, _ -> new ArrayList<>()).add(cause.reason());
+    }
+    reasonsBySet.forEach(
+        (replicaSet, reasons) ->
+            write.session.derivedSlots.add(
+                writeEntry(
+                    new ExceptionLocation(replicaSet, verdict.csn()),
+                    verdict.csn(),
+                    new ExceptionRecord(write.getWrite(), verdict, reasons))));
+    // What a supervisor did about one verdict does not apply to another.
+    if (commandVersion >= 3
+        && write instanceof PendingWrite pending
+        && pending.isRecovered
+        && (pending.previousVerdict == null
+            || !RecoveryWriter.isChanged(pending.previousVerdict, verdict))) {
+      String id = ExceptionIndex.computeId(pending.write, verdict.outcome());
+      indexPreviousCsn(pending, id, verdict.csn());
+      indexEntries(id, reasonsBySet.keySet(), verdict.outcome(), isMispredicted, verdict.csn());
+    }
+  }
+
+  /** Lists a write that did not run because its sequence was used, once in each replica set. */
+  void addRejectedDuplicate(Source source, PendingWrite duplicate, Verdict rejection) {
+    long csn = rejection.csn();
+    if (commandVersion >= 3) {
+      String id = ExceptionIndex.computeId(duplicate.write, Outcome.CONFLICT);
+      indexPreviousCsn(duplicate, id, csn);
+      if (readListing(id).csnsBySet().containsKey(source.replicaSet()) || isRetried(id)) {
+        return;
+      }
+      indexEntries(id, List.of(source.replicaSet()), Outcome.CONFLICT, true, csn);
+    }
+    writeEntry(
+        new ExceptionLocation(source.replicaSet(), csn),
+        csn,
+        new ExceptionRecord(duplicate.write, rejection, List.of()));
+  }
+
+  /**
+   * Lists a write whose duplicate at {@code csn} has another prediction than the verdict, since the
+   * client may have had only that answer. A write is listed for that once in the whole fleet.
+   *
+   * @param first the write's verdict
+   * @param shown that verdict as the duplicate's replica set may see it
+   */
+  void addCopyException(
+      Catalog catalog,
+      Source source,
+      PendingWrite duplicate,
+      SessionRecord session,
+      Verdict first,
+      Verdict shown,
+      long csn) {
+    Write write = duplicate.write;
+    ExceptionRecord record = new ExceptionRecord(write, shown, List.of());
+    List<String> replicaSets = new ArrayList<>(session.getReplicaSets());
+    replicaSets.addFirst(source.replicaSet());
+    if (commandVersion < 3) {
+      if (!duplicate.isRecovered
+          && write.differsFromPrediction(shown.outcome(), shown.detail())
+          && write.differsFromPrediction(first.outcome(), first.detail())
+          && !hasEntry(replicaSets.stream(), shown.csn())) {
+        writeEntry(new ExceptionLocation(source.replicaSet(), shown.csn()), csn, record);
+        writeRecord(source.setRecords().createBackdatedExceptionKey(), csn, new byte[] {1});
+      }
+      return;
+    }
+    // The rule of a first copy, so that the order in which the copies arrive does not matter.
+    if (!CommandWriteRunner.isMispredicted(write, first.outcome(), first.detail())) {
+      return;
+    }
+    String id = record.computeId();
+    indexPreviousCsn(duplicate, id, csn);
+    ExceptionLocation location = new ExceptionLocation(source.replicaSet(), csn);
+    boolean isListed =
+        hasEntry(replicaSets.stream(), first.csn())
+            || readListing(id).isMispredicted()
+            || isRetried(id)
+            // A recovery has listed the duplicate for its changed verdict.
+            || hasRecord(location.createExceptionKey())
+            || hasEntry(listBackdatingSets(catalog, first.csn()), first.csn());
+    if (!isListed) {
+      writeEntry(location, csn, record);
+      indexEntries(id, List.of(source.replicaSet()), first.outcome(), true, csn);
+    }
+  }
+
+  /** Returns the sets in which a command of version 2 may have listed a duplicate under its CSN. */
+  private Stream<String> listBackdatingSets(Catalog catalog, long verdictCsn) {
+    if (backdatingCsns == null) {
+      backdatingCsns = state.readView(view -> readBackdatingCsns(catalog, view));
+    }
+    return backdatingCsns.entrySet().stream()
+        .filter(entry -> entry.getValue() > verdictCsn)
+        .map(Map.Entry::getKey);
+  }
+
+  private static Map<String, Long> readBackdatingCsns(Catalog catalog, StateView view) {
+    Map<String, Long> csnsBySet = new HashMap<>();
+    for (SiteRecord site : catalog.getSites()) {
+      Effect marker = view.get(ExceptionResolution.createBackdatedKey(site.replicaSet()));
+      if (marker != null) {
+        csnsBySet.put(site.replicaSet(), marker.version());
+      }
+    }
+    return csnsBySet;
+  }
+
+  private void indexPreviousCsn(PendingWrite pending, String id, long csn) {
+    Verdict previous = pending.previousVerdict;
+    if (previous != null && previous.contentHash() == pending.contentHash) {
+      writeRecord(ExceptionIndex.createLostKey(previous.csn()), csn, Values.fromJava(id));
+    }
+  }
+
+  private void indexEntries(
+      String id,
+      Collection<String> replicaSets,
+      Outcome outcome,
+      boolean isMispredicted,
+      long csn) {
+    Map<String, Long> csnsBySet = new HashMap<>(readListing(id).csnsBySet());
+    replicaSets.forEach(replicaSet -> csnsBySet.put(replicaSet, csn));
+    Listing listing = new Listing(csnsBySet, outcome == Outcome.CONFLICT, isMispredicted);
+    writeRecord(ExceptionIndex.createListedKey(id), csn, listing.encode());
+  }
+
+  private Listing readListing(String id) {
+    return Listing.decode(readRecord(ExceptionIndex.createListedKey(id)));
+  }
+
+  private boolean isRetried(String id) {
+    return hasRecord(ExceptionIndex.createRetriedKey(id));
+  }
+
+  private boolean hasEntry(Stream<String> replicaSets, long csn) {
+    return replicaSets.anyMatch(
+        replicaSet -> hasRecord(new ExceptionLocation(replicaSet, csn).createExceptionKey()));
+  }
+
+  private boolean hasRecord(RecordKey key) {
+    return readRecord(key) != null;
+  }
+
+  private byte @Nullable [] readRecord(RecordKey key) {
+    return records.readNow(records.getTable().getRuleSlot(key));
+  }
+
+  private Slot writeEntry(ExceptionLocation location, long version, ExceptionRecord record) {
+    return writeRecord(location.createExceptionKey(), version, record.encode());
+  }
+
+  private Slot writeRecord(RecordKey key, long version, byte[] value) {
+    Slot slot = records.getTable().getRuleSlot(key);
+    records.write(slot, version, value);
+    return slot;
+  }
+}

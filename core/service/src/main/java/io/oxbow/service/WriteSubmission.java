@@ -1,6 +1,9 @@
 package io.oxbow.service;
 
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
+import java.util.Map;
 
 /**
  * A write and the options that concern only its acceptance. The server has already named a
@@ -9,8 +12,45 @@ import io.oxbow.engine.WriteRequest;
  * @param minCopies 2 if a node that is alone must refuse the write
  * @param writesFollowReads whether the write must follow everything that the token has read
  */
-public record WriteSubmission(WriteRequest request, int minCopies, boolean writesFollowReads) {
+public record WriteSubmission(
+    WriteRequest request, int minCopies, boolean writesFollowReads, Attempt attempt) {
+  /** The reason code of a copy that was sent as {@link Attempt#AFTER_CONFLICT}. */
+  public static final String CONFLICT_REPORTED = "conflict_reported";
+
+  private static final Execution REPORTED_CONFLICT =
+      Execution.createConflict(
+          CONFLICT_REPORTED,
+          "the write was resent after a node had reported a binding conflict for it",
+          Map.of());
+
+  /** What the client says about earlier submissions of a write whose conflict is binding. */
+  public enum Attempt {
+    /** Any node at which the client's credential is valid may hold a copy. */
+    UNKNOWN,
+    /** No other node holds a copy. */
+    FIRST,
+    /** A node has reported a binding conflict, so this copy must be rejected too. */
+    AFTER_CONFLICT
+  }
+
   public WriteSubmission(WriteRequest request) {
     this(request, 1, false);
+  }
+
+  public WriteSubmission(WriteRequest request, int minCopies, boolean writesFollowReads) {
+    this(request, minCopies, writesFollowReads, Attempt.UNKNOWN);
+  }
+
+  public WriteSubmission withRequest(WriteRequest newRequest) {
+    return new WriteSubmission(newRequest, minCopies, writesFollowReads, attempt);
+  }
+
+  public WriteSubmission withAttempt(Attempt newAttempt) {
+    return new WriteSubmission(request, minCopies, writesFollowReads, newAttempt);
+  }
+
+  /** Returns {@code write}, the validated request, with any conflict that already binds it. */
+  public Write bindReportedConflict(Write write) {
+    return attempt == Attempt.AFTER_CONFLICT ? write.withPrediction(REPORTED_CONFLICT) : write;
   }
 }

@@ -12,6 +12,8 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.site.node.SiteNode;
+import io.oxbow.site.replica.ViewInputs;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,6 +87,21 @@ final class LinkedSessionTest extends SessionTestBase {
     assertThat(scanner.logWrite(NODE_A, move).outcome()).isEqualTo(Outcome.DEFERRED);
     healNetwork();
     assertThat(scanner.awaitVerdict(NODE_A, move).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  /** A later write of the predecessor's session commits through the site, but not that one. */
+  @Test
+  void successorOfAnotherSitesWriteAwaitsItsCsn() {
+    scanner.decideWrite(OTHER_SITE_NODE, first);
+    scanner.decideWrite(NODE_A, createReceipt("old", 2, 100));
+    blockUploads();
+
+    scanner.logWrite(NODE_A, second);
+
+    ViewInputs view = ((SiteNode) cluster.findService(NODE_A)).readPublishedView();
+    Write logged = view.entries().getLast().decodeFirstWrite();
+    assertThat(logged.getAwaitedCsn())
+        .isGreaterThanOrEqualTo(scanner.awaitVerdict(OTHER_SITE_NODE, first).csn());
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.Caller;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
@@ -30,6 +31,8 @@ final class ScriptedScanner {
   static final long TIMEOUT_MILLIS = 60_000;
 
   SessionToken token = SessionToken.EMPTY;
+  Caller caller = Administrator.CALLER;
+  WriteSubmission.Attempt attempt = WriteSubmission.Attempt.UNKNOWN;
   private final SimulatedCluster cluster;
 
   ScriptedScanner(SimulatedCluster cluster) {
@@ -56,7 +59,10 @@ final class ScriptedScanner {
   }
 
   List<WriteResult> submitWrites(String node, long waitMillis, WriteRequest... requests) {
-    List<WriteSubmission> submissions = Stream.of(requests).map(WriteSubmission::new).toList();
+    List<WriteSubmission> submissions =
+        Stream.of(requests)
+            .map(request -> new WriteSubmission(request).withAttempt(attempt))
+            .toList();
     return requestValue(
         node,
         (service, responder) ->
@@ -113,7 +119,7 @@ final class ScriptedScanner {
   }
 
   RequestContext getContext() {
-    return new RequestContext(Administrator.CALLER, token);
+    return new RequestContext(caller, token);
   }
 
   <T> T requestValue(String node, BiConsumer<NodeService, Responder<T>> request) {

@@ -6,9 +6,11 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.Channel;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;
 
@@ -25,6 +27,7 @@ abstract class SessionTestBase {
 
   SimulatedCluster cluster;
   ScriptedScanner scanner;
+  private long headquartersSequence;
 
   void startCluster(CommitSettings settings) {
     cluster = ScriptedScanner.startCluster(SiteSettings.DEFAULTS, settings);
@@ -42,6 +45,35 @@ abstract class SessionTestBase {
     cluster.getSimulation().runFor(8000);
   }
 
+  /** Keeps the sites' writes tentative, while the sites go on receiving commits. */
+  void blockUploads() {
+    cluster.getSimulation().getNetwork().interceptMessages(Channel.UPLOAD, (_, _) -> {});
+  }
+
+  void unblockUploads() {
+    SimulatedNetwork network = cluster.getSimulation().getNetwork();
+    network.interceptMessages(Channel.UPLOAD, (message, send) -> send.accept(message));
+    for (String node : SITE_NODES) {
+      SimulatedCluster.COMMIT_NODES.forEach(member -> network.resetLinks(node, member));
+    }
+    cluster.getSimulation().runFor(8000);
+  }
+
+  /** The other members forward writes on the channel that {@link #blockUploads} blocks. */
+  String findLeader() {
+    return cluster.getMemberNames().stream()
+        .filter(name -> cluster.findService(name).getStatus().leader())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Commits a call at headquarters, and lets the connected sites receive it. */
+  void commitAtHeadquarters(String procedure, Map<String, ?> arguments) {
+    WriteRequest call = WriteRequest.createCall("hq", ++headquartersSequence, procedure, arguments);
+    assertThat(new ScriptedScanner(cluster).logWrite(findLeader(), call).isRejected()).isFalse();
+    cluster.getSimulation().runFor(3000);
+  }
+
   Object readStock(String node) {
     return scanner.readRecord(node, PARTITION, "stock/A").get("available");
   }
@@ -52,6 +84,22 @@ abstract class SessionTestBase {
         sequence,
         "receive_stock",
         Map.of("partition", PARTITION, "sku", "A", "quantity", quantity));
+  }
+
+  static WriteRequest createReservation(String session, long sequence, int quantity) {
+    return WriteRequest.createCall(
+        session,
+        sequence,
+        "reserve_stock",
+        Map.of(
+            "partition",
+            PARTITION,
+            "sku",
+            "A",
+            "quantity",
+            quantity,
+            "reservation_id",
+            session + sequence));
   }
 
   static WriteRequest createPallet(String session, long sequence, String partition) {

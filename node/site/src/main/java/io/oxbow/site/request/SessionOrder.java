@@ -146,8 +146,8 @@ final class SessionOrder {
     SessionState owner = request.link() == null ? session : getSession(predecessor.session());
     return predecessor.sequence() <= owner.getVerdictSequence()
         && predecessor.sequence() != owner.getLastLoggedSequence()
-        && published.getPrefix().getSetReader().readLastSequence(owner.getKey())
-            < predecessor.sequence();
+        && published.getPrefix().getSetReader().findRun(owner.getKey(), predecessor.sequence())
+            == null;
   }
 
   private static SessionKey getPredecessorSession(SessionState session, WriteRequest request) {

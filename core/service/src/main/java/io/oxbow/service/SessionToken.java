@@ -22,9 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param commitVector writes that must have committed, because a site's view cannot include them
  * @param marks the client's own writes, least recently used first. They are named by id, since a
  *     retry at another node gives a write another stamp.
+ * @param suspensionVersion the subscription version that had already suspended writes of {@code
+ *     readVector} in every view that was read, so that the client has not seen them; otherwise 0
  */
 public record SessionToken(
-    long csn, VersionVector readVector, VersionVector commitVector, List<Mark> marks) {
+    long csn,
+    VersionVector readVector,
+    VersionVector commitVector,
+    List<Mark> marks,
+    long suspensionVersion) {
   public static final SessionToken EMPTY = fromCsn(0);
 
   /** Beyond this many marks, a node replaces those that it covers by its CSN and vector. */
@@ -35,7 +41,9 @@ public record SessionToken(
    */
   public static final int MAX_REQUEST_TEXT_LENGTH = 16 << 10;
 
-  private static final int FORMAT_VERSION = 1;
+  /** Version 2 adds {@code suspensionVersion}. A token without one has version 1. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int MAX_TEXT_LENGTH = 4 * MAX_REQUEST_TEXT_LENGTH;
 
   /**
@@ -55,6 +63,11 @@ public record SessionToken(
           Math.max(writtenSequence, other.writtenSequence),
           Math.max(verdictSequence, other.verdictSequence));
     }
+  }
+
+  public SessionToken(
+      long csn, VersionVector readVector, VersionVector commitVector, List<Mark> marks) {
+    this(csn, readVector, commitVector, marks, 0);
   }
 
   public static SessionToken fromCsn(long csn) {
@@ -95,11 +108,35 @@ public record SessionToken(
         break;
       }
     }
-    return new SessionToken(csn, readVector, commitVector, merged);
+    return new SessionToken(csn, readVector, commitVector, merged, suspensionVersion);
   }
 
   public SessionToken advanceCsn(long seenCsn) {
-    return seenCsn <= csn ? this : new SessionToken(seenCsn, readVector, commitVector, marks);
+    return seenCsn <= csn
+        ? this
+        : new SessionToken(seenCsn, readVector, commitVector, marks, suspensionVersion);
+  }
+
+  /**
+   * Returns a token that also covers {@code seen}, of a view with {@code seenSuspensionVersion}.
+   */
+  public SessionToken addReadVector(VersionVector seen, long seenSuspensionVersion) {
+    if (seen.isEmpty()) {
+      return this;
+    }
+    return new SessionToken(
+        csn,
+        readVector.merge(seen),
+        commitVector,
+        marks,
+        readVector.isEmpty()
+            ? seenSuspensionVersion
+            : Math.min(suspensionVersion, seenSuspensionVersion));
+  }
+
+  /** Returns a token that no view covers until the writes of {@code vector} have committed. */
+  public SessionToken addCommitVector(VersionVector vector) {
+    return new SessionToken(csn, readVector, commitVector.merge(vector), marks, suspensionVersion);
   }
 
   /**
@@ -130,11 +167,10 @@ public record SessionToken(
       }
     }
     SessionToken merged =
-        new SessionToken(
-            Math.max(csn, other.csn),
-            readVector.merge(other.readVector),
-            commitVector.merge(other.commitVector),
-            List.of());
+        new SessionToken(csn, readVector, commitVector, List.of(), suspensionVersion)
+            .advanceCsn(other.csn)
+            .addReadVector(other.readVector, other.suspensionVersion)
+            .addCommitVector(other.commitVector);
     for (Mark mark : marksBySession.values()) {
       merged = merged.withMark(mark);
     }
@@ -153,7 +189,7 @@ public record SessionToken(
   /** Returns the opaque text of the HTTP header. */
   public String encode() {
     ByteWriter output = new ByteWriter(96);
-    output.writeByte(FORMAT_VERSION);
+    output.writeByte(suspensionVersion == 0 ? 1 : FORMAT_VERSION);
     output.writeVarint(csn);
     Vectors.writeVector(output, readVector);
     Vectors.writeVector(output, commitVector);
@@ -162,6 +198,9 @@ public record SessionToken(
       output.writeBytes(mark.session().getEncoded());
       output.writeVarint(mark.writtenSequence());
       output.writeVarint(mark.verdictSequence());
+    }
+    if (suspensionVersion != 0) {
+      output.writeVarint(suspensionVersion);
     }
     output.writeVarint(computeChecksum(output.getBuffer(), output.getLength()));
     return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
@@ -178,7 +217,7 @@ public record SessionToken(
     } catch (IllegalArgumentException e) {
       throw new MalformedDataException("session token is not base64url", e);
     }
-    input.expectVersion(FORMAT_VERSION, "session token");
+    int formatVersion = input.readVersion(FORMAT_VERSION, "session token");
     long csn = readCounter(input);
     VersionVector readVector = Vectors.readVector(input);
     VersionVector commitVector = Vectors.readVector(input);
@@ -187,11 +226,12 @@ public record SessionToken(
       SessionKey session = SessionKey.wrap(input.readBytes());
       marks.add(new Mark(session, readCounter(input), readCounter(input)));
     }
+    long suspensionVersion = formatVersion == 1 ? 0 : readCounter(input);
     long expectedChecksum = computeChecksum(input.getBuffer(), input.getPosition());
     if (input.readVarint() != expectedChecksum || input.hasRemaining()) {
       throw new MalformedDataException("session token fails its checksum");
     }
-    return new SessionToken(csn, readVector, commitVector, marks);
+    return new SessionToken(csn, readVector, commitVector, marks, suspensionVersion);
   }
 
   /** Reads a CSN or a sequence, to which 1 can be added without overflow. */

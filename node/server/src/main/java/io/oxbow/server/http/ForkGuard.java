@@ -94,7 +94,8 @@ final class ForkGuard {
             Math.max(forkedTokenCsn, tokenFork.forkCsn() + 1),
             token.readVector(),
             token.commitVector(),
-            token.marks());
+            token.marks(),
+            token.suspensionVersion());
   }
 
   private static Violation createViolation(RestoreRecord fork, String field, String consequence) {

@@ -65,6 +65,15 @@ public final class PublishedView {
     return replica.readAwaitedCsn(session, sequence);
   }
 
+  /**
+   * Returns the view's subscription version if the view defers a write that may have run under an
+   * earlier one, and otherwise 0.
+   */
+  public long findSuspensionVersion() {
+    long version = getPrefix().getPosition().getSubscriptionVersion();
+    return VirtualRecords.hasSuspendedWriteBefore(replica.getView(), version) ? version : 0;
+  }
+
   public boolean hasDeferredWrite(SessionKey session) {
     return VirtualRecords.hasDeferredWrite(replica.getView(), session);
   }

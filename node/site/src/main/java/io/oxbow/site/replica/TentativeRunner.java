@@ -180,7 +180,17 @@ public final class TentativeRunner implements WriteRunner {
         return Dependencies.createRejection(id.session(), id.sequence());
       }
     }
-    return executor.execute(catalog, write, reader);
+    Execution execution = executor.execute(catalog, write, reader);
+    // If the first execution of a write that awaits no CSN is deferred, no view ever runs it.
+    boolean isSuspended =
+        execution.getOutcome() == Outcome.DEFERRED
+            && (write.getPredictedOutcome() != null || write.getAwaitedCsn() != 0);
+    return isSuspended
+        ? execution
+            .withEffectIfAbsent(VirtualRecords.ANY_SUSPENDED_KEY, VirtualRecords.PRESENT)
+            .withEffectIfAbsent(
+                VirtualRecords.createSuspendedKey(write.getAcceptedCsn()), VirtualRecords.PRESENT)
+        : execution;
   }
 
   private static Execution recordOutcome(Write write, Execution execution) {

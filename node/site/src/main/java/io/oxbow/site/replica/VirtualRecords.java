@@ -8,7 +8,9 @@ import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code 'r' session sequence}: the write is rejected, by prediction or by verdict.
  *   <li>{@code 'd' session}: a write of the session has no local effect until its verdict.
+ *   <li>{@code 'u' csn}: a write that was accepted at the CSN is <em>suspended</em>: other views
+ *       may have run it, but this one lacks a partition or a definition that it needs.
+ *   <li>{@code 'v'}: some write is suspended, which spares most reads a scan.
  *   <li>{@code 'a' session}: writes of the session wait. The value is their CSN and their first
  *       sequence.
  *   <li>{@code 'c' csn}: the committed prefix has reached the CSN.
@@ -33,11 +38,13 @@ public final class VirtualRecords {
   private static final RecordKey PREFIX = RecordKey.of("_virtual", "");
   private static final int REJECTED = 'r';
   private static final int DEFERRED = 'd';
+  private static final int SUSPENDED = 'u';
   private static final int AWAITING = 'a';
   private static final int CSN = 'c';
   private static final int SITE_SCOPE = 's';
   private static final int TAINTED_KEY = 'k';
 
+  static final RecordKey ANY_SUSPENDED_KEY = createKey('v', null, 0);
   static final RecordKey TAINTED_PREFIXES_KEY = createKey('p', null, 0);
 
   private VirtualRecords() {}
@@ -61,6 +68,15 @@ public final class VirtualRecords {
 
   public static boolean hasDeferredWrite(TentativeView view, SessionKey session) {
     return view.get(createDeferredKey(session)) != null;
+  }
+
+  /** Returns whether a suspended write was accepted before {@code csn}. */
+  static boolean hasSuspendedWriteBefore(TentativeView view, long csn) {
+    if (view.get(ANY_SUSPENDED_KEY) == null) {
+      return false;
+    }
+    Iterator<TentativeValue> records = view.scan(createSuspendedKey(0));
+    return records.hasNext() && records.next().key().compareTo(createSuspendedKey(csn)) < 0;
   }
 
   /** Returns the CSN for which a write of {@code session} waits, or 0. */
@@ -108,6 +124,16 @@ public final class VirtualRecords {
 
   static RecordKey createDeferredKey(SessionKey session) {
     return createKey(DEFERRED, session, 0);
+  }
+
+  /** These keys sort by {@code acceptedCsn}. */
+  static RecordKey createSuspendedKey(long acceptedCsn) {
+    return RecordKey.wrap(
+        ByteBuffer.allocate(PREFIX.getEncoded().length + 1 + Long.BYTES)
+            .put(PREFIX.getEncoded())
+            .put((byte) SUSPENDED)
+            .putLong(acceptedCsn)
+            .array());
   }
 
   static RecordKey createAwaitingKey(SessionKey session) {

@@ -81,7 +81,7 @@ public final class AcceptanceQueue {
   boolean appendWrite(
       SessionState session, Write write, Execution execution, boolean followsInsertion) {
     entryBytes += write.getLength();
-    recentAppends.addWrite(execution);
+    recentAppends.addWrite(execution, published.getReplayCount());
     boolean isFull =
         acceptor.acceptWrite(session, write, execution, followsInsertion) == Stamp.MAX_ENTRY_WRITES
             || entryBytes >= MAX_ENTRY_BYTES;
@@ -107,7 +107,7 @@ public final class AcceptanceQueue {
     if (entryBytes > 0) {
       VersionVector before = published.getPublishedVector();
       acceptor.closeEntry();
-      recentAppends.closeEntry(before, published.getPublishedVector(), published.getReplayCount());
+      recentAppends.closeEntry(before, published.getPublishedVector());
       entryBytes = 0;
       onEntryClosed.run();
     }

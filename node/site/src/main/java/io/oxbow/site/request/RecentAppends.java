@@ -24,7 +24,8 @@ public final class RecentAppends {
    * One entry.
    *
    * @param before the published vector before the entry, which sorts after all of it
-   * @param replayCount the view's count at the append. A replay may write other keys.
+   * @param replayCount the view's count before the entry's first write. A replay may write other
+   *     keys, and an append can run one, also of its own write.
    */
   private record Append(
       VersionVector before, VersionVector after, List<RecordKey> keys, long replayCount) {}
@@ -34,9 +35,11 @@ public final class RecentAppends {
 
   private final List<RecordKey> openKeys = new ArrayList<>();
   private boolean areOpenKeysComplete = true;
+  private long openReplayCount = Long.MAX_VALUE;
 
-  /** Adds a write to the open entry. */
-  void addWrite(Execution execution) {
+  /** Adds a write to the open entry, before the view appends it. */
+  void addWrite(Execution execution, long replayCount) {
+    openReplayCount = Math.min(openReplayCount, replayCount);
     areOpenKeysComplete &=
         execution.getOutcome() != Outcome.DEFERRED
             && openKeys.size() + execution.getEffectCount() <= MAX_KEYS_PER_ENTRY;
@@ -48,15 +51,16 @@ public final class RecentAppends {
   /**
    * Closes the open entry, which took the published vector from {@code before} to {@code after}.
    */
-  void closeEntry(VersionVector before, VersionVector after, long replayCount) {
+  void closeEntry(VersionVector before, VersionVector after) {
     if (areOpenKeysComplete) {
-      appends.addFirst(new Append(before, after, List.copyOf(openKeys), replayCount));
+      appends.addFirst(new Append(before, after, List.copyOf(openKeys), openReplayCount));
     }
     if (appends.size() > MAX_ENTRIES) {
       appends.removeLast();
     }
     openKeys.clear();
     areOpenKeysComplete = true;
+    openReplayCount = Long.MAX_VALUE;
   }
 
   /**

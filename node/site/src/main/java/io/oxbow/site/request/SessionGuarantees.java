@@ -27,7 +27,7 @@ public final class SessionGuarantees {
     if (published.getCsn() < token.csn()
         || !published.subtractCommitted(token.commitVector()).isEmpty()
         || !(tentative
-            ? published.isPublished(token.readVector())
+            ? published.isPublished(token.readVector()) && !mayHaveReadSuspendedWrite(token)
             : published.subtractCommitted(token.readVector()).isEmpty())) {
       return false;
     }
@@ -50,11 +50,16 @@ public final class SessionGuarantees {
 
   /** Returns the token after a read of the published view, without what has committed since. */
   SessionToken issueReadToken(SessionToken token, boolean tentative) {
-    return issueReadToken(token, tentative ? published.getPublishedVector() : VersionVector.EMPTY);
+    return tentative ? issueReadToken(token, published.getPublishedVector()) : refreshToken(token);
   }
 
   /** Returns the token after a read that depended on the uncommitted entries of {@code seen}. */
   SessionToken issueReadToken(SessionToken token, VersionVector seen) {
+    return refreshToken(token).addReadVector(seen, published.findSuspensionVersion());
+  }
+
+  /** Returns the token with the view's CSN, and without what has committed. */
+  private SessionToken refreshToken(SessionToken token) {
     VersionVector readVector = published.subtractCommitted(token.readVector());
     List<Mark> marks = new ArrayList<>(token.marks().size());
     for (Mark mark : token.marks()) {
@@ -70,9 +75,10 @@ public final class SessionGuarantees {
     }
     return new SessionToken(
         Math.max(token.csn(), published.getCsn()),
-        readVector.merge(seen),
+        readVector,
         published.subtractCommitted(token.commitVector()),
-        marks);
+        marks,
+        readVector.isEmpty() ? 0 : token.suspensionVersion());
   }
 
   /** Returns the token after the client has learnt how far the verdicts of {@code key} reach. */
@@ -107,11 +113,13 @@ public final class SessionGuarantees {
 
   /** Returns a token that no view covers until the published tail has committed. */
   SessionToken requireCommitOfView(SessionToken token) {
-    return new SessionToken(
-        token.csn(),
-        token.readVector(),
-        token.commitVector().merge(published.getPublishedVector()),
-        token.marks());
+    return token.addCommitVector(published.getPublishedVector());
+  }
+
+  /** Returns whether {@code token} may cover a write that ran before a subscription was removed. */
+  private boolean mayHaveReadSuspendedWrite(SessionToken token) {
+    return !published.subtractCommitted(token.readVector()).isEmpty()
+        && token.suspensionVersion() < published.findSuspensionVersion();
   }
 
   /**
@@ -153,9 +161,8 @@ public final class SessionGuarantees {
             other.session().equals(mark.session())
                 && other.writtenSequence() <= mark.writtenSequence());
     return new SessionToken(
-        token.csn(),
-        token.readVector().merge(viewVector),
-        deferred ? token.commitVector().merge(viewVector) : token.commitVector(),
-        marks);
+            token.csn(), token.readVector(), token.commitVector(), marks, token.suspensionVersion())
+        .addReadVector(viewVector, published.findSuspensionVersion())
+        .addCommitVector(deferred ? viewVector : VersionVector.EMPTY);
   }
 }

@@ -1,0 +1,111 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.replay.TentativeView;
+import io.oxbow.service.ReadView;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.Responders;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.simulator.SimulatedCluster.Answer;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.site.node.SiteNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A token names every write that a read showed, and only a view that runs them covers it. */
+final class ReadTokenTest extends SessionTestBase {
+  private static final RecordKey STOCK_KEY = RecordKey.of(PARTITION, "stock/A");
+
+  @Test
+  void viewThatNoLongerRunsAWriteDoesNotCoverItsReader() {
+    transferFromPartitionThatIsThenRemoved();
+
+    assertRefused(sendRead(NODE_A).refusal(), ErrorCode.SESSION_AHEAD);
+    scanner.token = scanner.token.advanceCsn(cluster.findService(NODE_A).getStatus().csn());
+    assertRefused(sendRead(NODE_B).refusal(), ErrorCode.SESSION_AHEAD);
+
+    unblockUploads();
+    assertThat(readStock(NODE_A)).isEqualTo(5L);
+  }
+
+  @Test
+  void readerThatNeverSawTheSuspendedWriteIsServed() {
+    transferFromPartitionThatIsThenRemoved();
+    SessionToken earlierToken = scanner.token;
+    scanner = new ScriptedScanner(cluster);
+
+    for (String node : SITE_NODES) {
+      assertThat(scanner.readRecord(node, PARTITION, "stock/A")).isNull();
+      scanner.token = SessionToken.decode(scanner.token.encode());
+    }
+
+    scanner.token = scanner.token.merge(earlierToken);
+    assertRefused(sendRead(NODE_A).refusal(), ErrorCode.SESSION_AHEAD);
+  }
+
+  @Test
+  void tokenNamesAWriteThatARebaseReplayedWithinItsAppend() {
+    SiteSettings settings =
+        SettingsRecords.replaceComponents(SiteSettings.DEFAULTS, Map.of("siteReplaySteps", 1));
+    cluster = ScriptedScanner.startCluster(settings, CommitSettings.DEFAULTS);
+    scanner = new ScriptedScanner(cluster);
+    blockUploads();
+    scanner.submitWrites(
+        NODE_C,
+        0,
+        LongStream.rangeClosed(1, 20)
+            .mapToObj(sequence -> createReservation("early", sequence, 100))
+            .toArray(WriteRequest[]::new));
+    SiteNode node = (SiteNode) cluster.findService(NODE_C);
+    TentativeView view = node.readPublishedView().view();
+    List<WriteSubmission> batch = new ArrayList<>();
+    for (int sequence = 1; sequence < 60; sequence++) {
+      batch.add(new WriteSubmission(WriteRequest.createCall("s", sequence, "noop", Map.of())));
+    }
+    batch.add(new WriteSubmission(createReservation("s", 60, 5)));
+    List<WriteSubmission> receipt = List.of(new WriteSubmission(createReceipt("hq", 1, 5)));
+    cluster
+        .findService(findLeader())
+        .submitWrites(NodePair.CONTEXT, receipt, 0, Responders.create((_, _) -> {}, _ -> {}));
+    cluster.getSimulation().runUntil(() -> view.getCounters().replayCount() > 0, 10_000);
+    cluster.getSimulation().getNetwork().isolate(List.of(NODE_C));
+
+    node.submitWrites(NodePair.CONTEXT, batch, 0, Responders.create((_, _) -> {}, _ -> {}));
+    cluster.getSimulation().runUntil(() -> !view.isRebasing(), 10_000);
+
+    scanner.token = SessionToken.EMPTY;
+    assertThat(scanner.readRecord(NODE_C, PARTITION, "reservation/s60")).isNotNull();
+    assertThat(sendRead(NODE_A).refusal()).isNotNull();
+  }
+
+  /** Leaves the scanner with the token of a read that showed the transfer. */
+  private void transferFromPartitionThatIsThenRemoved() {
+    String region = SimulatedCluster.OPTIONAL_PARTITION;
+    startCluster(CommitSettings.DEFAULTS);
+    commitAtHeadquarters("put_site", cluster.describeSite("site-001", true, List.of()));
+    commitAtHeadquarters("receive_stock", Map.of("partition", region, "sku", "A", "quantity", 5));
+    blockUploads();
+    Map<String, ?> transfer =
+        Map.of("partition", region, "sku", "A", "quantity", 5, "to_partition", PARTITION);
+    new ScriptedScanner(cluster)
+        .logWrite(NODE_A, WriteRequest.createCall("s", 1, "transfer_stock", transfer));
+    assertThat(readStock(NODE_A)).isEqualTo(5L);
+    commitAtHeadquarters("put_site", cluster.describeSite("site-001", false, List.of()));
+  }
+
+  private Answer<RecordResult> sendRead(String node) {
+    return scanner.sendRequest(
+        node,
+        (service, responder) ->
+            service.getRecord(scanner.getContext(), STOCK_KEY, ReadView.TENTATIVE, responder));
+  }
+}

@@ -235,7 +235,7 @@ public final class CommitWrites {
           payload.getLength() == 0 ? ErrorCode.TOO_LARGE : ErrorCode.OVERLOADED,
           "the batch exceeds " + Admission.MAX_SECTION_BYTES + " bytes");
     }
-    payload.writeBytes(write.getEncoded());
+    payload.writeBytes(submission.bindReportedConflict(write).getEncoded());
     return null;
   }
 

@@ -230,10 +230,7 @@ final class WriteEndpoints {
     }
     try {
       return ParsedWrite.fromSubmission(
-          new WriteSubmission(
-              WriteValidator.compile(submission.request()),
-              submission.minCopies(),
-              submission.writesFollowReads()));
+          submission.withRequest(WriteValidator.compile(submission.request())));
     } catch (WriteRefusedException e) {
       return write.withRefusal(Refusal.fromException(e));
     }

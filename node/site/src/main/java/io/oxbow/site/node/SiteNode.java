@@ -39,10 +39,12 @@ import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.peer.EntryStability;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.site.replica.ViewInputs;
 import io.oxbow.site.request.AcceptanceQueue;
+import io.oxbow.site.request.BindingConflicts;
 import io.oxbow.site.request.ChangeFeed;
 import io.oxbow.site.request.DeviceBlockReads;
 import io.oxbow.site.request.ExceptionReads;
@@ -91,6 +93,9 @@ public final class SiteNode implements NodeService {
     parts = reconciler.getComponents();
     replica = parts.replica;
     PublishedView view = new PublishedView(replica);
+    BindingConflicts bindingConflicts =
+        new BindingConflicts(
+            new EntryStability(replica, parts.membership.getSitePeers()), identity.siteName());
     support =
         new RequestSupport(
             environment,
@@ -102,7 +107,8 @@ public final class SiteNode implements NodeService {
             parts.tracer,
             new RecentAppends(),
             new SessionGuarantees(view),
-            new WriteLookup(view, parts.durability),
+            new WriteLookup(view, parts.durability, bindingConflicts),
+            bindingConflicts,
             parts.queries,
             new QueryClient(parts.queries),
             parts.peerReads,

@@ -33,6 +33,9 @@ final class PendingWrites {
   private static final int LINKS = 28;
   private static final int ROW_BYTES = LINKS + Treap.LINK_BYTES;
 
+  /** A bit of a row's INDEX field: the tail has had several copies of the write. */
+  private static final int HAS_OTHER_COPY = 1 << 30;
+
   private final PagedHeap heap;
   private final BumpAllocator nodeAllocator;
   private final BumpAllocator rowAllocator;
@@ -132,7 +135,17 @@ final class PendingWrites {
 
   Stamp getStamp(int row) {
     return new Stamp(
-        heap.getLong(row, TIMESTAMP), heap.getLong(row, ORIGIN_ID), heap.getInt(row, INDEX));
+        heap.getLong(row, TIMESTAMP),
+        heap.getLong(row, ORIGIN_ID),
+        heap.getInt(row, INDEX) & ~HAS_OTHER_COPY);
+  }
+
+  boolean hasOtherCopy(int row) {
+    return (heap.getInt(row, INDEX) & HAS_OTHER_COPY) != 0;
+  }
+
+  void markOtherCopy(int row) {
+    heap.putInt(row, INDEX, heap.getInt(row, INDEX) | HAS_OTHER_COPY);
   }
 
   void putRow(int node, long sequence, Stamp stamp) {
@@ -146,7 +159,7 @@ final class PendingWrites {
     }
     heap.putLong(row, TIMESTAMP, stamp.timestamp());
     heap.putLong(row, ORIGIN_ID, stamp.originId());
-    heap.putInt(row, INDEX, stamp.index());
+    heap.putInt(row, INDEX, stamp.index() | (row == previous ? HAS_OTHER_COPY : 0));
   }
 
   void removeRowsThrough(int node, long sequence) {

@@ -270,7 +270,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       SessionState session, Write write, Execution execution, boolean followsInsertion) {
     long timestamp = Math.max(tail.getLastTimestamp(), lastCommittedTimestamp) + 1;
     lastStamp = new Stamp(timestamp, originId, openWrites.size());
-    Write accepted = write.withPrediction(execution);
+    Write accepted = write.getBindingReason() == null ? write.withPrediction(execution) : write;
     // As at the peers, a copy of a write that looks decided is only logged.
     if (write.getSequence() > session.getVerdictSequence()
         && !session.isDecidedInRebase(write.getSequence())) {
@@ -369,6 +369,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
           viewChanges.addExecution(view.predict(write));
           view.appendPredicted(lastStamp, write);
           session.putStamp(write.getSequence(), lastStamp);
+        } else {
+          session.markOtherCopy(write.getSequence());
         }
       }
       publishedVector = publishedVector.advance(entry.originId(), entry.timestamp());
@@ -509,6 +511,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         Stamp otherCopy = session.findStamp(write.getSequence());
         if (write.getSequence() <= session.getNextVerdictSequence()
             || (otherCopy != null && otherCopy.compareTo(stamp) < 0)) {
+          session.markOtherCopy(write.getSequence());
           continue;
         }
         if (otherCopy != null) {

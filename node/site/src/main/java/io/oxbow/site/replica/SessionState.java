@@ -156,6 +156,20 @@ public final class SessionState {
     return row == NULL ? null : pending.getStamp(row);
   }
 
+  /** Returns whether the tail has had a copy of the write besides that of {@link #findStamp}. */
+  public boolean hasOtherCopy(long sequence) {
+    int row = findRow(sequence);
+    return row != NULL && pending.hasOtherCopy(row);
+  }
+
+  /** Notes a copy that the view leaves out. */
+  void markOtherCopy(long sequence) {
+    int row = findRow(sequence);
+    if (row != NULL) {
+      pending.markOtherCopy(row);
+    }
+  }
+
   void putStamp(long sequence, Stamp stamp) {
     if (node == NULL) {
       node = pending.addNode(key);

@@ -1,5 +1,6 @@
 package io.oxbow.site.request;
 
+import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
@@ -39,11 +40,16 @@ public final class PredictionWatchers implements PredictionListener {
   }
 
   @Override
-  public void onPredictionChanged(Stamp stamp, Write write, Prediction prediction) {
+  public void onPredictionChanged(Stamp stamp, Write write, Prediction changed) {
     SessionKey session = write.getSessionKey();
     if (durability == null || !listeners.containsKey(session)) {
       return;
     }
+    // Only a conflict at acceptance binds, but the client would take this one for binding too.
+    Prediction prediction =
+        changed.outcome() == Outcome.CONFLICT && write.isRejectOnPredictedConflict()
+            ? Prediction.of(Execution.DEFERRED)
+            : changed;
     durability.awaitPublishedView(
         /* includeTentative= */ true,
         level -> {

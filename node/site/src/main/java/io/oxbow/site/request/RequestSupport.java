@@ -30,6 +30,7 @@ public record RequestSupport(
     RecentAppends recentAppends,
     SessionGuarantees guarantees,
     WriteLookup lookup,
+    BindingConflicts bindingConflicts,
     QueryLink queries,
     ReadService commitGroup,
     PeerReads peerReads,

@@ -76,7 +76,7 @@ public final class SessionReads {
     Runnable respondLocally =
         () ->
             support.respondWhenDurable(
-                describeSession(published.getSession(key), context.token()),
+                describeSession(published.getSession(key), context),
                 support.guarantees().issueVerdictToken(context.token(), key),
                 /* tentative= */ true,
                 responder);
@@ -232,7 +232,8 @@ public final class SessionReads {
     boolean isStale =
         sequence > session.getVerdictSequence()
             && sequence <= context.token().getVerdictSequence(key);
-    WriteResult result = isStale ? null : support.lookup().findWrite(session, sequence);
+    WriteResult result =
+        isStale ? null : support.lookup().findWrite(context.caller(), session, sequence);
     switch (result) {
       case Refusal refusal -> responder.refuse(refusal);
       case WriteStatus status -> {
@@ -246,7 +247,9 @@ public final class SessionReads {
               Responders.create(
                   (held, issued) -> {
                     WriteStatus current =
-                        support.lookup().findPrediction(published.getSession(key), sequence);
+                        support
+                            .lookup()
+                            .findPrediction(context.caller(), published.getSession(key), sequence);
                     responder.respond(
                         held.withSingleDisk(
                             held.singleDisk() && current != null && current.singleDisk()),
@@ -299,16 +302,17 @@ public final class SessionReads {
         });
   }
 
-  /** Describes the session without the tentative writes whose verdicts {@code token} shows. */
-  private SessionStatus describeSession(SessionState session, SessionToken token) {
+  /** Describes the session without the tentative writes whose verdicts the token shows. */
+  private SessionStatus describeSession(SessionState session, RequestContext context) {
     long verdictSequence =
-        Math.max(session.getVerdictSequence(), token.getVerdictSequence(session.getKey()));
+        Math.max(
+            session.getVerdictSequence(), context.token().getVerdictSequence(session.getKey()));
     List<WriteStatus> pending = new ArrayList<>();
     int firstIndex = session.countPendingThrough(verdictSequence);
     int pendingCount = session.getPendingCount() - firstIndex;
     List<Long> sequences = session.listPendingSequences(firstIndex + SessionStatus.MAX_PENDING);
     for (long sequence : sequences.subList(firstIndex, sequences.size())) {
-      WriteStatus status = support.lookup().findPrediction(session, sequence);
+      WriteStatus status = support.lookup().findPrediction(context.caller(), session, sequence);
       if (status != null) {
         pending.add(status);
       }

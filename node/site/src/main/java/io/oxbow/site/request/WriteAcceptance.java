@@ -273,7 +273,10 @@ public final class WriteAcceptance {
         reply.delayReadsUntilCommit();
       }
     }
-    known = known != null ? known : support.lookup().findFirstCopy(session, id.sequence());
+    known =
+        known != null
+            ? known
+            : support.lookup().findFirstCopy(context.caller(), session, id.sequence());
     if (known != null) {
       reply.addRetry(session.getKey(), submission, known);
     }
@@ -300,11 +303,15 @@ public final class WriteAcceptance {
   private void executeWrite(SessionState session, WriteSubmission submission)
       throws WriteRefusedException {
     WriteRequest request = submission.request();
-    Write write = validateWrite(request, order.getAwaitedCsn(session, request));
+    Write write =
+        submission.bindReportedConflict(
+            validateWrite(request, order.getAwaitedCsn(session, request)));
+    boolean isBound = write.getBindingReason() != null;
     // Below a later sequence, the view might show the write twice or out of order.
     boolean isOvertaken = SessionOrder.isOvertaken(session, request);
     Execution execution =
-        acceptor.predictWrite(isOvertaken ? write.withPrediction(Execution.DEFERRED) : write);
+        acceptor.predictWrite(
+            isOvertaken && !isBound ? write.withPrediction(Execution.DEFERRED) : write);
     boolean followsInsertion = order.followsInsertion(session, request);
     if (followsInsertion) {
       // The view lacks a predecessor, so that execution only gave the write's cost.
@@ -317,7 +324,7 @@ public final class WriteAcceptance {
       return;
     }
     // A conflict may bind only if the view includes everything that the client has done and seen.
-    if (reason != null && request.rejectOnPredictedConflict()) {
+    if (reason != null && request.rejectOnPredictedConflict() && !isBound) {
       hasUncoveredConflict = !isTokenCovered();
       if (hasUncoveredConflict && !waited) {
         nextWait = Wait.VIEW;

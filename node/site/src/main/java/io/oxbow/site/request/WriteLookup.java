@@ -1,5 +1,6 @@
 package io.oxbow.site.request;
 
+import io.oxbow.engine.Caller;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Stamp;
@@ -15,15 +16,18 @@ import io.oxbow.site.peer.Durability;
 import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.SessionState;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a write's verdict or prediction in the published view. Owned by the main loop. */
 public final class WriteLookup {
+  private static final Prediction DEFERRED = Prediction.of(Execution.DEFERRED);
+
   private final PublishedView published;
   private final Durability durability;
+  private final BindingConflicts conflicts;
 
-  public WriteLookup(PublishedView published, Durability durability) {
+  public WriteLookup(PublishedView published, Durability durability, BindingConflicts conflicts) {
+    this.conflicts = conflicts;
     this.published = published;
     this.durability = durability;
   }
@@ -36,36 +40,48 @@ public final class WriteLookup {
         : prefix.getSetReader().findRun(session.getKey(), sequence) == null;
   }
 
-  /** Returns what a retry of the write is answered with. It includes the running rebase. */
-  @Nullable WriteResult findFirstCopy(SessionState session, long sequence) {
+  /**
+   * Returns what a retry of the write is answered with. It includes the running rebase. The commit
+   * group compares the verdict only with the logged prediction, so any other becomes deferred.
+   */
+  @Nullable WriteResult findFirstCopy(Caller caller, SessionState session, long sequence) {
     CommittedPrefix prefix = findDecidingPrefix(session, sequence);
     if (prefix != null) {
       return findVerdict(prefix, session, sequence);
     }
     Stamp stamp = session.findStamp(sequence);
-    return stamp == null
-        ? null
-        : createStatus(
-            session,
-            sequence,
-            stamp,
-            Objects.requireNonNullElse(
-                published.findPrediction(stamp), Prediction.of(Execution.DEFERRED)));
+    if (stamp == null) {
+      return null;
+    }
+    Write write = published.readWrite(stamp);
+    Prediction prediction = published.findPrediction(stamp);
+    boolean isLogged =
+        prediction != null
+            && prediction.outcome() == write.getPredictedOutcome()
+            && !write.differsFromPrediction(prediction.outcome(), prediction.result());
+    return createStatus(
+        caller, session, stamp, prediction != null && isLogged ? prediction : DEFERRED);
   }
 
   /** Returns the write's status, a refusal if its verdict expired, or null if neither is here. */
-  @Nullable WriteResult findWrite(SessionState session, long sequence) {
+  @Nullable WriteResult findWrite(Caller caller, SessionState session, long sequence) {
     return sequence > session.getVerdictSequence()
-        ? findPrediction(session, sequence)
+        ? findPrediction(caller, session, sequence)
         : findVerdict(published.getPrefix(), session, sequence);
   }
 
-  @Nullable WriteStatus findPrediction(SessionState session, long sequence) {
+  @Nullable WriteStatus findPrediction(Caller caller, SessionState session, long sequence) {
     Stamp stamp = session.findStamp(sequence);
     Prediction prediction = stamp == null ? null : published.findPrediction(stamp);
     return stamp == null || prediction == null
         ? null
-        : createStatus(session, sequence, stamp, prediction);
+        : createStatus(caller, session, stamp, prediction);
+  }
+
+  /** Returns whether the view's copy of the write was logged with a binding conflict. */
+  boolean hasBindingConflict(SessionState session, long sequence) {
+    Stamp stamp = session.findStamp(sequence);
+    return stamp != null && published.readWrite(stamp).getBindingReason() != null;
   }
 
   private @Nullable CommittedPrefix findDecidingPrefix(SessionState session, long sequence) {
@@ -88,8 +104,16 @@ public final class WriteLookup {
   }
 
   private WriteStatus createStatus(
-      SessionState session, long sequence, Stamp stamp, Prediction prediction) {
+      Caller caller, SessionState session, Stamp stamp, Prediction current) {
     Write write = published.readWrite(stamp);
+    long sequence = write.getSequence();
+    // The client of such a write takes any conflict for final.
+    boolean isUnconfirmed =
+        current.outcome() == Outcome.CONFLICT
+            && write.isRejectOnPredictedConflict()
+            && (write.getBindingReason() == null
+                || !conflicts.isConfirmed(caller, session, sequence, stamp));
+    Prediction prediction = isUnconfirmed ? DEFERRED : current;
     return new WriteStatus(
         session.getKey().getSession(),
         sequence,

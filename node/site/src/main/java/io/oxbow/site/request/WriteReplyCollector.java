@@ -1,6 +1,7 @@
 package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
@@ -44,6 +45,8 @@ public final class WriteReplyCollector {
 
   /** The site may be disconnected while a peer takes over this node's uplink. */
   private static final long FETCH_RETRY_MILLIS = 250;
+
+  private static final long CONFIRMATION_POLL_MILLIS = 5;
 
   private final RequestSupport support;
   private final Counters counters;
@@ -160,7 +163,45 @@ public final class WriteReplyCollector {
         results.set(index, status.withSingleDisk(singleDisk));
       }
     }
-    if (deadlineMillis == Long.MIN_VALUE) {
+    confirmConflicts(getNowMillis() + support.settings().siteFailureTimeoutMillis());
+  }
+
+  /**
+   * Waits until {@code endMillis} for each unreported binding conflict to be confirmed by the
+   * site's other nodes or to get its verdict, unless neither can happen.
+   */
+  private void confirmConflicts(long endMillis) {
+    boolean isWaiting = false;
+    boolean hasVerdict = false;
+    for (int index = 0; index < results.size(); index++) {
+      if (!(results.get(index) instanceof WriteStatus status)
+          || status.outcome() != Outcome.DEFERRED
+          || !submissions.get(index).request().rejectOnPredictedConflict()) {
+        continue;
+      }
+      SessionState session = support.published().getSession(sessions.get(index));
+      long sequence = status.sequence();
+      if (sequence <= session.getVerdictSequence()) {
+        hasVerdict = true;
+      } else if (support.lookup().hasBindingConflict(session, sequence)) {
+        WriteStatus current = support.lookup().findPrediction(context.caller(), session, sequence);
+        if (current != null && current.outcome() == Outcome.CONFLICT) {
+          results.set(index, current);
+        } else {
+          isWaiting |=
+              support.queries().isAvailable()
+                  || support.bindingConflicts().canBeConfirmed(context.caller(), session, sequence);
+        }
+      }
+    }
+    if (isWaiting && getNowMillis() < endMillis) {
+      support
+          .environment()
+          .getMainLoop()
+          .schedule(CONFIRMATION_POLL_MILLIS, () -> confirmConflicts(endMillis));
+    } else if (deadlineMillis == Long.MIN_VALUE && hasVerdict) {
+      respondWithVerdicts();
+    } else if (deadlineMillis == Long.MIN_VALUE) {
       responder.respond(results, token);
     } else {
       responder = support.longPolls().registerPoll(responder, (_, _) -> fetchVerdicts());
@@ -257,7 +298,7 @@ public final class WriteReplyCollector {
       if (results.get(index) instanceof WriteStatus status
           && status.isTentative()
           && sequence <= session.getVerdictSequence()) {
-        WriteResult verdict = support.lookup().findWrite(session, sequence);
+        WriteResult verdict = support.lookup().findWrite(context.caller(), session, sequence);
         results.set(index, verdict == null ? status : checkContent(submission, verdict));
       }
     }

@@ -1,0 +1,36 @@
+package io.oxbow.site.request;
+
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Stamp;
+import io.oxbow.site.peer.EntryStability;
+import io.oxbow.site.replica.SessionState;
+import java.util.List;
+
+/**
+ * Decides whether a binding conflict may be reported before its verdict. It binds one copy of a
+ * write, and the first copy to commit owns the id, so there must be no other copy that can commit
+ * first. Owned by the main loop.
+ */
+public final class BindingConflicts {
+  private final EntryStability stability;
+  private final List<String> ownSite;
+
+  public BindingConflicts(EntryStability stability, String siteName) {
+    this.stability = stability;
+    this.ownSite = List.of(siteName);
+  }
+
+  /** Returns whether no copy of the write can commit before the one with {@code stamp}. */
+  boolean isConfirmed(Caller caller, SessionState session, long sequence, Stamp stamp) {
+    return caller.sites().equals(ownSite)
+        && !session.hasOtherCopy(sequence)
+        && stability.isStable(stamp);
+  }
+
+  /** Returns whether {@link #isConfirmed} is expected to become true without a commit. */
+  boolean canBeConfirmed(Caller caller, SessionState session, long sequence) {
+    return caller.sites().equals(ownSite)
+        && !session.hasOtherCopy(sequence)
+        && stability.areAllPeersAlive();
+  }
+}

@@ -1,5 +1,6 @@
 package io.oxbow.systemtests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -16,10 +17,16 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(600)
 class BadInputTest {
@@ -126,6 +134,44 @@ class BadInputTest {
     Commands.Result result = Commands.runProcess(launcher);
     assertThat(result.exitCode()).isNotZero();
     assertThat(result.output()).contains("is not a JDK 25").hasLineCount(1);
+  }
+
+  /**
+   * The launcher runs on the test's class path, with a locale as under cron or as ssh passes it.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "LANG=xx_XX.UTF-8", "LANG=C.UTF-8 LC_TIME=xx_XX.UTF-8"})
+  void argumentsArriveIntactOrAreRefused(String locale, @TempDir Path home) throws Exception {
+    Files.createDirectories(home.resolve("bin"));
+    for (String name : List.of("oxbow", "find-jdk.sh")) {
+      Files.copy(Path.of("../../deploy/bin", name), home.resolve("bin").resolve(name));
+    }
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest
+        .getMainAttributes()
+        .put(
+            Attributes.Name.CLASS_PATH,
+            Arrays.stream(System.getProperty("java.class.path").split(":"))
+                .map(entry -> Path.of(entry).toUri().toString())
+                .collect(Collectors.joining(" ")));
+    Path library = Files.createDirectories(home.resolve("lib")).resolve("class-path.jar");
+    new JarOutputStream(Files.newOutputStream(library), manifest).close();
+    String script =
+        "env -i PATH=\"$PATH\" OXBOW_JAVA_HOME=\"$1\" %s sh \"$0\"/bin/oxbow check \"$(printf '%s')\"";
+
+    assertThat(runShell(script.formatted(locale, "Gr\\303\\266\\303\\237e"), home))
+        .contains("Größe");
+    assertThat(runShell(script.formatted(locale, "Gr\\366\\337e"), home))
+        .contains("argument 2 is not valid UTF-8 text");
+  }
+
+  private static String runShell(String script, Path home) throws Exception {
+    Process process =
+        new ProcessBuilder("sh", "-c", script, home.toString(), System.getProperty("java.home"))
+            .redirectErrorStream(true)
+            .start();
+    return process.inputReader(UTF_8).readAllAsString();
   }
 
   @Test

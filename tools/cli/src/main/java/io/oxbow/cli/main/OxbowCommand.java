@@ -1,5 +1,7 @@
 package io.oxbow.cli.main;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.oxbow.cli.Quantities;
 import io.oxbow.cli.admin.AdminCommand;
 import io.oxbow.cli.admin.MachineCommand;
@@ -24,11 +26,18 @@ import io.oxbow.cli.local.ClusterCommand;
 import io.oxbow.cli.local.DemoCommand;
 import io.oxbow.cli.local.FaultCommand;
 import io.oxbow.runtime.Release;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code oxbow} command. A subcommand fails by returning non-zero or by throwing. */
@@ -75,7 +84,9 @@ public final class OxbowCommand {
   }
 
   static int runCommand(String[] arguments) {
-    return createCommandLine(arguments).execute(arguments);
+    // System.out would hide a full disk or a closed pipe from this writer.
+    PrintWriter output = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, UTF_8);
+    return createCommandLine(arguments).setOut(output).execute(arguments);
   }
 
   /** Returns a parser for {@code arguments}, with the error handling that subcommands share. */
@@ -86,8 +97,33 @@ public final class OxbowCommand {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .registerConverter(Duration.class, Quantities::parseDuration)
+        .setExecutionStrategy(OxbowCommand::executeSubcommand)
         .setParameterExceptionHandler(ErrorReporter::reportUsageError)
         .setExecutionExceptionHandler(ErrorReporter::reportFailure);
+  }
+
+  /** A command succeeds only if it got its arguments intact, and printed all of its output. */
+  private static int executeSubcommand(ParseResult parseResult) {
+    CommandLine command = parseResult.asCommandLineList().getLast();
+    int index = 0;
+    for (String argument : parseResult.originalArgs()) {
+      index++;
+      // The JVM decodes each invalid byte as the replacement character.
+      if (argument.indexOf('\uFFFD') >= 0) {
+        throw new ParameterException(
+            command,
+            "argument %d is not valid %s text"
+                .formatted(index, System.getProperty("native.encoding")));
+      }
+    }
+    int exitCode = new RunLast().execute(parseResult);
+    if (command.getOut().checkError() && exitCode == ExitCode.OK) {
+      command
+          .getErr()
+          .println("oxbow: the command ran, but standard output did not take all that it printed");
+      return ExitCode.SOFTWARE;
+    }
+    return exitCode;
   }
 
   /** Reflection on all subcommands takes longer than a request, so only help and errors do it. */

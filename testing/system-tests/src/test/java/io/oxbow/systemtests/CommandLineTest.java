@@ -12,6 +12,7 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.fleet.ProcessGroup;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(600)
 class CommandLineTest {
@@ -39,7 +42,7 @@ class CommandLineTest {
     directory = files.resolve("a cluster");
     startDetachedCluster("--sites 1 --base-port 0");
     runForJson(
-        "write put_site site=imports subscriptions=[] writable_partitions=[\"busy\",\"copy\",\"refused\",\"resume\"] --dir %s",
+        "write put_site site=imports subscriptions=[] writable_partitions=[\"busy\",\"copy\",\"refused\",\"rerun\",\"resume\"] --dir %s",
         directory);
   }
 
@@ -249,6 +252,65 @@ class CommandLineTest {
       assertThat(result.output()).contains(expectedOutput, "1 were rejected");
       assertThat(result.errors()).contains("line 3: dock_unavailable");
     }
+  }
+
+  /** The last of 17 chunks is the fourth of its session, and a marker rejects it twice. */
+  @Test
+  void rerunAfterARejectedChunkSkipsTheCommittedOnes() throws Exception {
+    String write = "write --wait 60s --dir %s ";
+    String load = "import %s --partition rerun --key {key} --dir %s";
+    runForJson(write + "create_pallet partition=rerun pallet_id=P location=a", directory);
+    runForJson(
+        write + "move_pallet partition=rerun pallet_id=P from=a to=b to_partition=global",
+        directory);
+    Path input =
+        Files.writeString(
+            files.resolve("rerun.jsonl"),
+            IntStream.range(0, 16_000)
+                .mapToObj(index -> "{\"key\":\"stock/S" + index + "\",\"available\":10}\n")
+                .collect(Collectors.joining("", "", "{\"key\":\"pallet/P\",\"location\":\"a\"}")));
+    assertThat(runForError(load, input, directory)).contains("line 16001 was rejected");
+    List<String> skus = List.of("S1000", "S6000", "S11000");
+    for (String sku : skus) {
+      runForJson(write + "receive_stock partition=rerun quantity=1 sku=" + sku, directory);
+    }
+
+    assertThat(runForError(load, input, directory)).contains("line 16001 was rejected");
+    runForJson(write + "put_records partition=rerun records={\"moved_pallet/P\":null}", directory);
+    runForJson(load, input, directory);
+
+    for (String sku : skus) {
+      JsonNode stock = runForJson("get rerun stock/%s --view latest --dir %s", sku, directory);
+      assertThat(stock.at("/value/available").asInt()).as(sku).isEqualTo(11);
+    }
+    runForJson("get rerun pallet/P --view latest --dir %s", directory);
+    assertThat(runForJson(load, input, directory).path("imported_count").asInt()).isZero();
+  }
+
+  @Test
+  void importAtASiteIsCheckedWithThatSitesRights() throws Exception {
+    Path input =
+        Files.writeString(
+            files.resolve("rights.csv"), "partition,sku,quantity\nsite-001,R1,5\nrefused,R2,6");
+    assertThat(
+            runForError(
+                "import %s --procedure receive_stock --site site-001 --dir %s", input, directory))
+        .contains("rights.csv line 3: ");
+    assertThat(runForError("get site-001 stock/R1 --site site-001 --dir %s", directory))
+        .contains("does not exist");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"log", "scan _system", "watch global --updates 1 --json", "index list --json"})
+  void commandFailsIfItsOutputIsLost(String command) throws Exception {
+    Process process =
+        Commands.createProcess(files, command + " --dir %s", directory)
+            .redirectErrorStream(false)
+            .redirectOutput(new File("/dev/full"))
+            .start();
+    assertThat(process.errorReader().readAllAsString()).contains("standard output did not take");
+    assertThat(process.waitFor()).isOne();
   }
 
   @Test

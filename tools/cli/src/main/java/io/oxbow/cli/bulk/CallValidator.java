@@ -15,17 +15,19 @@ import io.oxbow.engine.value.ValueNode;
 import io.oxbow.fleet.CatalogAdmin;
 
 /**
- * Checks calls before they are sent, with a commit node's own validator and a copy of its catalog.
- * Owned by one thread.
+ * Checks calls before they are sent, as the node that gets them will: with its validator, its site
+ * and a copy of the catalog, which only an admin can read. Owned by one thread.
  */
 final class CallValidator {
   private static final Caller CALLER = new Caller("import", "import", Role.ADMIN, Caller.ANY_SITE);
 
   private final WriteValidator validator = new WriteValidator();
   private final Catalog catalog;
+  private final String site;
 
   CallValidator(OxbowClient client) {
     catalog = new CatalogAdmin(client).readCatalog(View.LATEST);
+    site = client.getStatus().site();
   }
 
   ParameterList getParameters(String procedure) {
@@ -37,14 +39,11 @@ final class CallValidator {
         ValueNode.decode("definition", record.definition()).getField("parameters"));
   }
 
-  /**
-   * Throws {@link InputException} if a commit node would refuse the canonical {@code arguments}.
-   */
+  /** Throws {@link InputException} if the node would refuse the canonical {@code arguments}. */
   void checkCall(long lineNumber, String procedure, byte[] arguments) {
     try {
       WriteRequest request = WriteRequest.createCall("import", 1, procedure, arguments);
-      validator.validate(
-          catalog, request, CALLER, Catalog.HEADQUARTERS, System.currentTimeMillis());
+      validator.validate(catalog, request, CALLER, site, System.currentTimeMillis());
     } catch (WriteRefusedException e) {
       throw new InputException(lineNumber, String.valueOf(e.getMessage()));
     }

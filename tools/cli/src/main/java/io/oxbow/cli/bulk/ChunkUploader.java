@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One of an import's sessions. Sends its chunk n as write n, so the session itself is the restart
- * checkpoint. A chunk of records requires the one before it, so the committed ones are a prefix.
+ * checkpoint. A chunk of records requires the one before it, so the committed ones are a prefix. A
+ * chunk that an earlier session committed is sent as a {@code noop}, which keeps the numbering.
  * Calls are independent: those of an earlier run are sent again, only to fetch their verdicts.
  *
  * <p>The reading thread calls it. One batch is in flight on another thread meanwhile.
@@ -37,6 +38,14 @@ final class ChunkUploader {
     void onRejected(Chunk chunk, Reason reason);
   }
 
+  /**
+   * Where a session resumes.
+   *
+   * @param decidedSequence an earlier run got the verdicts of {@code session} through this one
+   * @param committedCount the number of chunks that committed in the sessions that it replaces
+   */
+  record Checkpoint(String session, long decidedSequence, long committedCount) {}
+
   private record PendingChunk(Chunk chunk, long sequence) {}
 
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -44,39 +53,32 @@ final class ChunkUploader {
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
 
   private final OxbowClient client;
-  private final String session;
   private final ImportPlan plan;
-  private final long decidedSequence;
+  private final Checkpoint checkpoint;
   private final Listener listener;
   private List<PendingChunk> batch = new ArrayList<>();
   private int batchBytes;
   private long sequence;
   private CompletableFuture<?> inFlight = CompletableFuture.completedFuture(null);
 
-  /** An earlier run got the verdicts through {@code decidedSequence}. */
-  ChunkUploader(
-      OxbowClient client,
-      ImportPlan plan,
-      String session,
-      long decidedSequence,
-      Listener listener) {
+  ChunkUploader(OxbowClient client, ImportPlan plan, Checkpoint checkpoint, Listener listener) {
     this.client = client;
     this.plan = plan;
-    this.session = session;
-    this.decidedSequence = decidedSequence;
+    this.checkpoint = checkpoint;
     this.listener = listener;
   }
 
   void addChunk(Chunk chunk) {
-    if (++sequence <= decidedSequence && !plan.isCallPerRow()) {
+    if (++sequence <= checkpoint.decidedSequence() && !plan.isCallPerRow()) {
       listener.onCommitted(chunk, true);
       return;
     }
-    batch.add(new PendingChunk(chunk, sequence));
-    batchBytes += chunk.argumentsJson().length;
-    if (batchBytes >= MAX_BATCH_BYTES || batch.size() == Protocol.MAX_BATCH_WRITES) {
+    if (batchBytes + chunk.argumentsJson().length > MAX_BATCH_BYTES
+        || batch.size() == Protocol.MAX_BATCH_WRITES) {
       startBatch();
     }
+    batch.add(new PendingChunk(chunk, sequence));
+    batchBytes += chunk.argumentsJson().length;
   }
 
   /** Returns once every chunk has its verdict. */
@@ -121,7 +123,7 @@ final class ChunkUploader {
       Problem problem = result.error();
       WriteReply reply = result.write();
       if (problem != null && !problem.retrySafe()) {
-        throw new CommandException("the import was refused: " + problem.detail());
+        throw createStopError(remaining.getFirst(), "refused: " + problem.detail());
       }
       if (reply == null || !reply.hasVerdict()) {
         return false;
@@ -133,7 +135,10 @@ final class ChunkUploader {
 
   private void reportVerdict(PendingChunk pending, @Nullable Reason reason) {
     if (reason == null) {
-      listener.onCommitted(pending.chunk(), pending.sequence() <= decidedSequence);
+      listener.onCommitted(
+          pending.chunk(),
+          pending.sequence()
+              <= Math.max(checkpoint.decidedSequence(), checkpoint.committedCount()));
     } else if (plan.isCallPerRow()) {
       listener.onRejected(pending.chunk(), reason);
     } else {
@@ -141,21 +146,34 @@ final class ChunkUploader {
           reason.code().equals("record_changed")
               ? "; export that record again, or pass --overwrite"
               : "";
-      throw new CommandException(
-          "the import was rejected: " + TextTable.escapeControls(reason.message()) + advice);
+      throw createStopError(pending, "rejected: " + reason.message() + advice);
     }
   }
 
+  private CommandException createStopError(PendingChunk pending, String cause) {
+    String format =
+        plan.isCallPerRow()
+            ? "the call on line %1$d was %2$s. Only the rows before it have run: run the same command"
+                + " to resume, or correct the file and delete those rows from it"
+            : "the chunk that starts on line %1$d was %2$s. Other chunks may have committed: the same"
+                + " command skips them, but a changed file is a new import";
+    return new CommandException(
+        format.formatted(pending.chunk().lineNumber(), TextTable.escapeControls(cause)));
+  }
+
   private WriteBody createBody(PendingChunk pending) {
+    boolean isCommitted = pending.sequence() <= checkpoint.committedCount();
     JsonNode arguments =
-        JsonNodeFactory.instance.rawValueNode(
-            new RawValue(new String(pending.chunk().argumentsJson(), UTF_8)));
+        isCommitted
+            ? JsonNodeFactory.instance.objectNode()
+            : JsonNodeFactory.instance.rawValueNode(
+                new RawValue(new String(pending.chunk().argumentsJson(), UTF_8)));
     List<Long> requires =
         plan.isCallPerRow() || pending.sequence() == 1 ? null : List.of(pending.sequence() - 1);
     return new WriteBody(
-        session,
+        checkpoint.session(),
         pending.sequence(),
-        plan.getProcedure(),
+        isCommitted ? "noop" : plan.getProcedure(),
         arguments,
         requires,
         null,

@@ -1,10 +1,22 @@
 package io.oxbow.cli.bulk;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/** A CSV file's header row, with normalized column names. */
-record CsvHeader(char delimiter, long lineNumber, List<String> columnNames) {
+/** A CSV file's header row, with its cells and their normalized column names. */
+record CsvHeader(char delimiter, long lineNumber, List<String> cells, List<String> columnNames) {
+  static CsvHeader create(char delimiter, CsvRows.Row row) {
+    List<String> cells = List.of(row.cells());
+    return new CsvHeader(
+        delimiter, row.lineNumber(), cells, cells.stream().map(CsvHeader::normalizeName).toList());
+  }
+
+  /** Returns whether {@code export} wrote the file. */
+  boolean isExported() {
+    return columnNames.contains(ExportedVersion.FIELD_NAME);
+  }
+
   /** Turns {@code " Pallet ID"} into {@code pallet_id}. */
   static String normalizeName(String name) {
     return SpreadsheetText.trimCell(name).toLowerCase(Locale.ROOT).replaceAll("[\\h\\v-]+", "_");
@@ -13,14 +25,21 @@ record CsvHeader(char delimiter, long lineNumber, List<String> columnNames) {
   /** Paged reports and concatenated files repeat the header between their rows. */
   boolean isRepeatedBy(CsvRows.Row row) {
     for (int index = 0; index < row.cells().length; index++) {
-      String cell = SpreadsheetText.trimCell(row.cells()[index]);
-      String name = index < columnNames.size() ? columnNames.get(index) : "";
-      // The first comparison spares nearly every data row the normalization.
-      if (!cell.regionMatches(true, 0, name, 0, Math.min(1, name.length()))
-          || !normalizeName(cell).equals(name)) {
+      if (!isName(row.cells()[index], index < columnNames.size() ? columnNames.get(index) : "")) {
         return false;
       }
     }
     return true;
+  }
+
+  static boolean hasName(CsvRows.Row row, String name) {
+    return Arrays.stream(row.cells()).anyMatch(cell -> isName(cell, name));
+  }
+
+  private static boolean isName(String cell, String name) {
+    int wordLength = name.indexOf('_') < 0 ? name.length() : name.indexOf('_');
+    // The first comparison spares nearly every data cell the normalization.
+    return SpreadsheetText.trimCell(cell).regionMatches(true, 0, name, 0, wordLength)
+        && normalizeName(cell).equals(name);
   }
 }

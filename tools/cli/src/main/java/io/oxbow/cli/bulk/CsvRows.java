@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 /** One pass over a CSV file's rows, with the line on which each starts. */
 final class CsvRows implements Closeable {
   record Row(long lineNumber, String[] cells) {
+    /** Returns an empty cell for an {@code index} that the row lacks. */
+    String getCell(int index) {
+      return index >= 0 && index < cells.length ? cells[index] : "";
+    }
+
     int countCharacters() {
       int characterCount = cells.length;
       for (String cell : cells) {
@@ -25,12 +30,13 @@ final class CsvRows implements Closeable {
   private final CSVParser parser;
   private final Iterator<CSVRecord> records;
 
-  CsvRows(TextFile file, char delimiter) throws IOException {
+  /** If {@code isExact}, spaces around a cell without quotes belong to it. */
+  CsvRows(TextFile file, char delimiter, boolean isExact) throws IOException {
     parser =
         CSVFormat.RFC4180
             .builder()
             .setDelimiter(delimiter)
-            .setIgnoreSurroundingSpaces(delimiter != '\t')
+            .setIgnoreSurroundingSpaces(!isExact && delimiter != '\t')
             .get()
             .parse(file.openReader());
     records = parser.iterator();

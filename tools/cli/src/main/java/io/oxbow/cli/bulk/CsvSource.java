@@ -2,7 +2,6 @@ package io.oxbow.cli.bulk;
 
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Reads records from CSV as spreadsheets save it.
  *
  * <p>The header is the first row that has every column that the layout names. That one rule finds
- * the delimiter and skips title rows, without guessing.
+ * the delimiter and skips title rows, without guessing. A second row with those names is refused,
+ * unless it repeats the header.
  */
 final class CsvSource implements RecordSource {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
@@ -26,6 +26,7 @@ final class CsvSource implements RecordSource {
   private final @Nullable Locale locale;
   private final ImportLayout layout;
   private final Map<String, ColumnType> declaredTypes = new HashMap<>();
+  private final Set<String> expectedNames = new LinkedHashSet<>();
 
   /** {@code locale} decides between the meanings of a number such as 1.200. */
   CsvSource(TextFile file, ImportLayout layout, @Nullable Locale locale) {
@@ -36,6 +37,10 @@ final class CsvSource implements RecordSource {
     if (layout.key() == null) {
       declaredTypes.put(ImportLayout.EXPORTED_VALUE, ColumnType.JSON);
     }
+    layout.listAddressFields().forEach(name -> expectedNames.add(CsvHeader.normalizeName(name)));
+    declaredTypes.keySet().stream()
+        .filter(name -> !layout.optionalColumns().contains(name))
+        .forEach(expectedNames::add);
   }
 
   @Override
@@ -55,30 +60,38 @@ final class CsvSource implements RecordSource {
   }
 
   private void readDataRows(CsvHeader header, Consumer<CsvRows.Row> sink) throws IOException {
-    try (CsvRows rows = new CsvRows(file, header.delimiter())) {
+    try (CsvRows rows = new CsvRows(file, header.delimiter(), header.isExported())) {
       for (CsvRows.Row row = rows.readRow(); row != null; row = rows.readRow()) {
         if (row.lineNumber() > header.lineNumber() && !isBlank(row) && !header.isRepeatedBy(row)) {
+          checkIsNoHeader(header, row);
           sink.accept(row);
         }
       }
     }
   }
 
+  /** A title such as "Sorted by,SKU" passes for the header, and the header then for a row. */
+  private void checkIsNoHeader(CsvHeader header, CsvRows.Row row) {
+    if (!header.isExported()
+        && !expectedNames.isEmpty()
+        && expectedNames.stream().allMatch(name -> CsvHeader.hasName(row, name))) {
+      throw new InputException(
+          row.lineNumber(),
+          "this row and line %d both have the column names %s; delete the one that is not the header"
+              .formatted(header.lineNumber(), String.join(", ", expectedNames)));
+    }
+  }
+
   private CsvHeader findHeader() throws IOException {
-    Set<String> expectedNames = new LinkedHashSet<>();
-    layout.listAddressFields().forEach(name -> expectedNames.add(CsvHeader.normalizeName(name)));
-    declaredTypes.keySet().stream()
-        .filter(name -> !layout.optionalColumns().contains(name))
-        .forEach(expectedNames::add);
     CsvHeader best = null;
     for (char delimiter : DELIMITERS) {
-      try (CsvRows rows = new CsvRows(file, delimiter)) {
+      try (CsvRows rows = new CsvRows(file, delimiter, /* isExact= */ false)) {
         long lastLineNumber = best == null ? MAX_HEADER_LINE_NUMBER : best.lineNumber() - 1;
         CsvRows.Row row;
         while ((row = rows.readRow()) != null && row.lineNumber() <= lastLineNumber) {
-          List<String> names = Arrays.stream(row.cells()).map(CsvHeader::normalizeName).toList();
-          if (names.containsAll(expectedNames)) {
-            best = new CsvHeader(delimiter, row.lineNumber(), names);
+          CsvHeader candidate = CsvHeader.create(delimiter, row);
+          if (candidate.columnNames().containsAll(expectedNames)) {
+            best = candidate;
             break;
           }
         }

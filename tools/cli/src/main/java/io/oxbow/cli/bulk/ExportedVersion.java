@@ -3,6 +3,7 @@ package io.oxbow.cli.bulk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.engine.PutRecords;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param addressDigest of the cluster, partition and key
  * @param recordDigest of the whole record
- * @param rowDigest of the exported fields
+ * @param rowDigest of the fields that {@code --fields} named; null if the row has the whole record
  */
-record ExportedVersion(String addressDigest, String recordDigest, String rowDigest) {
+record ExportedVersion(String addressDigest, String recordDigest, @Nullable String rowDigest) {
   static final String FIELD_NAME = "exported_version";
 
   private static final int ADDRESS_DIGEST_LENGTH = 12;
@@ -26,11 +27,11 @@ record ExportedVersion(String addressDigest, String recordDigest, String rowDige
 
   /** {@code record} and {@code row} are canonical values. */
   static ExportedVersion create(
-      String clusterId, String partition, String key, byte[] record, byte[] row) {
+      String clusterId, String partition, String key, byte[] record, byte @Nullable [] row) {
     return new ExportedVersion(
         computeAddressDigest(clusterId, partition, key),
         PutRecords.computeDigest(record),
-        PutRecords.computeDigest(row));
+        row == null ? null : PutRecords.computeDigest(row));
   }
 
   /** Returns null for an empty text, which is a row that the user added. */
@@ -43,8 +44,7 @@ record ExportedVersion(String addressDigest, String recordDigest, String rowDige
       throw new InputException(
           lineNumber, FIELD_NAME + " is \"" + text + "\", expected what export wrote, or nothing");
     }
-    return new ExportedVersion(
-        matcher.group(1), matcher.group(2), matcher.group(matcher.group(3) == null ? 2 : 3));
+    return new ExportedVersion(matcher.group(1), matcher.group(2), matcher.group(3));
   }
 
   String formatText() {
@@ -56,13 +56,14 @@ record ExportedVersion(String addressDigest, String recordDigest, String rowDige
     return addressDigest.equals(computeAddressDigest(clusterId, partition, key));
   }
 
-  /** Returns whether the row's fields are not exactly those of the record. */
+  /** Returns whether the row has named fields, of which the record may have more. */
   boolean isPartial() {
-    return !recordDigest.equals(rowDigest);
+    return rowDigest != null;
   }
 
   boolean isEdited(byte[] canonicalRow) {
-    return !rowDigest.equals(PutRecords.computeDigest(canonicalRow));
+    return !Objects.requireNonNullElse(rowDigest, recordDigest)
+        .equals(PutRecords.computeDigest(canonicalRow));
   }
 
   private static String computeAddressDigest(String clusterId, String partition, String key) {

@@ -125,7 +125,7 @@ public final class ImportCommand implements Callable<Integer> {
     ImportLayout layout =
         new ImportLayout(
             new KeyTemplate(partition), key == null ? null : new KeyTemplate(key), types, Set.of());
-    if (layout.getKeyTemplate().getFieldNames().isEmpty()) {
+    if (layout.hasCalls()) {
       throw new CommandException("--key " + key + " names no field, as stock/{sku} does");
     }
     RecordSource source = createSource(layout);

@@ -19,7 +19,13 @@ record ImportLayout(
     Map<String, ColumnType> types,
     Set<String> optionalColumns) {
   static final KeyTemplate EXPORTED_KEY = new KeyTemplate("{key}");
+  static final List<String> EXPORTED_ADDRESS = List.of("partition", "key");
   static final String EXPORTED_VALUE = "value";
+
+  /** Returns whether rows become calls, which have no key. */
+  boolean hasCalls() {
+    return getKeyTemplate().getFieldNames().isEmpty();
+  }
 
   KeyTemplate getKeyTemplate() {
     return key == null ? EXPORTED_KEY : key;

@@ -8,10 +8,13 @@ import org.jspecify.annotations.Nullable;
  * @param key empty for a call
  * @param value a JSON object in UTF-8
  * @param exportedVersion null unless {@code export} wrote the row
+ * @param isAsExported whether its cells are known to be unedited, whatever types made {@code value}
+ *     of them
  */
 record ImportRecord(
     long lineNumber,
     String partition,
     String key,
     byte[] value,
-    @Nullable ExportedVersion exportedVersion) {}
+    @Nullable ExportedVersion exportedVersion,
+    boolean isAsExported) {}

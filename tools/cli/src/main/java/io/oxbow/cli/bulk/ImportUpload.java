@@ -3,6 +3,7 @@ package io.oxbow.cli.bulk;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
+import io.oxbow.cli.bulk.ChunkUploader.Checkpoint;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.RefusedException;
@@ -15,8 +16,6 @@ import java.util.Deque;
 final class ImportUpload {
   /** Records take turns in a session per commit node, since one node parses too slowly. */
   private static final int RECORD_SESSION_COUNT = 5;
-
-  private record Checkpoint(String session, long decidedSequence) {}
 
   private ImportUpload() {}
 
@@ -34,9 +33,7 @@ final class ImportUpload {
     for (int index = 0; index < sessionCount; index++) {
       OxbowClient client = new OxbowClient(options.rotateNodes());
       Checkpoint checkpoint = findCheckpoint(client, plan, importId + "-" + index);
-      uploaders.add(
-          new ChunkUploader(
-              client, plan, checkpoint.session(), checkpoint.decidedSequence(), listener));
+      uploaders.add(new ChunkUploader(client, plan, checkpoint, listener));
     }
     for (boolean isDependent : new boolean[] {false, true}) {
       spool.readChunks(
@@ -52,21 +49,42 @@ final class ImportUpload {
 
   /** A rejected chunk of records ends its session for good, so the next attempt starts another. */
   private static Checkpoint findCheckpoint(OxbowClient client, ImportPlan plan, String importId) {
+    long committedCount = 0;
     for (int attempt = 1; ; attempt++) {
       String session = "import-" + importId + "-" + attempt;
       long sequence = client.getSessionState(session).verdictSequence();
       if (sequence == 0 || !isRejected(client, session, sequence) || plan.isCallPerRow()) {
-        return new Checkpoint(session, sequence);
+        return new Checkpoint(session, sequence, committedCount);
+      }
+      committedCount = Math.max(committedCount, countCommittedChunks(client, session, sequence));
+    }
+  }
+
+  /** A binary search, since the chunks that committed are a prefix of their session. */
+  private static long countCommittedChunks(
+      OxbowClient client, String session, long rejectedSequence) {
+    long committed = 0;
+    for (long rejected = rejectedSequence; rejected - committed > 1; ) {
+      long middle = (committed + rejected) / 2;
+      if (isRejected(client, session, middle)) {
+        rejected = middle;
+      } else {
+        committed = middle;
       }
     }
+    return committed;
   }
 
   private static boolean isRejected(OxbowClient client, String session, long sequence) {
     try {
       return client
-          .getWrite(session, sequence, Duration.ZERO)
-          .filter(reply -> reply.status() == WriteReply.Status.REJECTED)
-          .isPresent();
+              .getWrite(session, sequence, Duration.ZERO)
+              .orElseThrow(
+                  () ->
+                      new CommandException(
+                          "the node lacks a verdict of an earlier run of this import; run the command where that one ran"))
+              .status()
+          == WriteReply.Status.REJECTED;
     } catch (RefusedException e) {
       if (e.hasCode(ErrorCode.EXPIRED)) {
         throw new CommandException(

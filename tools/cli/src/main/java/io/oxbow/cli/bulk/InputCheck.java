@@ -18,7 +18,6 @@ import java.util.stream.LongStream;
 
 /** Reads a whole input before anything is sent, so that a refused file loads nothing. */
 final class InputCheck {
-  private static final int MAX_RECORD_BYTES = 256 << 10;
   private static final Pattern PARTITION = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
   private InputCheck() {}
@@ -85,12 +84,6 @@ final class InputCheck {
     String problem = PutRecords.findProblem(record.key(), value);
     if (problem != null) {
       throw new InputException(record.lineNumber(), "the record " + problem);
-    }
-    if (record.value().length > MAX_RECORD_BYTES) {
-      throw new InputException(
-          record.lineNumber(),
-          "the record has %d bytes, more than %d"
-              .formatted(record.value().length, MAX_RECORD_BYTES));
     }
   }
 

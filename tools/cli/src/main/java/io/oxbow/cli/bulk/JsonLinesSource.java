@@ -71,10 +71,23 @@ final class JsonLinesSource implements RecordSource {
     ExportedVersion version =
         ExportedVersion.parseText(lineNumber, getText(lineNumber, row, ExportedVersion.FIELD_NAME));
     row.remove(ExportedVersion.FIELD_NAME);
+    if (version != null && !layout.hasCalls()) {
+      row.remove(ImportLayout.EXPORTED_ADDRESS);
+    }
+    boolean isWholeRecord =
+        layout.key() == null
+            || (version != null
+                && row.size() == 1
+                && row.path(ImportLayout.EXPORTED_VALUE).isObject());
     JsonNode value =
-        layout.key() == null ? row.get(ImportLayout.EXPORTED_VALUE) : row.remove(addressFields);
+        isWholeRecord ? row.get(ImportLayout.EXPORTED_VALUE) : row.remove(addressFields);
     return new ImportRecord(
-        lineNumber, partition, key, JsonInput.MAPPER.writeValueAsBytes(value), version);
+        lineNumber,
+        partition,
+        key,
+        JsonInput.MAPPER.writeValueAsBytes(value),
+        version,
+        /* isAsExported= */ false);
   }
 
   private static String getText(long lineNumber, ObjectNode row, String field) {

@@ -21,6 +21,8 @@ final class NumberParser {
   private static final Pattern LEADING_ZERO = Pattern.compile("-?0");
   private static final Pattern SCIENTIFIC = Pattern.compile("-?\\d([.,]\\d+)?E[+-]\\d\\d");
 
+  private static final Pattern PRINTED_FLOAT = Pattern.compile("-?\\d([.,]\\d+)?[eE]\\+\\d\\d");
+
   private final List<DecimalFormat> formats;
 
   /** Without a {@code locale}, a cell may have a meaning in each of several. */
@@ -39,6 +41,11 @@ final class NumberParser {
         && parseScientific(cell).filter(number -> number.scale() < 0).isPresent();
   }
 
+  /** Returns whether {@code cell} is a long number that a program printed with an exponent. */
+  static boolean hasExponent(String cell) {
+    return cell.indexOf('+') > 0 && PRINTED_FLOAT.matcher(cell).matches();
+  }
+
   private static Optional<BigDecimal> parseScientific(String cell) {
     return Optional.of(cell)
         .filter(SCIENTIFIC.asMatchPredicate())
@@ -51,15 +58,24 @@ final class NumberParser {
     NavigableSet<BigDecimal> candidates = new TreeSet<>();
     parseScientific(text).ifPresent(candidates::add);
     for (DecimalFormat format : formats) {
+      parseText(text, format, /* isGrouped= */ false).ifPresent(candidates::add);
       // The separator of 0.125 cannot be a grouping separator.
-      format.setGroupingUsed(!LEADING_ZERO.matcher(text).lookingAt());
-      ParsePosition position = new ParsePosition(0);
-      if (format.parse(localizeSymbols(text, format), position) instanceof BigDecimal number
-          && position.getIndex() == text.length()) {
-        candidates.add(number);
+      if (!LEADING_ZERO.matcher(text).lookingAt()) {
+        parseText(text, format, /* isGrouped= */ true).ifPresent(candidates::add);
       }
     }
     return candidates;
+  }
+
+  /** A strict format requires either all of its grouping separators or none. */
+  private static Optional<BigDecimal> parseText(
+      String text, DecimalFormat format, boolean isGrouped) {
+    format.setGroupingUsed(isGrouped);
+    ParsePosition position = new ParsePosition(0);
+    return format.parse(localizeSymbols(text, format), position) instanceof BigDecimal number
+            && position.getIndex() == text.length()
+        ? Optional.of(number)
+        : Optional.empty();
   }
 
   /** Locale data has typographic spaces, apostrophes and minus signs, which keyboards lack. */

@@ -34,18 +34,25 @@ record RecordImportPlan(
         InputCheck.checkRecords(
             source,
             (record, canonicalValue) -> {
-              if (!allowsUnknownPartition && checkedPartitions.add(record.partition())) {
+              if (checkedPartitions.add(record.partition())) {
                 validator.checkCall(
                     record.lineNumber(),
                     Chunker.PROCEDURE,
-                    Values.fromJava(Map.of("partition", record.partition(), "records", Map.of())));
+                    Values.fromJava(
+                        Map.of(
+                            "partition",
+                            record.partition(),
+                            "records",
+                            Map.of(),
+                            "allow_unknown_partition",
+                            allowsUnknownPartition)));
               }
               ExportedVersion version = record.exportedVersion();
               if (overwrite
                   || version == null
                   || !version.hasAddress(clusterId, record.partition(), record.key())) {
                 chunker.addRecord(record, null);
-              } else if (version.isEdited(canonicalValue)) {
+              } else if (!record.isAsExported() && version.isEdited(canonicalValue)) {
                 chunker.addRecord(record, version);
               }
             });

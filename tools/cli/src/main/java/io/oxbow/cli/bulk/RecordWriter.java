@@ -1,7 +1,6 @@
 package io.oxbow.cli.bulk;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import io.oxbow.cli.JsonInput;
 import io.oxbow.engine.value.MapValues;
@@ -41,7 +40,7 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
             .disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM)
             .setRootValueSeparator(null);
     if (format == FileFormat.CSV) {
-      List<String> header = new ArrayList<>(List.of("partition", "key"));
+      List<String> header = new ArrayList<>(ImportLayout.EXPORTED_ADDRESS);
       header.addAll(fields.isEmpty() ? List.of(ImportLayout.EXPORTED_VALUE) : fields);
       header.add(ExportedVersion.FIELD_NAME);
       CSVFormat.RFC4180.printRecord(
@@ -85,21 +84,14 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
     if (fields.isEmpty()) {
       row.add(entry.value().toString());
     }
-    for (String field : fields) {
-      JsonNode value = entry.value().path(field);
-      if (value.isTextual()) {
-        row.add(SpreadsheetText.protectText(value.asText()));
-      } else {
-        row.add(value.isNull() || value.isMissingNode() ? "" : value.toString());
-      }
-    }
+    fields.forEach(field -> row.add(ExportedCells.formatCell(entry.value().path(field))));
     row.add(formatVersion(entry));
     return row;
   }
 
   private String formatVersion(PartitionSnapshot.Entry entry) {
     byte[] record = Values.fromJson(entry.value().toString());
-    byte[] row = record;
+    byte[] row = null;
     if (!fields.isEmpty()) {
       Map<String, byte[]> values = MapValues.splitMap(record);
       values.keySet().retainAll(fields);

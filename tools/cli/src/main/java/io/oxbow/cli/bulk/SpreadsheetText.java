@@ -1,20 +1,29 @@
 package io.oxbow.cli.bulk;
 
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Keeps text as text when a spreadsheet opens a CSV file. A leading apostrophe stops it from
- * running the cell as a formula, or converting it to a number, date or boolean.
+ * running the cell as a formula, or converting it to a number, date or boolean. It also tells empty
+ * text from an empty cell, and text from JSON.
  */
 final class SpreadsheetText {
   private static final Pattern INTERPRETED =
       Pattern.compile(
-          "(?is)[\\s=+\\-@'\uFF1D\uFF0B\uFF0D\uFF20].*|[\\d.,($][\\d\\s.,:/%()et+-]*|true|false");
+          "(?is)|[\\s=+\\-@'{\\[\uFF1D\uFF0B\uFF0D\uFF20].*|[\\d.,($][\\d\\s.,:/%()et+-]*|true|false");
+
+  /** How other programs protect text: as a formula that has it as its value. */
+  private static final Pattern TEXT_FORMULA = Pattern.compile("=\"([^\"]*+)\"");
 
   private SpreadsheetText() {}
 
+  static boolean isInterpreted(String text) {
+    return INTERPRETED.matcher(text).matches();
+  }
+
   static String protectText(String text) {
-    return INTERPRETED.matcher(text).matches() ? "'" + text : text;
+    return isInterpreted(text) ? "'" + text : text;
   }
 
   /**
@@ -41,8 +50,10 @@ final class SpreadsheetText {
 
   /** The inverse of {@link #protectText}. */
   static String unprotectText(String cell) {
-    return cell.startsWith("'") && INTERPRETED.matcher(cell.substring(1)).matches()
-        ? cell.substring(1)
-        : cell;
+    if (cell.startsWith("=")) {
+      Matcher formula = TEXT_FORMULA.matcher(cell);
+      return formula.matches() ? formula.group(1) : cell;
+    }
+    return cell.startsWith("'") && isInterpreted(cell.substring(1)) ? cell.substring(1) : cell;
   }
 }

@@ -53,6 +53,10 @@ class CsvSourceTest {
           ; |       | 1,20E+02   | 1,5E-01   | 120     | 0.15
           ; | de-DE | 1.200      | 1,200     | 1200    | 1.200
           ; | en-US | 1,200      | 1,200     | 1200    | 1200
+          ; |       | -1234      | 1234,75   | -1234   | 1234.75
+          ; |       | 1234.0     | 1234      | 1234    | 1234
+          ; | de-DE | 1234,00    | -1234,75  | 1234    | -1234.75
+          , | en-US | -12345     | 1234.75   | -12345  | 1234.75
           , |       | +5         | 1.200     | 5       | 1.200
           , |       | 9,007,199,254,740,993 | 12,345,678,901,234,567.89 | 9007199254740993 | 12345678901234567.89
           """)
@@ -95,6 +99,7 @@ class CsvSourceTest {
   @ValueSource(
       strings = {
         "sku,available,item_name\n007,5,\"Café, large\"\nB2,0,\n",
+        "sku,available,item_name\n=\"007\",5,\"Café, large\"\n\"=\"\"B2\"\"\",0,\n",
         "\uFEFFsku,available,item_name\r\n007,5,\"Café, large\"\r\nB2,0,",
         "sku,available,item_name\n007,5,\"Café, large\"\n\uFEFFSKU,Available,Item Name\nB2,0,",
         "sep=;\nSKU;Available; Item Name\n007; 5,00 ;Café, large\n;;\n\nB2\u00A0;0;\n",
@@ -133,6 +138,9 @@ class CsvSourceTest {
         arguments("sku,available\n,1", "line 2: sku is empty"),
         arguments("sku,available\nA,1\nB,2\nA,3", "line 4: key p/stock/A is also on line 2"),
         arguments("sku,available\n4.00638E+12,1", "line 2: sku is 4.00638E+12"),
+        arguments("sku,available\n3.7610425002123456e+17,1", "line 2: sku is 3.76"),
+        arguments(
+            "Sorted by,SKU,Available\n\nsku,available,name\nA,1,x", "line 3: this row and line 1"),
         arguments("sku,available\nCafé,1", "line 2: the text is not valid UTF-8"),
         arguments("sku,available,weight\nA,1,20", "line 2: column weight holds numbers"),
         arguments("sku,available,SKU\nA,1,B", "line 1: column sku appears twice"),

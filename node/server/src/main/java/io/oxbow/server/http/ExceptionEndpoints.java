@@ -262,7 +262,10 @@ final class ExceptionEndpoints {
       onAccepted.accept(List.of());
       return;
     }
-    List<WriteSubmission> submissions = writes.stream().map(WriteSubmission::new).toList();
+    List<WriteSubmission> submissions =
+        writes.stream()
+            .map(write -> new WriteSubmission(write).withAttempt(WriteSubmission.Attempt.FIRST))
+            .toList();
     long waitMillis = exchange.getQuery().getWaitMillis();
     exchange.<List<WriteResult>>callService(
         responder ->

@@ -340,6 +340,12 @@ public final class WriteAcceptance {
       }
     }
     entryFull = queue.appendWrite(session, write, execution, followsInsertion);
+    if (execution.getOutcome() == Outcome.CONFLICT
+        && request.rejectOnPredictedConflict()
+        && submission.attempt() == WriteSubmission.Attempt.UNKNOWN) {
+      // Another copy may commit first. The reply has the conflict once that is ruled out.
+      execution = Execution.DEFERRED;
+    }
     reply.addResult(
         session.getKey(),
         submission,

@@ -1,0 +1,156 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.service.WriteSubmission.Attempt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reply's prediction is one that the log has, and a reported binding conflict is final. */
+final class ReportedPredictionTest extends SessionTestBase {
+  private static final Caller LOCAL_CALLER = new Caller("ana", "local", Role.SCANNER, "site-001");
+
+  private final WriteRequest reservation = createReservation("s", 1, 5);
+  private final WriteRequest binding = reservation.withRejectOnPredictedConflict(true);
+
+  @BeforeEach
+  void startDefaultCluster() {
+    startCluster(CommitSettings.DEFAULTS);
+  }
+
+  @Test
+  void retryGetsTheLoggedPredictionOnlyWhileTheViewHasIt() {
+    blockUploads();
+    assertThat(scanner.logWrite(NODE_A, reservation).outcome()).isEqualTo(Outcome.CONFLICT);
+    assertThat(scanner.logWrite(NODE_B, reservation).outcome()).isEqualTo(Outcome.CONFLICT);
+
+    receiveStock();
+
+    assertThat(lookUpOutcome(NODE_A, reservation)).isEqualTo(Outcome.APPLIED);
+    assertThat(scanner.logWrite(NODE_A, reservation).outcome()).isEqualTo(Outcome.DEFERRED);
+  }
+
+  @Test
+  void conflictThatAroseAfterAcceptanceIsNotReportedAsBinding() {
+    receiveStock();
+    blockUploads();
+    scanner.caller = LOCAL_CALLER;
+    assertThat(scanner.logWrite(NODE_A, binding).outcome()).isEqualTo(Outcome.APPLIED);
+    List<WriteStatus> events = new ArrayList<>();
+    var _ = cluster.findService(NODE_A).watchPredictions(scanner.getContext(), "s", events::add);
+
+    commitAtHeadquarters(
+        "reserve_stock",
+        Map.of("partition", PARTITION, "sku", "A", "quantity", 5, "reservation_id", "hq"));
+
+    assertThat(scanner.logWrite(NODE_A, binding).outcome()).isEqualTo(Outcome.DEFERRED);
+    assertThat(lookUpOutcome(NODE_A, binding)).isEqualTo(Outcome.DEFERRED);
+    assertThat(events).map(WriteStatus::outcome).containsExactly(Outcome.DEFERRED);
+  }
+
+  @Test
+  void cutSiteReportsABindingConflictOnceAllItsNodesHoldIt() {
+    scanner.caller = LOCAL_CALLER;
+    isolateNodes(SITE_NODES);
+
+    assertThat(scanner.logWrite(NODE_A, binding).outcome()).isEqualTo(Outcome.CONFLICT);
+
+    assertThat(SITE_NODES)
+        .map(node -> scanner.logWrite(node, binding).outcome())
+        .containsOnly(Outcome.CONFLICT);
+    assertThat(lookUpOutcome(NODE_A, binding)).isEqualTo(Outcome.CONFLICT);
+    receiveStock();
+    healNetwork();
+    assertThat(scanner.awaitVerdict(NODE_A, binding).isRejected()).isTrue();
+  }
+
+  @Test
+  void conflictIsNotReportedWhileAnUnreachablePeerMayHoldACopy() {
+    scanner.caller = LOCAL_CALLER;
+    isolateNodes(List.of(NODE_C));
+    receiveStock();
+    scanner.logWrite(NODE_A, binding);
+    scanner.token = SessionToken.EMPTY;
+
+    assertThat(scanner.logWrite(NODE_C, binding).outcome()).isEqualTo(Outcome.DEFERRED);
+
+    assertThat(lookUpOutcome(NODE_C, binding)).isEqualTo(Outcome.DEFERRED);
+    healNetwork();
+    assertThat(scanner.awaitVerdict(NODE_C, binding).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  /** The bound copy sorts first, so that it is the one in every view. */
+  @Test
+  void conflictIsNotReportedIfAPeerHasAnotherCopy() {
+    scanner.caller = LOCAL_CALLER;
+    blockUploads();
+    isolateNodes(List.of(NODE_C));
+    scanner.logWrite(NODE_C, binding);
+    scanner.token = SessionToken.EMPTY;
+    scanner.logWrite(NODE_A, createReceipt("other", 1, 5));
+    assertThat(scanner.logWrite(NODE_A, binding).outcome()).isEqualTo(Outcome.APPLIED);
+
+    healNetwork();
+
+    assertThat(SITE_NODES)
+        .map(node -> scanner.logWrite(node, binding).outcome())
+        .containsOnly(Outcome.DEFERRED);
+  }
+
+  @Test
+  void conflictIsNotReportedAtACutSiteIfTheCredentialIsValidElsewhere() {
+    isolateNodes(SITE_NODES);
+    receiveStock();
+    new ScriptedScanner(cluster).decideWrite(OTHER_SITE_NODE, binding);
+
+    assertThat(scanner.logWrite(NODE_A, binding).outcome()).isEqualTo(Outcome.DEFERRED);
+
+    healNetwork();
+    assertThat(scanner.awaitVerdict(NODE_A, binding).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
+  void connectedSiteAnswersAnUnconfirmedConflictWithItsVerdict() {
+    WriteStatus reply = scanner.logWrite(NODE_A, binding);
+
+    assertThat(reply.isRejected()).isTrue();
+    assertThat(getCode(reply.detail())).isEqualTo("insufficient_stock");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NODE_A, OTHER_SITE_NODE, COMMIT_NODE})
+  void conflictOfAFirstAttemptAlsoBindsALaterCopy(String laterNode) {
+    isolateNodes(List.of(NODE_C));
+    scanner.attempt = Attempt.FIRST;
+    assertThat(scanner.logWrite(NODE_C, binding).outcome()).isEqualTo(Outcome.CONFLICT);
+    receiveStock();
+
+    scanner.attempt = Attempt.AFTER_CONFLICT;
+    WriteStatus verdict = scanner.decideWrite(laterNode, binding);
+
+    assertThat(verdict.isRejected()).isTrue();
+    assertThat(getCode(verdict.detail())).isEqualTo(WriteSubmission.CONFLICT_REPORTED);
+  }
+
+  private void receiveStock() {
+    commitAtHeadquarters(
+        "receive_stock", Map.of("partition", PARTITION, "sku", "A", "quantity", 5));
+  }
+
+  private Outcome lookUpOutcome(String node, WriteRequest request) {
+    return ((WriteStatus) scanner.lookUpWrite(node, request, 0)).outcome();
+  }
+}

@@ -30,6 +30,8 @@ export interface ExceptionListOptions extends ExceptionFilter {
 /** It needs `csns` or `through`. */
 export interface ExceptionChangeOptions extends ExceptionFilter {
   csns?: readonly number[];
+  /** That of the entries which the user saw. The change is refused if the matches have another. */
+  digest?: string;
   /** How long to wait for the change to commit. */
   waitMillis?: number;
 }
@@ -42,7 +44,12 @@ export interface ExceptionDecision {
 
 /** A write that needs a supervisor's attention. */
 export interface ExceptionEntry {
+  /** The CSN at which it was listed, which is after `verdict_csn` for a duplicate. */
   csn: number;
+  /** Identifies the write and its outcome, on every list and after a restore. */
+  id: string;
+  verdict_csn: number;
+  digest: string;
   /** Whose list it is on. `site` accepted the write. */
   replica_set: string;
   site: string;
@@ -82,8 +89,9 @@ export interface ExceptionGroupsReply {
   resolved_count: number;
   group_count: number;
   last_csn: number;
+  digest: string;
   counts_by_replica_set: Record<string, number>;
-  groups: { id: string; count: number; last_csn: number; first: ExceptionEntry }[];
+  groups: { id: string; count: number; last_csn: number; digest: string; first: ExceptionEntry }[];
   next: number;
   has_more: boolean;
 }
@@ -94,5 +102,7 @@ export interface ExceptionChangeReply {
   tentative: boolean;
   /** Whether more matched than one request changes, so that it must be repeated. */
   has_more: boolean;
-  changed: { replica_set: string; csns: number[] }[];
+  /** If the request had a digest, that for its repetition. */
+  remaining_digest?: string;
+  changed: { replica_set: string; csns: number[]; digest?: string }[];
 }

@@ -9,6 +9,9 @@ public record ExceptionsReply(List<Entry> exceptions, long next, boolean hasMore
   /**
    * A write that needs a supervisor's attention.
    *
+   * @param csn the CSN at which it was listed, which is after {@code verdictCsn} for a duplicate
+   * @param id identifies the write and its outcome, on every list and after a restore
+   * @param digest of its position and state
    * @param causes empty if it is listed only because its verdict differs from its prediction
    * @param replicaSet whose list it is on; {@code site} accepted the write
    * @param retryable whether the answering node can retry it
@@ -17,6 +20,9 @@ public record ExceptionsReply(List<Entry> exceptions, long next, boolean hasMore
    */
   public record Entry(
       long csn,
+      String id,
+      long verdictCsn,
+      String digest,
       String principal,
       String session,
       long sequence,

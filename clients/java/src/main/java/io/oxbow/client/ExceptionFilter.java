@@ -43,6 +43,11 @@ public final class ExceptionFilter {
     return withParameter("through", csn);
   }
 
+  /** Makes resolving or reopening fail unless the matches have the digest that a list gave. */
+  public ExceptionFilter withDigest(@Nullable String digest) {
+    return withParameter("digest", digest);
+  }
+
   public ExceptionFilter withCode(@Nullable String code) {
     return withParameter("code", code);
   }

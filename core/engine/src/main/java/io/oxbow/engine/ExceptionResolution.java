@@ -31,7 +31,8 @@ public record ExceptionResolution(
 
   private static final byte BACKDATED_KEY_TAG = 'c';
 
-  static ExceptionResolution create(Write write, String note, @Nullable String retrySession) {
+  public static ExceptionResolution create(
+      Write write, String note, @Nullable String retrySession) {
     return new ExceptionResolution(
         write.getSessionKey().getPrincipal(),
         write.getSite(),

@@ -6,10 +6,11 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -33,11 +34,24 @@ public record ExceptionRetry(long csn, @Nullable String id, String note) {
   private static final Pattern SESSION_PATTERN =
       Pattern.compile(SESSION_PREFIX + "(\\d{1,18})-[0-9a-f-]{36}");
   private static final int MAX_ID_LENGTH = 32;
+  private static final String RESULT_HASH_FIELD = "result_hash";
+  private static final String REDUNDANT_FIELD = "redundant";
 
   /** Returns the CSN of the exception that {@code session} retries, or 0 for another session. */
   public static long parseSessionCsn(String session) {
     Matcher matcher = SESSION_PATTERN.matcher(session);
     return matcher.matches() ? Long.parseLong(matcher.group(1)) : 0;
+  }
+
+  /**
+   * Returns whether {@code write} is a retry that was rejected with {@code reason} because another
+   * had taken effect, with any result that this one's supervisor was told.
+   */
+  public static boolean isRedundant(Write write, byte[] reason) {
+    return write.getRetry() != null
+        && NOT_OPEN.equals(Values.toJavaMap(reason).get("code"))
+        && Values.toJavaMap(reason).get("details") instanceof Map<?, ?> details
+        && Boolean.TRUE.equals(details.get(REDUNDANT_FIELD));
   }
 
   void writeTo(ByteWriter writer) {
@@ -69,7 +83,7 @@ public record ExceptionRetry(long csn, @Nullable String id, String note) {
         new ExceptionLocation(site == null ? Catalog.HEADQUARTERS : site.replicaSet(), csn);
     List<ExceptionLocation> entries =
         listEntries(catalog, reader, ExceptionIndex.findLocation(reader, named, id), id);
-    Execution rejection = findRejection(reader, entries);
+    Execution rejection = findRejection(write, reader, entries);
     if (rejection != null) {
       return rejection;
     }
@@ -82,7 +96,9 @@ public record ExceptionRetry(long csn, @Nullable String id, String note) {
     SequencedMap<RecordKey, byte @Nullable []> effects = execution.copyEffects();
     entries.forEach(entry -> effects.put(entry.createResolutionKey(), resolution));
     if (id != null && ExceptionIndex.isHeldBy(reader)) {
-      effects.put(ExceptionIndex.createRetriedKey(id), resolution);
+      Map<String, Object> retried = new HashMap<>(Values.toJavaMap(resolution));
+      retried.put(RESULT_HASH_FIELD, hashResult(execution.getOutcome(), execution.getResult()));
+      effects.put(ExceptionIndex.createRetriedKey(id), Values.fromJava(retried));
     }
     return execution.withEffects(effects);
   }
@@ -110,20 +126,26 @@ public record ExceptionRetry(long csn, @Nullable String id, String note) {
         .toList();
   }
 
-  private @Nullable Execution findRejection(RecordReader reader, List<ExceptionLocation> entries) {
-    List<RecordKey> resolutionKeys = new ArrayList<>();
-    entries.forEach(entry -> resolutionKeys.add(entry.createResolutionKey()));
-    if (id != null && ExceptionIndex.isHeldBy(reader)) {
-      resolutionKeys.add(ExceptionIndex.createRetriedKey(id));
+  private @Nullable Execution findRejection(
+      Write write, RecordReader reader, List<ExceptionLocation> entries) {
+    byte[] retried =
+        id != null && ExceptionIndex.isHeldBy(reader)
+            ? reader.read(ExceptionIndex.createRetriedKey(id))
+            : null;
+    if (retried != null) {
+      Outcome predicted = write.getPredictedOutcome();
+      Object resultHash = Values.toJavaMap(retried).get(RESULT_HASH_FIELD);
+      return createRetriedRejection(
+          ExceptionResolution.decode(retried),
+          predicted == null
+              || predicted == Outcome.DEFERRED
+              || Objects.equals(resultHash, hashResult(predicted, write.getPredictedResult())));
     }
-    for (RecordKey key : resolutionKeys) {
-      ExceptionResolution resolution = ExceptionResolution.readFrom(reader, key);
+    for (ExceptionLocation entry : entries) {
+      ExceptionResolution resolution =
+          ExceptionResolution.readFrom(reader, entry.createResolutionKey());
       if (resolution != null && resolution.retrySession() != null) {
-        return Execution.createConflict(
-            NOT_OPEN,
-            "%s at %s had already retried exception %d, and that retry took effect"
-                .formatted(resolution.principal(), resolution.site(), csn),
-            Map.of("csn", csn, "retry_session", resolution.retrySession()));
+        return createRetriedRejection(resolution, /* isRedundant= */ false);
       }
     }
     // The call of a locked retry requires the write that found the exception open and locked it.
@@ -140,6 +162,25 @@ public record ExceptionRetry(long csn, @Nullable String id, String note) {
       }
     }
     return null;
+  }
+
+  private Execution createRetriedRejection(ExceptionResolution resolution, boolean isRedundant) {
+    return Execution.createConflict(
+        NOT_OPEN,
+        "%s at %s had already retried exception %d, and that retry took effect"
+            .formatted(resolution.principal(), resolution.site(), csn),
+        Map.of(
+            "csn",
+            csn,
+            "retry_session",
+            Objects.requireNonNull(resolution.retrySession()),
+            REDUNDANT_FIELD,
+            isRedundant));
+  }
+
+  private static long hashResult(Outcome outcome, byte @Nullable [] result) {
+    return ByteHashing.computeHash(
+        outcome.getCode(), result == null ? 0 : ByteHashing.computeHash(result, 0, result.length));
   }
 
   static Execution createNotOpenRejection(long csn) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
@@ -19,6 +21,7 @@ import io.oxbow.service.SiteChange;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -133,6 +136,78 @@ final class ExceptionApiTest extends FleetTestBase {
         .containsExactly(
             "{\"csns\":[1,2],\"ids\":[\"%s\",\"%s\"],\"note\":\"done\",\"replica_set\":\"site-001\"}"
                 .formatted(getId(1), getId(2)));
+  }
+
+  @Test
+  void bulkResolutionIsRefusedIfAnUnseenEntryMatches() throws Exception {
+    ExceptionRecord unseen = service.exceptions.remove(1);
+    String seenDigest = fetchJson(supervisor, "/groups").path("digest").asText();
+    service.exceptions.add(1, unseen);
+    String path = "/v1/exceptions/resolve?through=4&digest=";
+
+    supervisor.post(path + seenDigest, "{}").assertProblem(ErrorCode.FAILED_PRECONDITION);
+    assertThat(service.submissions).isEmpty();
+    String digest = fetchJson(supervisor, "/groups").path("digest").asText();
+    JsonNode reply = supervisor.post(path + digest, "{}").parseBody(JsonNode.class);
+
+    assertThat(reply.path("count").asInt()).isEqualTo(4);
+    assertThat(reply.path("remaining_digest").asText()).isEqualTo("0".repeat(16));
+  }
+
+  @Test
+  void slotsOfOneDockThatDifferentBookingsWonAreDifferentGroups() throws Exception {
+    long sequence = 4;
+    for (String holder : List.of("site-002", "site-003", "site-002")) {
+      Map<String, ?> details =
+          Map.of("partition", "global", "key", "dock/D1", "holder", holder + "-1", "site", holder);
+      addException(
+          createCall(++sequence, "book_dock", "P"),
+          Outcome.CONFLICT,
+          Execution.createConflict("dock_unavailable", "held", details).getDetail());
+    }
+
+    assertThat(fetchJson(supervisor, "/groups?after=4").path("groups"))
+        .extracting(
+            group ->
+                group.at("/first/explanation/winning_site").asText() + " " + group.get("count"))
+        .containsExactly("site-002 2", "site-003 1");
+  }
+
+  @Test
+  void searchFindsWhatACardShows() throws Exception {
+    addException(createCall(5, "claim_pallet", "A\"B\\C"), Outcome.APPLIED, null);
+
+    assertThat(listCsns(supervisor, "?search=pallet%20P9")).containsExactly(3);
+    assertThat(listCsns(supervisor, "?search=move%20pallet")).containsExactly(3, 4);
+    assertThat(listCsns(supervisor, "?search=a%22b%5Cc")).containsExactly(5);
+  }
+
+  @Test
+  void causeShowsOnlyItsRecordIfItsWriteUsedAnUnreadablePartition() throws Exception {
+    service.addSite(TestFleet.SITE, List.of("global"));
+    Caller admin = new Caller("root", "id", Role.ADMIN, Catalog.HEADQUARTERS);
+    List<byte[]> causes =
+        Stream.of("global", "payroll")
+            .map(
+                partition ->
+                    ExceptionCause.create(
+                            "changed",
+                            "the secret is 7",
+                            Map.of("partition", partition, "key", "k", "secret", 7))
+                        .reason())
+            .toList();
+    service.exceptions.add(
+        new ExceptionRecord(
+            Write.create(createCall(5, "audit", "P"), admin, Catalog.HEADQUARTERS, 1000),
+            new Verdict(5, 5, Outcome.APPLIED, null, 0, List.of("global", "payroll")),
+            causes));
+
+    JsonNode entry = fetchJson(supervisor, "?after=4").at("/exceptions/0");
+
+    assertThat(entry.toString()).doesNotContain("secret", "payroll");
+    assertThat(entry.at("/causes/0/details/key").asText()).isEqualTo("k");
+    assertThat(entry.path("code").asText()).isEqualTo("changed");
+    assertThat(listCsns(supervisor, "?search=secret")).isEmpty();
   }
 
   @Test

@@ -84,6 +84,15 @@ final class FakeService implements NodeService {
     catalog = builder.build();
   }
 
+  void addSite(String site, List<String> subscriptions) {
+    Catalog.Builder builder = catalog.toBuilder();
+    builder.applyRecord(
+        RecordKey.of(Catalog.SYSTEM_PARTITION, "site/" + site),
+        1,
+        Values.fromJava(Map.of("site", site, "subscriptions", subscriptions)));
+    catalog = builder.build();
+  }
+
   void addRestore(RestoreRecord restore) {
     Catalog.Builder builder = catalog.toBuilder();
     builder.applyRecord(restore.createKey(), restore.getStartCsn(), restore.encode());

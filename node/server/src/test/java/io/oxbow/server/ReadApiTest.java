@@ -179,6 +179,7 @@ final class ReadApiTest extends FleetTestBase {
             """
             {"exceptions": [{"csn": 9, "principal": "ana", "session": "s", "sequence": 4,
               "site": "site-001", "accepted_at": "1970-01-01T00:00:01Z", "procedure": "pick_stock",
+              "id": "f824f30f53b1387d82359666171b48a0", "verdict_csn": 9, "digest": "45271197e4fdcd7f",
               "args": {"id": "r"}, "predicted": {"outcome": "deferred"},
               "verdict": {"outcome": "conflict", "reason": {"code": "c", "message": "m"}},
               "causes": [{"code": "c", "message": "m"}],

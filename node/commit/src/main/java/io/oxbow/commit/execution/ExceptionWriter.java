@@ -9,6 +9,7 @@ import io.oxbow.engine.ExceptionIndex;
 import io.oxbow.engine.ExceptionIndex.Listing;
 import io.oxbow.engine.ExceptionLocation;
 import io.oxbow.engine.ExceptionResolution;
+import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SiteRecord;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,9 @@ final class ExceptionWriter {
                     new ExceptionLocation(replicaSet, verdict.csn()),
                     verdict.csn(),
                     new ExceptionRecord(write.getWrite(), verdict, reasons))));
+    if (isMispredicted && verdict.outcome() == Outcome.CONFLICT) {
+      resolveIfRedundant(source, write, verdict);
+    }
     // What a supervisor did about one verdict does not apply to another.
     if (commandVersion >= 3
         && write instanceof PendingWrite pending
@@ -81,6 +86,17 @@ final class ExceptionWriter {
       String id = ExceptionIndex.computeId(pending.write, verdict.outcome());
       indexPreviousCsn(pending, id, verdict.csn());
       indexEntries(id, reasonsBySet.keySet(), verdict.outcome(), isMispredicted, verdict.csn());
+    }
+  }
+
+  /** Two supervisors retried one exception at once, and what both were told has happened. */
+  private void resolveIfRedundant(Source source, CommandWrite retry, Verdict rejection) {
+    Write write = retry.getWrite();
+    if (ExceptionRetry.isRedundant(write, Objects.requireNonNull(rejection.detail()))) {
+      ExceptionResolution resolution =
+          ExceptionResolution.create(write, "Another retry had already done this.", null);
+      RecordKey key = source.setRecords().createResolutionKey(rejection.csn());
+      retry.session.derivedSlots.add(writeRecord(key, rejection.csn(), resolution.encode()));
     }
   }
 

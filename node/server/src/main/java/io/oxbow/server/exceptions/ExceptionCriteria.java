@@ -3,7 +3,10 @@ package io.oxbow.server.exceptions;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ListedException;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects exceptions. A null field matches all.
  *
- * @param text occurs, in any case, in the procedure, arguments, verdict, principal or note
+ * @param text occurs, in any case, in the procedure, arguments, verdict, explanation, principal or
+ *     note
  */
 public record ExceptionCriteria(
     State state,
@@ -40,21 +44,40 @@ public record ExceptionCriteria(
     return (code == null || code.equals(entry.getCode()))
         && (procedure == null || procedure.equals(entry.write().getProcedure()))
         && (principal == null || principal.equals(entry.write().getSessionKey().getPrincipal()))
-        && (text == null || containsText(entry, text.toLowerCase(Locale.ROOT)));
+        && (text == null || matchesText(entry, text.toLowerCase(Locale.ROOT)));
   }
 
-  private static boolean containsText(ExceptionEntry entry, String lowerCaseText) {
+  private static boolean matchesText(ExceptionEntry entry, String lowerCaseText) {
     ExceptionResolution resolution = entry.listed().resolution();
-    return Stream.concat(
-            Stream.of(
-                entry.write().getProcedure(),
-                entry.write().getSessionKey().getPrincipal(),
-                resolution == null ? "" : resolution.note()),
-            Stream.concat(
-                    Stream.of(entry.getArguments(), entry.verdict().detail()),
-                    entry.causes().stream())
-                .filter(Objects::nonNull)
-                .map(Values::toJson))
-        .anyMatch(field -> field.toLowerCase(Locale.ROOT).contains(lowerCaseText));
+    String procedure = entry.write().getProcedure();
+    Explanation explanation = Explanation.create(entry, List.of());
+    List<?> texts =
+        List.of(
+            procedure,
+            procedure.replace('_', ' '),
+            entry.write().getSessionKey().getPrincipal(),
+            resolution == null ? "" : resolution.note(),
+            explanation.told(),
+            explanation.happened(),
+            String.join(", ", explanation.goods()));
+    return containsText(texts, lowerCaseText)
+        || Stream.concat(
+                Stream.of(entry.getArguments(), entry.verdict().detail()), entry.causes().stream())
+            .filter(Objects::nonNull)
+            .anyMatch(
+                value ->
+                    containsText(Values.toJava(value), lowerCaseText)
+                        || containsText(Values.toJson(value), lowerCaseText));
+  }
+
+  /** Searches the strings of {@code value} as they are, which JSON would escape. */
+  private static boolean containsText(@Nullable Object value, String lowerCaseText) {
+    return switch (value) {
+      case String string -> string.toLowerCase(Locale.ROOT).contains(lowerCaseText);
+      case Map<?, ?> fields -> containsText(fields.values(), lowerCaseText);
+      case Collection<?> elements ->
+          elements.stream().anyMatch(element -> containsText(element, lowerCaseText));
+      case null, default -> false;
+    };
   }
 }

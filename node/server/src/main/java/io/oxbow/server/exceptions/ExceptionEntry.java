@@ -2,6 +2,7 @@ package io.oxbow.server.exceptions;
 
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.ExceptionIndex;
 import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Outcome;
@@ -13,6 +14,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ListedException;
 import io.oxbow.replication.Verdict;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -26,9 +28,17 @@ public record ExceptionEntry(
     ListedException listed, Write write, Verdict verdict, List<byte[]> causes, boolean isReadable) {
   public static ExceptionEntry create(ListedException listed, Caller caller, Catalog catalog) {
     ExceptionRecord record = listed.decodeRecord();
-    boolean isReadable = canReadWrite(record, caller, catalog);
+    boolean canReadPartitions = canReadPartitions(record, caller, catalog);
+    // A built-in procedure may name credentials or change the catalog, which no reader sees.
+    boolean isReadable =
+        canReadPartitions
+            && (caller.role() != Role.READER || record.write().getProcedureVersion() != 0);
+    List<byte[]> causes =
+        canReadPartitions
+            ? record.causes()
+            : record.causes().stream().map(cause -> withholdCause(cause, caller, catalog)).toList();
     Verdict verdict = isReadable ? record.verdict() : record.verdict().withholdDetail();
-    return new ExceptionEntry(listed, record.write(), verdict, record.causes(), isReadable);
+    return new ExceptionEntry(listed, record.write(), verdict, causes, isReadable);
   }
 
   /** Returns null for an inline write. */
@@ -108,12 +118,28 @@ public record ExceptionEntry(
     return value != null && Values.toJava(value) instanceof Map<?, ?> fields ? fields : Map.of();
   }
 
-  private static boolean canReadWrite(ExceptionRecord record, Caller caller, Catalog catalog) {
-    Write write = record.write();
-    // A built-in procedure may name credentials or change the catalog, which no reader sees.
-    if (caller.role() == Role.READER && write.getProcedureVersion() == 0) {
-      return false;
+  /** Keeps the code of {@code cause}, and the record that it names if the caller may read that. */
+  private static byte[] withholdCause(byte[] cause, Caller caller, Catalog catalog) {
+    Map<?, ?> fields = decodeFields(cause);
+    String code = String.valueOf(fields.get("code"));
+    Map<String, Object> shown = new HashMap<>(Map.of("withheld", true));
+    String subject = code;
+    if (fields.get("details") instanceof Map<?, ?> details
+        && details.get("partition") instanceof String partition
+        && caller.canReadPartition(catalog, partition)) {
+      shown.put("partition", partition);
+      if (details.get("key") instanceof String key) {
+        shown.put("key", key);
+        subject += " for " + key;
+      }
+      subject += " in " + partition;
     }
+    String message = subject + "; the write used a partition that this token may not read";
+    return ExceptionCause.create(code, message, shown).reason();
+  }
+
+  private static boolean canReadPartitions(ExceptionRecord record, Caller caller, Catalog catalog) {
+    Write write = record.write();
     // A write of another replica set may have used partitions that this site cannot read.
     SiteRecord site = catalog.getAcceptingOrRetiredSite(write);
     return caller.isValidAt(write.getSite())

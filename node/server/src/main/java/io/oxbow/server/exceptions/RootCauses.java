@@ -6,6 +6,7 @@ import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +26,16 @@ final class RootCauses {
   /** The groups of the latest writes that did not get what they requested. */
   private final SequencedMap<WriteKey, Long> groupsByWrite = new LinkedHashMap<>();
 
+  /** The first winner that a rejection named, by the description of its record. */
+  private final Map<String, String> winnersByRecord = new HashMap<>();
+
   private String replicaSet = "";
 
   long assignGroup(ExceptionEntry entry) {
     if (!replicaSet.equals(entry.listed().replicaSet())) {
       replicaSet = entry.listed().replicaSet();
       groupsByWrite.clear();
+      winnersByRecord.clear();
     }
     long groupId = findGroup(entry);
     if (entry.verdict().outcome() != Outcome.APPLIED) {
@@ -54,14 +59,15 @@ final class RootCauses {
     return UUID.nameUUIDFromBytes(cause).getLeastSignificantBits();
   }
 
-  private static String describeCause(ExceptionEntry entry) {
+  private String describeCause(ExceptionEntry entry) {
     Write write = entry.write();
     Map<?, ?> details = entry.getReasonDetails();
     boolean isRejected = entry.verdict().outcome() == Outcome.CONFLICT;
     String code = entry.getCode();
     if (details.get("key") instanceof String key) {
       // All writes that one record stopped belong together, whichever of its fields they tested.
-      return (isRejected ? "" : code) + "\n" + details.get("partition") + "\n" + key;
+      String record = (isRejected ? "" : code) + "\n" + details.get("partition") + "\n" + key;
+      return isRejected ? record + describeOtherWinner(record, details) : record;
     }
     if (code.startsWith("dependency_")) {
       return code + "\n" + write.getSessionKey() + "\n" + details;
@@ -75,6 +81,15 @@ final class RootCauses {
           + (isRejected ? entry.getReason().get("message") : Explanation.listGoods(entry));
     }
     return code + "\n" + write.getSessionKey().getPrincipal();
+  }
+
+  /** One record can have several winners, such as those of a dock's slots. Each gets a group. */
+  private String describeOtherWinner(String record, Map<?, ?> details) {
+    if (details.get("site") == null && details.get("holder") == null) {
+      return "";
+    }
+    String winner = "\n" + details.get("site") + "\n" + details.get("holder");
+    return winnersByRecord.computeIfAbsent(record, _ -> winner).equals(winner) ? "" : winner;
   }
 
   private static List<WriteKey> listRequiredWrites(Write write) {

@@ -38,9 +38,9 @@ enum Route {
   LIST_EXCEPTION_GROUPS(
       "GET", "/v1/exceptions/groups", Role.READER, addExceptionFilters("state", "after", "limit")),
   RESOLVE_EXCEPTIONS(
-      "POST", "/v1/exceptions/resolve", Role.SUPERVISOR, addExceptionFilters("wait_ms")),
+      "POST", "/v1/exceptions/resolve", Role.SUPERVISOR, addExceptionFilters("digest", "wait_ms")),
   REOPEN_EXCEPTIONS(
-      "POST", "/v1/exceptions/reopen", Role.SUPERVISOR, addExceptionFilters("wait_ms")),
+      "POST", "/v1/exceptions/reopen", Role.SUPERVISOR, addExceptionFilters("digest", "wait_ms")),
   RETRY_EXCEPTION("POST", "/v1/exceptions/{csn}/retry", Role.SUPERVISOR, "wait_ms"),
   CLEAR_EXCEPTION("DELETE", "/v1/exceptions/{csn}", Role.SUPERVISOR, "wait_ms"),
   LIST_DEVICES("GET", "/v1/devices", Role.SUPERVISOR),

@@ -293,6 +293,11 @@ class ClientConformanceTest extends ClientScenarios {
   }
 
   @Test
+  void pageChangesOnlyTheExceptionsThatItShowed() throws Exception {
+    DashboardChecks.runScript("check-exception-actions.js", cluster);
+  }
+
+  @Test
   void fleetViewShowsEachFault() throws Exception {
     try {
       DashboardChecks.runScript("check-fleet-view.js", cluster);

@@ -26,14 +26,20 @@ final class ExceptionText {
     List<String> paragraphs = new ArrayList<>();
     for (ExceptionGroupsReply.Group group : page.groups()) {
       paragraphs.add(
-          "Group %s: %s, starting with\n%s"
+          "Group %s: %s with digest %s, starting with\n%s"
               .formatted(
-                  group.id(), formatCount(group.count(), "exception"), formatEntry(group.first())));
+                  group.id(),
+                  formatCount(group.count(), "exception"),
+                  group.digest(),
+                  formatEntry(group.first())));
     }
     if (page.countsByReplicaSet().size() > 1) {
       TextTable table = new TextTable("SITE", "EXCEPTIONS");
       page.countsByReplicaSet().forEach((name, count) -> table.addRow(name, count));
       paragraphs.add(table.toString());
+    }
+    if (page.groupCount() > 1) {
+      paragraphs.add("Digest of all groups: " + page.digest());
     }
     paragraphs.add(
         String.format(

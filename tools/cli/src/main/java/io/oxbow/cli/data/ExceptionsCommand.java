@@ -150,6 +150,13 @@ public final class ExceptionsCommand {
     @Option(names = "--all", description = "All that match the other options.")
     boolean isAll;
 
+    @Option(
+        names = "--digest",
+        paramLabel = "HEX",
+        description =
+            "From 'groups'. Changes nothing if the matches differ from those shown there.")
+    @Nullable String digest;
+
     @Mixin Filter filter = new Filter();
     @Mixin Connection connection = new Connection();
     @Mixin Output output = new Output();
@@ -173,8 +180,10 @@ public final class ExceptionsCommand {
       boolean isTentative = false;
       List<ExceptionChangeReply.Batch> batches = new ArrayList<>();
       ExceptionChangeReply reply;
+      String expectedDigest = digest;
       do {
-        reply = sendRequest.apply(selection);
+        reply = sendRequest.apply(selection.withDigest(expectedDigest));
+        expectedDigest = reply.remainingDigest();
         count += reply.count();
         isTentative |= reply.tentative();
         batches.addAll(reply.changed());
@@ -188,7 +197,8 @@ public final class ExceptionsCommand {
               + " "
               + verb
               + (isTentative ? " at this site; headquarters has yet to commit that" : ""),
-          ApiJson.MAPPER.valueToTree(new ExceptionChangeReply(count, isTentative, false, batches)));
+          ApiJson.MAPPER.valueToTree(
+              new ExceptionChangeReply(count, isTentative, false, expectedDigest, batches)));
     }
   }
 
@@ -239,7 +249,7 @@ public final class ExceptionsCommand {
       WriteReply reply = connection.createClient().retryException(csn, note, VERDICT_WAIT);
       WriteText.printReply(output, reply);
       if (reply.reason() != null) {
-        throw new CommandException("the write was rejected again, so the exception stays open");
+        throw new CommandException("the retry was rejected, and changed nothing");
       }
     }
   }

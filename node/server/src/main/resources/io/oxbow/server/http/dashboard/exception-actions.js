@@ -9,15 +9,36 @@ export function formatPath(resource, parameters) {
   return `/v1/exceptions${resource}?${query}`;
 }
 
+/** A digest is a BigInt here. That of several entries is the exclusive or of theirs. */
+function parseDigest(text) {
+  return BigInt(`0x${text}`);
+}
+
+function formatDigest(digest) {
+  return digest.toString(16).padStart(16, "0");
+}
+
+function describeFailure(error) {
+  if (error.field === "digest") return "Not done: these exceptions have changed since they were shown. Update the list.";
+  return error.hadNoEffect ? `Failed: ${error.message}.` : `The outcome is unknown (${error.message}). Update the list to see it.`;
+}
+
+function createFailure(message) {
+  return Object.assign(new Error(message), { hadNoEffect: true });
+}
+
 /**
- * Acts on the exceptions that the user saw. Every button keeps its position and its meaning, so the
- * second click of a double click does nothing.
+ * Acts on the exceptions that the user saw, and is refused if they have changed. Every button keeps
+ * its position and its meaning, so the second click of a double click does nothing.
  */
 export class ActionBar {
   element;
-  #callApi;
-  #getNote;
+  #context;
   #selection;
+  /** The digest of the selection, without the entries that this page has changed. */
+  #digest;
+  /** The digest of the entries that Undo brings back into the selection. */
+  #changedDigest = 0n;
   #isResolved;
   #changeButton;
   #retryButton = null;
@@ -26,14 +47,15 @@ export class ActionBar {
   /** The `changed` batches that Undo reverts. */
   #batches = [];
   #isRetried = false;
-  #onChange;
 
-  /** `selection` is {filter, csns, count}. `entry` is its first exception, if it is one card's. */
-  constructor({ callApi, getNote, onChange }, label, selection, isResolved, entry = null, extraButton = null) {
-    this.#callApi = callApi;
-    this.#getNote = getNote;
-    this.#onChange = onChange;
+  /**
+   * `context` is {callApi, canChange, getNote, clearNote, onChange, parent}, where `parent` is the bar whose selection includes this one's.
+   * `selection` is {filter, csns, count, digest}. `entry` is its first exception, if it is one card's.
+   */
+  constructor(context, label, selection, isResolved, entry = null, extraButton = null) {
+    this.#context = context;
     this.#selection = selection;
+    this.#digest = parseDigest(selection.digest);
     this.#isResolved = isResolved;
     const disabled = selection.count === 0 || (selection.count === 1 && Boolean(entry?.resolution?.retry_session));
     this.#changeButton = createElement("button", { className: "primary", disabled, onclick: () => this.#runAction(() => this.#applyChange()) }, label);
@@ -41,8 +63,14 @@ export class ActionBar {
       const onclick = () => this.#runAction(() => this.#retryWrite(entry));
       this.#retryButton = createElement("button", { onclick }, selection.count > 1 ? "Retry first" : "Retry");
     }
-    const buttons = createElement("div", { className: "action-buttons" }, this.#changeButton, this.#retryButton, extraButton, this.#undoButton);
-    this.element = createElement("div", { className: "actions" }, buttons, this.#status);
+    const buttons = context.canChange ? [this.#changeButton, this.#retryButton, extraButton, this.#undoButton] : [extraButton];
+    this.element = createElement("div", { className: "actions" }, createElement("div", { className: "action-buttons" }, ...buttons), this.#status);
+  }
+
+  /** Takes the entries with `digest` out of the selection, or puts them back. */
+  #toggleEntries(digest) {
+    this.#digest ^= digest;
+    this.#context.parent?.#toggleEntries(digest);
   }
 
   async #runAction(action) {
@@ -52,7 +80,7 @@ export class ActionBar {
       this.#status.textContent = await action();
       this.#status.classList.remove("failure");
     } catch (error) {
-      this.#status.textContent = `Failed: ${error.message}.`;
+      this.#status.textContent = describeFailure(error);
       this.#status.classList.add("failure");
     }
     const isChanged = this.#batches.length > 0;
@@ -61,41 +89,53 @@ export class ActionBar {
     this.#undoButton.disabled = false;
     this.#undoButton.classList.toggle("concealed", !isChanged);
     this.element.classList.toggle("done", this.#changeButton.disabled);
-    await this.#onChange();
+    await this.#context.onChange();
   }
 
-  #sendChange(isReopening, filter, csns) {
-    const path = formatPath(isReopening ? "/reopen" : "/resolve", { ...filter, wait_ms: VERDICT_WAIT_MILLIS });
-    return this.#callApi(path, "POST", isReopening ? { csns } : { csns, note: this.#getNote() });
+  #sendAction(resource, parameters, body) {
+    return this.#context.callApi(formatPath(resource, { ...parameters, wait_ms: VERDICT_WAIT_MILLIS }), "POST", body);
   }
 
   async #applyChange() {
     const { filter, csns } = this.#selection;
+    const [resource, body] = this.#isResolved ? ["/reopen", { csns }] : ["/resolve", { csns, note: this.#context.getNote() }];
     let count = 0;
     let reply;
     do {
-      reply = await this.#sendChange(this.#isResolved, filter, csns);
+      reply = await this.#sendAction(resource, { ...filter, digest: formatDigest(this.#digest) }, body);
+      const changedDigest = this.#digest ^ parseDigest(reply.remaining_digest);
+      this.#toggleEntries(changedDigest);
+      if (reply.count > 0) this.#changedDigest ^= changedDigest;
       this.#batches.push(...reply.changed);
       count += reply.count;
-    } while (reply.has_more && count < this.#selection.count);
+    } while (reply.has_more);
     const verb = this.#isResolved ? "reopened" : "resolved";
     if (count === 0) return `Nothing is left to be ${verb}.`;
+    if (!this.#isResolved) this.#context.clearNote(body.note);
     return `${formatExceptionCount(count)} ${verb}${reply.tentative ? " here, not yet at headquarters" : ""}.`;
   }
 
   async #undoChange() {
     while (this.#batches.length > 0) {
-      const { replica_set: site, csns } = this.#batches.at(-1);
-      await this.#sendChange(!this.#isResolved, { site }, csns);
+      const { replica_set: site, csns, digest } = this.#batches.at(-1);
+      const [resource, body] = this.#isResolved ? ["/resolve", { csns, restore: true }] : ["/reopen", { csns }];
+      const { count } = await this.#sendAction(resource, { site, digest }, body);
+      if (count < csns.length) throw createFailure("another action has changed these exceptions since, so this one was not undone");
       this.#batches.pop();
     }
+    this.#toggleEntries(this.#changedDigest);
+    this.#changedDigest = 0n;
     return "Undone.";
   }
 
-  async #retryWrite({ csn }) {
-    const write = await this.#callApi(formatPath(`/${csn}/retry`, { wait_ms: VERDICT_WAIT_MILLIS }), "POST", { note: this.#getNote() });
-    if (write.reason) throw new Error(`rejected again: ${write.reason.message}`);
+  async #retryWrite({ csn, digest }) {
+    const note = this.#context.getNote();
+    const write = await this.#sendAction(`/${csn}/retry`, {}, { note });
+    if (write.reason) throw createFailure(`${write.reason.code === "exception_not_open" ? "not retried" : "rejected again"}: ${write.reason.message}`);
     this.#isRetried = true;
+    this.#context.clearNote(note);
+    // A deferred retry resolves its exception only once it has run.
+    if (write.outcome !== "deferred") this.#toggleEntries(parseDigest(digest));
     if (write.status === "tentative") return "Sent again. It is listed again if headquarters rejects it.";
     return write.outcome === "merged" ? `Done with an alternative: ${JSON.stringify(write.result)}.` : "Done as requested.";
   }

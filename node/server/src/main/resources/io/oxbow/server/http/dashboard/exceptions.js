@@ -15,13 +15,14 @@ function createField(label, control) {
 
 /** Changes whenever the list would. */
 function formatVersion(summary) {
-  return [summary.open_count, summary.resolved_count, summary.last_csn].join();
+  return [summary.open_count, summary.resolved_count, summary.digest].join();
 }
 
 /** Only the user changes the rows. A poll updates the counts, so that no button moves under the pointer. */
 export class ExceptionList {
   element;
   #callApi;
+  #canChange;
   #state = createElement("select", { onchange: () => this.#openPage([0]) }, new Option("Open", "open"), new Option("Resolved", "resolved"));
   #site = createElement("select", { onchange: () => this.#openGroup(undefined) }, new Option("All sites", "*"));
   #siteField = createField("Site", this.#site);
@@ -34,15 +35,19 @@ export class ExceptionList {
   #groupId = undefined;
   /** The `after` of each page up to the one that is shown. */
   #pageCursors = [0];
+  /** The filter and state of the rows, which differ from the fields' while a load is pending or has failed. */
+  #shownQuery = null;
   #shownVersion = null;
+  /** Whether the latest load has succeeded, and had rows. */
   #hasRows = false;
   /** Identifies the latest load, since responses can overtake one another. */
   #loadCount = 0;
   #nextPollMillis = 0;
   #searchTimer;
 
-  constructor(callApi) {
+  constructor(callApi, canChange) {
     this.#callApi = callApi;
+    this.#canChange = canChange;
     this.#siteField.hidden = true;
     this.#search.addEventListener("input", () => {
       clearTimeout(this.#searchTimer);
@@ -57,7 +62,7 @@ export class ExceptionList {
         createField("Show", this.#state),
         this.#siteField,
         createField("Search", this.#search),
-        createField("Note", this.#note),
+        canChange ? createField("Note", this.#note) : null,
       ),
       this.#content,
       this.#error,
@@ -83,12 +88,12 @@ export class ExceptionList {
     }).observe(document.body);
   }
 
-  #getFilter() {
-    return { site: this.#site.value, group: this.#groupId, search: this.#search.value.trim() };
+  #getQuery() {
+    return { site: this.#site.value, group: this.#groupId, search: this.#search.value.trim(), state: this.#state.value };
   }
 
-  #fetchPage(resource, after, limit) {
-    return this.#callApi(formatPath(resource, { ...this.#getFilter(), state: this.#state.value, after, limit }));
+  #fetchPage(resource, query, after, limit) {
+    return this.#callApi(formatPath(resource, { ...query, after, limit }));
   }
 
   async #reportErrors(action) {
@@ -104,7 +109,7 @@ export class ExceptionList {
   #refreshCounts() {
     const loadCount = this.#loadCount;
     return this.#reportErrors(async () => {
-      const summary = await this.#fetchPage("/groups", 0, 1);
+      const summary = await this.#fetchPage("/groups", this.#shownQuery, 0, 1);
       if (loadCount === this.#loadCount) this.#renderCounts(summary);
     });
   }
@@ -124,18 +129,25 @@ export class ExceptionList {
     this.#content.inert = true;
     return this.#reportErrors(async () => {
       const after = pageCursors.at(-1);
+      const query = this.#getQuery();
       const [summary, entries] = await Promise.all([
-        this.#fetchPage("/groups", after, PAGE_SIZE),
-        this.#groupId && this.#fetchPage("", after, PAGE_SIZE),
-      ]).finally(() => (this.#content.inert = loadCount !== this.#loadCount && this.#content.inert));
+        this.#fetchPage("/groups", query, after, PAGE_SIZE),
+        query.group && this.#fetchPage("", query, after, PAGE_SIZE),
+      ]).catch((error) => {
+        // The rows stay inert, since they may not match the fields, and the next poll repeats the load.
+        if (loadCount === this.#loadCount) [this.#hasRows, this.#pageCursors] = [false, pageCursors];
+        throw error;
+      });
       if (loadCount !== this.#loadCount) return;
       const rowCount = (entries?.exceptions ?? summary.groups).length;
       if (rowCount === 0 && pageCursors.length > 1) return this.#openPage(pageCursors.slice(0, -1));
+      this.#content.inert = false;
+      this.#shownQuery = query;
       this.#pageCursors = pageCursors;
       this.#hasRows = rowCount > 0;
       this.#shownVersion = formatVersion(summary);
-      this.#renderCounts(summary);
       this.#renderSites(summary.counts_by_replica_set);
+      this.#renderCounts(summary);
       this.#renderPage(summary, entries);
     });
   }
@@ -143,39 +155,52 @@ export class ExceptionList {
   #renderCounts(summary) {
     this.#counts.textContent = `${formatCount(summary.open_count)} open · ${formatCount(summary.resolved_count)} resolved`;
     this.#refreshButton.classList.toggle("concealed", formatVersion(summary) === this.#shownVersion);
+    // A summary has only the counts of the sites that its query selects.
+    const { site, group } = this.#shownQuery;
+    for (const option of [...this.#site.options].slice(1)) {
+      const isCounted = !group && (site === "*" || site === option.value);
+      option.text = isCounted ? `${option.value} (${formatCount(summary.counts_by_replica_set[option.value] ?? 0)})` : option.value;
+    }
   }
 
   #renderSites(countsBySite) {
     if (this.#site.value !== "*" || this.#groupId) return;
-    const options = Object.entries(countsBySite).map(([site, count]) => new Option(`${site} (${formatCount(count)})`, site));
+    const options = Object.keys(countsBySite).map((site) => new Option(site, site));
     this.#site.replaceChildren(this.#site.options[0], ...options);
     this.#site.value = "*";
     this.#siteField.hidden &&= options.length < 2;
   }
 
   #renderPage(summary, entries) {
-    const isResolved = this.#state.value === "resolved";
+    const { state, ...filter } = this.#shownQuery;
+    const isResolved = state === "resolved";
     const verb = isResolved ? "Reopen" : "Resolve";
-    const filter = this.#getFilter();
-    const context = { callApi: this.#callApi, getNote: () => this.#note.value.trim(), onChange: () => this.#refreshCounts() };
     const createButton = (label, onclick) => createElement("button", { onclick }, label);
+    const bulkContext = {
+      callApi: this.#callApi,
+      canChange: this.#canChange,
+      getNote: () => this.#note.value.trim(),
+      clearNote: (usedNote) => (this.#note.value = this.#note.value.trim() === usedNote ? "" : this.#note.value),
+      onChange: () => this.#refreshCounts(),
+    };
+    const count = isResolved ? summary.resolved_count : summary.open_count;
+    const backButton = entries ? createButton("All groups", () => this.#openGroup(undefined)) : null;
+    const selection = { filter: { ...filter, through: summary.last_csn }, count, digest: summary.digest };
+    const bulkActions = new ActionBar(bulkContext, `${verb} all ${formatCount(count)}`, selection, isResolved, null, backButton);
+    bulkActions.element.classList.add("bulk");
+    const context = { ...bulkContext, parent: bulkActions };
     const createEntryCard = (entry) => {
-      const selection = { filter: { site: entry.replica_set }, csns: [entry.csn], count: 1 };
+      const selection = { filter: { site: entry.replica_set }, csns: [entry.csn], count: 1, digest: entry.digest };
       return createCard(entry, 1, new ActionBar(context, verb, selection, isResolved, entry).element);
     };
-    const createGroupCard = ({ id, count, last_csn: through, first }) => {
+    const createGroupCard = ({ id, count, last_csn: through, digest, first }) => {
       if (count === 1) return createEntryCard(first);
-      const selection = { filter: { ...filter, site: first.replica_set, group: id, through }, count };
+      const selection = { filter: { ...filter, site: first.replica_set, group: id, through }, count, digest };
       const entriesButton = createButton("Show all", () => this.#openGroup(id));
       return createCard(first, count, new ActionBar(context, `${verb} ${formatCount(count)}`, selection, isResolved, first, entriesButton).element);
     };
-    const count = isResolved ? summary.resolved_count : summary.open_count;
     const cards = entries ? entries.exceptions.map(createEntryCard) : summary.groups.map(createGroupCard);
-    const backButton = entries ? createButton("All groups", () => this.#openGroup(undefined)) : null;
-    const selection = { filter: { ...filter, through: summary.last_csn }, count };
-    const bulkActions = new ActionBar(context, `${verb} all ${formatCount(count)}`, selection, isResolved, null, backButton);
-    bulkActions.element.classList.add("bulk");
-    const absence = filter.search || filter.group ? "No exceptions match." : `No ${this.#state.value} exceptions.`;
+    const absence = filter.search || filter.group ? "No exceptions match." : `No ${state} exceptions.`;
     const page = entries ?? summary;
     const groupCount = entries ? "" : ` in ${formatCount(summary.group_count)} ${summary.group_count === 1 ? "group" : "groups"}`;
     this.#content.replaceChildren(

@@ -54,9 +54,9 @@ export class FleetView {
   #sourceUrl = "";
   #previousSample = null;
 
-  constructor(container, callApi, status) {
+  constructor(container, callApi, status, canChange) {
     this.#poller = new MemberPoller(status, callApi);
-    this.#exceptions = new ExceptionList((path, ...request) => callApi(this.#sourceUrl + path, ...request));
+    this.#exceptions = new ExceptionList((path, ...request) => callApi(this.#sourceUrl + path, ...request), canChange);
     const charts = createElement("div", { className: "charts" }, this.#backlogChart.element, this.#waitChart.element);
     container.replaceChildren(this.#problems, this.#tiles, charts, this.#group, this.#siteList.element, this.#exceptions.element);
   }

@@ -20,7 +20,7 @@ function keepExactNumber(_name, value, { source }) {
   return typeof value === "number" && String(value) !== source && Math.abs(value) >= 1e15 ? JSON.rawJSON(source) : value;
 }
 
-/** Returns the response's JSON, or throws an Error that has the problem's `code`. */
+/** Returns the response's JSON, or throws an Error that has the problem's `code` and `field`, and `hadNoEffect` if that is certain. */
 async function callApi(url, method = "GET", requestBody = undefined) {
   const response = await fetch(url, {
     method,
@@ -33,9 +33,14 @@ async function callApi(url, method = "GET", requestBody = undefined) {
   });
   const body = JSON.parse(await response.text(), keepExactNumber);
   if (!response.ok) {
-    throw Object.assign(new Error(body.detail), { code: body.code });
+    throw Object.assign(new Error(body.detail), { code: body.code, field: body.field, hadNoEffect: !["outcome_unknown", "internal"].includes(body.code) });
   }
   return body;
+}
+
+/** Returns the role that a token claims. The node has verified it. */
+function readRole(token) {
+  return JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).role;
 }
 
 function showError(message) {
@@ -64,7 +69,7 @@ async function pollStatus() {
       if (sessionStorage.getItem(TOKEN_KEY) !== token) return;
       document.title = `${status.name} · Oxbow`;
       document.getElementById("node-name").textContent = `${status.name} · cluster ${status.cluster_id}`;
-      view = new (status.role === "commit" ? FleetView : SiteView)(viewElement, callApi, status);
+      view = new (status.role === "commit" ? FleetView : SiteView)(viewElement, callApi, status, ["supervisor", "admin"].includes(readRole(token)));
     }
     await view.refreshView();
     showError("");
@@ -82,8 +87,15 @@ async function pollStatus() {
 
 signInForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, tokenInput.value.trim());
+  const token = tokenInput.value.trim();
   tokenInput.value = "";
+  const [invalidCharacter] = /[^\w.-]/u.exec(token) ?? [];
+  if (invalidCharacter !== undefined) {
+    const codePoint = invalidCharacter.codePointAt(0).toString(16).toUpperCase().padStart(4, "0");
+    showError(`The token was refused: it contains the character U+${codePoint}. Copy it without quotes or spaces.`);
+    return;
+  }
+  sessionStorage.setItem(TOKEN_KEY, token);
   pollStatus();
 });
 signOutButton.addEventListener("click", signOut);

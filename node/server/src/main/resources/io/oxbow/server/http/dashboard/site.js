@@ -45,9 +45,9 @@ export class SiteView {
   #callApi;
   #exceptions;
 
-  constructor(container, callApi) {
+  constructor(container, callApi, _status, canChange) {
     this.#callApi = callApi;
-    this.#exceptions = new ExceptionList(callApi);
+    this.#exceptions = new ExceptionList(callApi, canChange);
     container.replaceChildren(this.#summary, this.#exceptions.element);
   }
 

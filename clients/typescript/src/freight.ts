@@ -52,6 +52,7 @@ export interface ForSite {
 export interface Stock {
   available: Integer;
   count_id?: number;
+  deferred_writes?: Record<string, number>;
 }
 
 /** The value of `pallet/{id}`. */

@@ -2,7 +2,9 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,37 @@ class CountTest {
     headquarters.assertApplied("count_stock", "'sku':'A','counted':8");
     assertThat(store.commitWrites(cut)).containsExactly("count_superseded");
     store.assertRecord("site", "stock/A", "{'available':8}");
+  }
+
+  @Test
+  void countBehindItsSitesDeferredWriteIsRejected() throws Exception {
+    cut.deferCall("transfer_stock", "'sku':'A','quantity':4,'to_partition':'region'");
+    cut.assertApplied("count_stock", "'sku':'A','counted':6");
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED", "count_unobserved");
+    assertThat(store.getRecord("site", "stock/A")).containsEntry("available", 6L);
+    store.assertResult(
+        "count_stock", "'sku':'A','counted':5", Outcome.APPLIED, "{'counted':5,'difference':-1}");
+  }
+
+  @Test
+  void countKeepsAnotherSitesDeferredWrite() throws Exception {
+    FreightStore second = store.cutSite("second");
+    second.deferCall("receive_stock", "'sku':'A','quantity':4");
+    cut.assertApplied("count_stock", "'sku':'A','counted':9");
+    store.commitWrites(second);
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED");
+    assertThat(store.getRecord("site", "stock/A")).containsEntry("available", 13L);
+  }
+
+  @Test
+  void countDetectsADeferredWriteBeyondTheSitesThatARecordLists() throws Exception {
+    store.putRecord(
+        "site", "stock/A", "{'available':10,'deferred_writes':{'a':1,'b':1,'c':1,'d':1}}");
+    cut = store.cutSite("site");
+    cut.deferCall("receive_stock", "'sku':'A','quantity':4");
+    cut.assertApplied("count_stock", "'sku':'A','counted':14");
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED", "count_unobserved");
+    assertThat((Map<?, ?>) store.getRecord("site", "stock/A").get("deferred_writes")).hasSize(1);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.SplitRecords;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
 import io.oxbow.engine.WriteRefusedException;
@@ -92,10 +93,13 @@ final class FreightStore {
 
   /** {@code fields} are the arguments without braces. The partition defaults to the site's. */
   Execution execute(String procedure, String fields) throws WriteRefusedException {
+    return executeRequest(createCall(procedure, fields));
+  }
+
+  private static WriteRequest createCall(String procedure, String fields) {
     Map<String, Object> args = Values.toJavaMap(Values.fromJava(parseJson("{" + fields + "}")));
     args.putIfAbsent("partition", "site");
-    return executeRequest(
-        WriteRequest.createCall("session", SEQUENCE.incrementAndGet(), procedure, args));
+    return WriteRequest.createCall("session", SEQUENCE.incrementAndGet(), procedure, args);
   }
 
   Execution executeRequest(WriteRequest request) throws WriteRefusedException {
@@ -103,6 +107,52 @@ final class FreightStore {
     Execution execution = applyWrite(write);
     acceptedWrites.add(write.withPrediction(execution));
     return execution;
+  }
+
+  /** Accepts a call as a node that does not hold its partition: deferred, without observations. */
+  void deferCall(String procedure, String fields) throws WriteRefusedException {
+    Write write =
+        validator.validate(
+            catalog, createCall(procedure, fields), caller, caller.sites().getFirst(), 0);
+    acceptedWrites.add(write.withPrediction(Execution.DEFERRED));
+  }
+
+  /** Puts or deletes {@code values} by key, with an inline write or else with put_records. */
+  Execution importRecords(String partition, Map<String, ?> values, boolean isInline)
+      throws WriteRefusedException {
+    long sequence = SEQUENCE.incrementAndGet();
+    if (!isInline) {
+      return executeRequest(
+          WriteRequest.createCall(
+              "session",
+              sequence,
+              "put_records",
+              Map.of("partition", partition, "records", values)));
+    }
+    List<Object> steps = new ArrayList<>();
+    values.forEach(
+        (key, value) ->
+            steps.add(
+                value == null
+                    ? Map.of("delete", quoteStrings(Map.of("partition", partition, "key", key)))
+                    : Map.of(
+                        "put",
+                        quoteStrings(Map.of("partition", partition, "key", key, "value", value)))));
+    return executeRequest(
+        WriteRequest.createInline("session", sequence, Values.fromJava(Map.of("update", steps))));
+  }
+
+  /** Turns each string in {@code value} into the expression of that string. */
+  private static Object quoteStrings(Object value) {
+    if (value instanceof Map<?, ?> fields) {
+      Map<Object, Object> quoted = new TreeMap<>();
+      fields.forEach((name, field) -> quoted.put(name, quoteStrings(field)));
+      return quoted;
+    }
+    if (value instanceof List<?> elements) {
+      return elements.stream().map(FreightStore::quoteStrings).toList();
+    }
+    return value instanceof String text ? "'" + text + "'" : value;
   }
 
   /** Returns the contested keys of the last write. */
@@ -180,7 +230,7 @@ final class FreightStore {
   }
 
   Map<String, Object> getRecord(String partition, String key) {
-    byte[] value = records.get(RecordKey.of(partition, key));
+    byte[] value = SplitRecords.readRecord(records::get, RecordKey.of(partition, key));
     return value == null ? null : Values.toJavaMap(value);
   }
 
@@ -189,6 +239,18 @@ final class FreightStore {
     Map<String, Object> record = getRecord(partition, key);
     record.keySet().removeAll(List.of("holding_id", "count_id"));
     assertThat(record).isEqualTo(parseJson(json));
+  }
+
+  /** Returns the records of {@code partition} whose keys start with {@code prefix}. */
+  Map<String, Map<String, Object>> scanRecords(String partition, String prefix) {
+    Map<String, Map<String, Object>> found = new TreeMap<>();
+    records.forEach(
+        (key, value) -> {
+          if (key.startsWith(RecordKey.of(partition, prefix)) && !SplitRecords.isHiddenKey(key)) {
+            found.put(key.getKey(), getRecord(partition, key.getKey()));
+          }
+        });
+    return found;
   }
 
   void putRecord(String partition, String key, String json) {

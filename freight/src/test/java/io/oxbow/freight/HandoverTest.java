@@ -46,6 +46,31 @@ class HandoverTest {
   }
 
   @Test
+  void receiptReplacesOneThroughAnotherTransitPartition() throws Exception {
+    assertThat(shipPallet("a", "s1", "b")).isEqualTo("APPLIED");
+    assertThat(
+            callProcedure(
+                "b",
+                "receive_pallet",
+                "'transit_partition':'b','location':'bay','shipment_id':'s1'"))
+        .isEqualTo("APPLIED");
+    assertThat(receivePallet("b", "s1")).isEqualTo("APPLIED");
+    assertThat(claimPallet("b")).isEqualTo("APPLIED");
+    assertThat(listKeys("b")).doesNotContain("handover/P");
+  }
+
+  @Test
+  void palletThatCannotBeReceivedCannotBeShipped() {
+    store.putRecord("a", "pallet/P ", "{'location':'dock','holder':null}");
+    assertThatThrownBy(
+            () ->
+                store.execute(
+                    "ship_pallet",
+                    "'partition':'a','pallet_id':'P ','shipment_id':'s1','to_partition':'b','transit_partition':'transit'"))
+        .hasMessageContaining("args.pallet_id");
+  }
+
+  @Test
   void receiptBeforeItsShipmentCanBeMovedButNotClaimed() throws Exception {
     assertThat(receivePallet("b", "s1")).isEqualTo("APPLIED");
     assertThat(claimPallet("b")).isEqualTo("pallet_provisional");

@@ -4,12 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.engine.Role;
+import io.oxbow.engine.ScheduledCalls;
 import io.oxbow.engine.value.Values;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportRuleTest {
   private static final String INTERVAL =
       "'start':'2027-03-01T09:00:00Z','end':'2027-03-01T10:00:00Z'";
+  private static final String LATER_INTERVAL =
+      "'start':'2027-03-01T11:00:00Z','end':'2027-03-01T12:00:00Z'";
   private static final String BOOKING = "'booking/b':{'dock':'D'," + INTERVAL + "}";
   private static final String DAY =
       "'dock/D/2027-03-01':{'bookings':[{'booking_id':'b'," + INTERVAL + "}]}";
@@ -48,6 +56,90 @@ class ImportRuleTest {
         "move_pallet", "'pallet_id':'P','from':'A','to':'B','to_partition':'region'");
     assertImport("'pallet/P':{'location':'A'}", "already_exists");
     assertImport("'pallet/P':{'location':'A'},'moved_pallet/P':null", "APPLIED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierDayRecordDoesNotFreeARescheduledSlot(boolean isInline) throws Exception {
+    store.assertApplied("book_dock", "'booking_id':'b','dock':'D'," + INTERVAL);
+    Map<String, ?> export = store.scanRecords("site", "dock/");
+    store.assertApplied("reschedule_booking", "'booking_id':'b','dock':'D'," + LATER_INTERVAL);
+    assertThat(FreightStore.formatVerdict(headquarters.importRecords("site", export, isInline)))
+        .isEqualTo("dock_entry_missing");
+    store.assertVerdict(
+        "book_dock", "'booking_id':'c','dock':'D'," + LATER_INTERVAL, "dock_unavailable");
+  }
+
+  @Test
+  void deletedBookingFreesItsSlotAndAnEntryNeedsItsBooking() throws Exception {
+    store.assertApplied("book_dock", "'booking_id':'b','dock':'D'," + INTERVAL);
+    assertImport("'booking/b':null", "APPLIED holding_overridden@site");
+    assertImport(DAY, "dock_entry_without_booking");
+    store.assertApplied("book_dock", "'booking_id':'c','dock':'D'," + INTERVAL);
+  }
+
+  @Test
+  void importedBookingNeedsAListedDock() throws Exception {
+    assertImport("'config/docks':{'docks':[]}", "invalid_record");
+    assertImport("'config/docks':{'docks':['E']}", "APPLIED");
+    assertImport(BOOKING + "," + DAY, "invalid_record");
+  }
+
+  @Test
+  void dayRecordKeepsItsOtherFields() throws Exception {
+    assertImport("'dock/D/2027-03-01':{'note':'cold'}", "APPLIED");
+    store.assertApplied("book_dock", "'booking_id':'b','dock':'D'," + INTERVAL);
+    store.assertApplied("cancel_booking", "'booking_id':'b'");
+    store.assertRecord("site", "dock/D/2027-03-01", "{'note':'cold','bookings':[]}");
+  }
+
+  @Test
+  void importedQuantitiesAreIntegersThatKeepStockFromBecomingNegative() throws Exception {
+    String details = "{'partition':'site','key':'stock/A'}";
+    headquarters.assertRejected(
+        "put_records", "'records':{'stock/A':{'available':-5}}", "invalid_record", details);
+    headquarters.assertRejected(
+        "put_records", "'records':{'stock/A':{'available':'5'}}", "evaluation_error", details);
+    assertImport("'reservation/r':{'sku':'A','quantity':-5}", "invalid_record");
+  }
+
+  @Test
+  void importOnlyMovesOrDeletesAProvisionalPallet() throws Exception {
+    store.assertApplied(
+        "receive_pallet",
+        "'pallet_id':'P','shipment_id':'T','location':'A','transit_partition':'region'");
+    assertImport("'pallet/P':{'location':'B','sku':'K'}", "pallet_provisional");
+    assertImport("'pallet/P':{'location':'B'}", "APPLIED");
+    assertThat(store.getRecord("site", "pallet/P")).containsEntry("location", "B");
+    store.assertVerdict("claim_pallet", "'pallet_id':'P','holder':'x'", "pallet_provisional");
+    assertImport("'pallet/P':null", "APPLIED");
+    assertThat(store.scanRecords("region", "")).isEmpty();
+  }
+
+  @Test
+  void editedClaimStaysWithItsSite() throws Exception {
+    store.assertApplied("create_pallet", "'pallet_id':'P','location':'A'");
+    store.assertApplied("claim_pallet", "'pallet_id':'P','holder':'x'");
+    assertImport("'pallet/P':{'location':'A','holder':'x'}", "APPLIED");
+    Map<String, Object> pallet = store.getRecord("site", "pallet/P");
+    pallet.put("holder", "y");
+    headquarters.importRecords("site", Map.of("pallet/P", pallet), /* isInline= */ false);
+    store
+        .connectCaller("second", Role.SCANNER)
+        .assertVerdict("release_pallet", "'pallet_id':'P','holder':'y'", "not_holder");
+  }
+
+  @Test
+  void importSchedulesTheExpiryOfEachReservation() throws Exception {
+    String value = "{'sku':'A','quantity':1,'expires_at':'2030-01-01T00:00:00Z'%s}";
+    assertImport("'reservation/r':" + value.formatted(""), "invalid_record");
+    assertImport(
+        IntStream.range(0, 1000)
+            .mapToObj(
+                index -> "'reservation/r" + index + "':" + value.formatted(",'holder_site':'site'"))
+            .collect(Collectors.joining(",")),
+        "APPLIED");
+    assertThat(store.scanRecords(ScheduledCalls.PARTITION, "")).hasSize(1000);
   }
 
   @Test

@@ -1,12 +1,14 @@
 package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRefusedException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -129,6 +131,21 @@ final class SearchTest {
         .connectCaller("second", Role.SCANNER)
         .assertVerdict("set_attributes", "'key': 'booking/b'" + attributes, "not_holder");
     store.assertVerdict("set_attributes", "'key': 'booking/absent'" + attributes, "unknown_record");
+  }
+
+  @Test
+  void everyDockListCanBeSearchedAcrossMidnight() throws Exception {
+    FreightStore supervisor = store.connectCaller("site", Role.SUPERVISOR);
+    String docks =
+        IntStream.range(0, 500)
+            .mapToObj(index -> "'D" + index + "'")
+            .collect(Collectors.joining(","));
+    assertThatThrownBy(() -> supervisor.execute("set_docks", "'docks':['extra'," + docks + "]"))
+        .hasMessageContaining("args.docks");
+    supervisor.assertApplied("set_docks", "'docks':[" + docks + "]");
+    store.assertApplied(
+        "book_next_slot",
+        "'booking_id':'b','minutes':30,'earliest_start':'2027-03-01T23:45:00Z','latest_end':'2027-03-02T06:00:00Z'");
   }
 
   private void createPallet(String id, String sku, String receivedAt) throws WriteRefusedException {

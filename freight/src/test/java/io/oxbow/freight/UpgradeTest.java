@@ -9,11 +9,12 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Records and pending writes of the pack of release 0.1.0, after this one is registered. */
+/** Records and pending writes of the packs of earlier releases, after this one is registered. */
 class UpgradeTest {
   private static final String INTERVAL =
       "'start':'2027-03-01T09:00:00Z','end':'2027-03-01T10:00:00Z'";
@@ -28,18 +29,7 @@ class UpgradeTest {
 
   @BeforeAll
   static void createOldFleet() throws Exception {
-    for (String definition :
-        Files.readAllLines(Path.of(UpgradeTest.class.getResource("pack-0.1.0.jsonl").toURI()))) {
-      OLD_FLEET.executeRequest(
-          WriteRequest.createCall(
-              "setup",
-              1,
-              "register_procedure",
-              Values.fromJson("{\"definition\":" + definition + "}")));
-    }
-    for (SiteRecord site : FreightStore.SITES) {
-      OLD_FLEET.executeRequest(WriteRequest.createCall("setup", 1, "put_site", site.encode()));
-    }
+    registerRelease(OLD_FLEET, "0.1.0");
     OLD_FLEET.assertApplied("receive_stock", "'sku':'A ','quantity':10");
     OLD_FLEET.assertApplied("reserve_stock", "'sku':'A ','reservation_id':'r','quantity':5");
     OLD_FLEET.assertApplied("create_pallet", "'pallet_id':'P','location':'A'");
@@ -106,6 +96,71 @@ class UpgradeTest {
     FreightStore site = registerPack();
     assertThat(site.commitWrites(cut)).containsExactly("APPLIED", "already_exists");
     site.assertVerdict("create_pallet", "'pallet_id':'P','location':'A'", "already_exists");
+  }
+
+  @Test
+  void pendingCallsOfRelease020KeepTheirRules() throws Exception {
+    FreightStore fleet = new FreightStore(Catalog.EMPTY, new TreeMap<>(), "hq", Role.ADMIN);
+    registerRelease(fleet, "0.2.0");
+    fleet.assertApplied("receive_stock", "'sku':'A','quantity':10");
+    fleet.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':2");
+    fleet.assertApplied("reserve_stock", "'sku':'A','reservation_id':'s','quantity':2");
+    fleet.assertApplied("create_pallet", "'pallet_id':'P','location':'A'");
+    fleet.assertApplied("claim_pallet", CLAIM);
+    fleet.assertApplied("book_dock", "'booking_id':'b','dock':'D'," + INTERVAL);
+    FreightStore site = fleet.cutSite("site");
+    site.assertApplied("pick_stock", "'reservation_id':'r','quantity':1");
+    site.assertApplied("release_stock", "'reservation_id':'s'");
+    site.assertApplied("move_pallet", MOVE + ",'holder':'x'");
+    site.assertApplied("release_pallet", CLAIM + ",'partition':'region'");
+    site.assertApplied("reschedule_booking", "'booking_id':'b','dock':'E'," + INTERVAL);
+    site.assertApplied("cancel_booking", "'booking_id':'b'");
+    site.deferCall("receive_stock", "'sku':'A','quantity':4");
+    for (WriteRequest request : FreightPack.getRegistrationRequests()) {
+      fleet.executeRequest(request);
+    }
+    assertThat(fleet.commitWrites(site)).hasSize(7).containsOnly("APPLIED");
+    assertThat(fleet.getRecord("site", "reservation/r"))
+        .containsEntry("quantity", 1L)
+        .containsKey("holding_id");
+    assertThat(fleet.getRecord("site", "stock/A"))
+        .containsEntry("available", 12L)
+        .containsKey("deferred_writes");
+  }
+
+  @Test
+  void oldPickIsRejectedOnlyIfItsNodeSawTheExpiry() throws Exception {
+    cut.assertApplied("pick_stock", "'reservation_id':'r'");
+    for (WriteRequest request : FreightPack.getRegistrationRequests()) {
+      headquarters.executeRequest(request);
+    }
+    headquarters.executeRequest(
+        WriteRequest.createCall(
+            "setup", 1, "open_procedure_version", Map.of("name", "pick_stock", "version", 1)));
+    headquarters.putRecord("site", "reservation/r", "{'sku':'A','quantity':5,'expiring':true}");
+    WriteRequest pick =
+        WriteRequest.createCall(
+                "old", 1, "pick_stock", Map.of("partition", "site", "reservation_id", "r"))
+            .withVersion(1);
+    assertThat(FreightStore.formatVerdict(headquarters.cutSite("site").executeRequest(pick)))
+        .isEqualTo("reservation_expired");
+    assertThat(headquarters.commitWrites(cut)).containsExactly("APPLIED");
+  }
+
+  private static void registerRelease(FreightStore fleet, String release) throws Exception {
+    for (String definition :
+        Files.readAllLines(
+            Path.of(UpgradeTest.class.getResource("pack-" + release + ".jsonl").toURI()))) {
+      fleet.executeRequest(
+          WriteRequest.createCall(
+              "setup",
+              1,
+              "register_procedure",
+              Values.fromJson("{\"definition\":" + definition + "}")));
+    }
+    for (SiteRecord site : FreightStore.SITES) {
+      fleet.executeRequest(WriteRequest.createCall("setup", 1, "put_site", site.encode()));
+    }
   }
 
   /** Returns a scanner at a site that knows the new pack. */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -18,16 +19,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the record rules on the effects of one write that does not know a pack's current invariants:
- * an import, or a call of a superseded version. As a reader it is the state after that write.
+ * an import, an inline write, or a call of a superseded version. As a reader it is the state after
+ * that write.
  */
 final class RecordRules implements RecordReader {
+  /** A rule sees an inline write as a call of this procedure. */
+  private static final String IMPORT_PROCEDURE = "put_records";
+
+  private final Catalog catalog;
+  private final Write write;
   private final RecordReader reader;
   private final SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
   private final Map<RecordKey, byte @Nullable []> previousValues = new HashMap<>();
   private long byteCount;
 
-  private RecordRules(RecordReader reader) {
+  private RecordRules(Catalog catalog, Write write, RecordReader reader) {
+    this.catalog = catalog;
+    this.write = write;
     this.reader = reader;
+  }
+
+  static boolean hasRules(Catalog catalog) {
+    return catalog.getLatestProcedures().stream()
+        .anyMatch(record -> record.procedure().getRule() != null);
   }
 
   /** Returns {@code execution} with the rules' changes, or the first rule's rejection. */
@@ -51,11 +65,10 @@ final class RecordRules implements RecordReader {
     }
     return rules.isEmpty()
         ? execution
-        : new RecordRules(reader).runRules(rules, write.getProcedure(), execution, transaction);
+        : new RecordRules(catalog, write, reader).runRules(rules, execution, transaction);
   }
 
-  private Execution runRules(
-      List<Procedure> rules, String procedure, Execution execution, Transaction transaction) {
+  private Execution runRules(List<Procedure> rules, Execution execution, Transaction transaction) {
     addEffects(execution);
     long maxCostSteps = transaction.getFrame().getTotalCostSteps() + ExecutionLimits.MAX_RULE_STEPS;
     for (int index = 0; index < execution.getEffectCount(); index++) {
@@ -66,10 +79,7 @@ final class RecordRules implements RecordReader {
         if (!keyName.startsWith(scope.prefix())) {
           continue;
         }
-        byte[] arguments = createArguments(scope, key, procedure);
-        transaction.restart(this);
-        rule.bindArguments(transaction.getFrame(), arguments, 0, arguments.length);
-        Execution ruleExecution = transaction.runProcedure(rule);
+        Execution ruleExecution = runRule(rule, createArguments(scope, key), key, transaction);
         if (ruleExecution.getOutcome() == Outcome.CONFLICT) {
           return ruleExecution;
         }
@@ -81,6 +91,26 @@ final class RecordRules implements RecordReader {
       }
     }
     return Execution.createSuccess(execution.getOutcome(), execution.getResult(), effects);
+  }
+
+  /** Logged writes keep their verdicts, since their rules have a program format below 3. */
+  private Execution runRule(
+      Procedure rule, byte[] arguments, RecordKey key, Transaction transaction) {
+    transaction.restart(this);
+    rule.bindArguments(transaction.getFrame(), arguments, 0, arguments.length);
+    if (rule.getFormatVersion() < 3) {
+      return transaction.runProcedure(rule);
+    }
+    transaction.getContext().setMaxScheduledCalls(ExecutionLimits.MAX_RULE_SCHEDULED_CALLS);
+    try {
+      return transaction.runProcedure(rule);
+    } catch (EvaluationException e) {
+      return Execution.createConflict(
+          e.getCode(),
+          "the record rule of %s in %s failed: %s"
+              .formatted(key.getKey(), key.getPartition(), e.getMessage()),
+          Map.of("partition", key.getPartition(), "key", key.getKey()));
+    }
   }
 
   @Override
@@ -98,7 +128,7 @@ final class RecordRules implements RecordReader {
     return reader.holdsPartition(key);
   }
 
-  private byte[] createArguments(RuleScope scope, RecordKey key, String procedure) {
+  private byte[] createArguments(RuleScope scope, RecordKey key) {
     Map<String, byte[]> arguments = new HashMap<>();
     for (String name : scope.parameters()) {
       byte[] value =
@@ -106,7 +136,10 @@ final class RecordRules implements RecordReader {
             case "partition" -> Values.fromJava(key.getPartition());
             case "key" -> Values.fromJava(key.getKey());
             case "id" -> Values.fromJava(key.getKey().substring(scope.prefix().length()));
-            case "procedure" -> Values.fromJava(procedure);
+            case "procedure" ->
+                Values.fromJava(write.isInline() ? IMPORT_PROCEDURE : write.getProcedure());
+            case "observes" -> Values.fromJava(hasObservations());
+            case "predicted" -> encodePrediction();
             default -> readPrevious(key);
           };
       if (value != null) {
@@ -114,6 +147,16 @@ final class RecordRules implements RecordReader {
       }
     }
     return MapValues.joinMap(arguments);
+  }
+
+  private boolean hasObservations() {
+    ProcedureRecord record = catalog.getProcedure(write);
+    return record != null && record.procedure().hasObservations();
+  }
+
+  private byte @Nullable [] encodePrediction() {
+    Outcome predicted = write.getPredictedOutcome();
+    return predicted == null ? null : Values.fromJava(predicted.name().toLowerCase(Locale.ROOT));
   }
 
   private byte @Nullable [] readPrevious(RecordKey key) {

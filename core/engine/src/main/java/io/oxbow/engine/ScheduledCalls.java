@@ -136,7 +136,9 @@ public final class ScheduledCalls {
       Write nested =
           NestedCall.createWrite(
               catalog, write, caller, call.getField("procedure").getString(), args);
-      if (nested == null || isRetired(catalog, site) || catalog.isRevoked(caller)) {
+      if (nested == null
+          || isRetired(catalog, site)
+          || isStoppedByRevocation(catalog, caller, nested)) {
         return null;
       }
       return new NestedCall(
@@ -189,6 +191,12 @@ public final class ScheduledCalls {
                       "the scheduled call of " + procedure + " was rejected with " + code,
                       Map.of("procedure", procedure, "code", code))
                   .withReplicaSet(site == null ? Catalog.HEADQUARTERS : site.replicaSet()));
+    }
+
+    private static boolean isStoppedByRevocation(Catalog catalog, Caller caller, Write call) {
+      ProcedureRecord record = catalog.getProcedure(call);
+      return catalog.isRevoked(caller)
+          && (record == null || !record.procedure().runsAfterRevocation());
     }
 
     private static boolean isRetired(Catalog catalog, String site) {

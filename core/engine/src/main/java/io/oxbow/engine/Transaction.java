@@ -88,6 +88,10 @@ final class Transaction implements RecordAccess {
     rangeReads = new RangeReads(frame, this);
   }
 
+  WriteContext getContext() {
+    return context;
+  }
+
   Frame getFrame() {
     return frame;
   }

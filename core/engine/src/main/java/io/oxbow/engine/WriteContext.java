@@ -40,6 +40,7 @@ final class WriteContext implements WriteAccess {
   private Catalog catalog = Catalog.EMPTY;
   private @Nullable Write write;
   private int nextObservation;
+  private int maxScheduledCalls;
   private boolean isObserved;
   private boolean isObserving;
 
@@ -51,7 +52,10 @@ final class WriteContext implements WriteAccess {
     catalog = currentCatalog;
     write = currentWrite;
     nextObservation = currentWrite.observedStart;
-    isObserved = true;
+    isObserved =
+        currentWrite.getPredictedOutcome() != Outcome.DEFERRED
+            || !DeferredObservations.isEnabled(currentCatalog, currentWrite);
+    maxScheduledCalls = ExecutionLimits.MAX_SCHEDULED_CALLS;
     isObserving = false;
     newObservations.truncate(0);
     causes.clear();
@@ -63,6 +67,10 @@ final class WriteContext implements WriteAccess {
   void beginNestedCall(Catalog currentCatalog, NestedCall call) {
     reset(currentCatalog, call.write());
     nestedCall = call;
+  }
+
+  void setMaxScheduledCalls(int count) {
+    maxScheduledCalls = count;
   }
 
   boolean isScheduledCall() {
@@ -181,9 +189,8 @@ final class WriteContext implements WriteAccess {
   @Override
   public void addScheduledCall(
       Frame frame, String procedure, int args, int condition, boolean awaitsSeal) {
-    if (scheduledCalls.size() == ExecutionLimits.MAX_SCHEDULED_CALLS) {
-      throw AbortException.createLimitExceeded(
-          "scheduled call count", ExecutionLimits.MAX_SCHEDULED_CALLS);
+    if (scheduledCalls.size() >= maxScheduledCalls) {
+      throw AbortException.createLimitExceeded("scheduled call count", maxScheduledCalls);
     }
     byte[] arguments =
         Transaction.copyValue(

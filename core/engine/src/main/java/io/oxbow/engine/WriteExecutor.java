@@ -197,7 +197,13 @@ public final class WriteExecutor {
       checkRole(write, Role.ADMIN);
       Procedure procedure = linkInline(write);
       procedure.bindArguments(transaction.getFrame(), NO_ARGUMENTS, 0, NO_ARGUMENTS.length);
-      return transaction.runProcedure(procedure);
+      // Release 0.2.0 ran no rules, and its logged writes must keep their effects.
+      if (write.getFormatVersion() < 3 || !RecordRules.hasRules(catalog)) {
+        return transaction.runProcedure(procedure);
+      }
+      rows.enableJoins();
+      return RecordRules.applyRules(
+          catalog, write, transaction.runProcedure(procedure), transaction, reader);
     }
     if (write.getProcedureVersion() == 0) {
       rows.enableJoins();

@@ -3,9 +3,16 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Caller;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
 import io.oxbow.testkit.SimulatedProcess;
 import java.time.Instant;
 import java.util.List;
@@ -70,6 +77,45 @@ class ScheduledCallTest extends FreightFleetTestBase {
     runFor(10_000);
     assertThat(readAvailableStock()).isEqualTo(6);
     assertThat(readRecord("global", "reservation/r")).doesNotContainKey("expiring");
+  }
+
+  @Test
+  void holdOfARevokedPrincipalExpires() {
+    long nowMillis = SimulatedProcess.WALL_CLOCK_START_MILLIS + fleet.simulation.getNowMillis();
+    String fields =
+        RESERVATION
+            + ",'sku':'red','quantity':3,'expires_at':'"
+            + Instant.ofEpochMilli(nowMillis + 5000)
+            + "'";
+    RequestContext scanner =
+        new RequestContext(new Caller("ben", "ben-token", Role.SCANNER, SITE), SessionToken.EMPTY);
+    List<WriteSubmission> reservation =
+        List.of(
+            new WriteSubmission(
+                WriteRequest.createCall("s", 1, "reserve_stock", encodeArguments(fields))));
+    fleet.<List<WriteResult>>sendRequest(
+        NODE_A,
+        (service, responder) -> service.submitWrites(scanner, reservation, 2000, responder));
+    WriteRequest revocation =
+        WriteRequest.createCall("admin", 1, "revoke", Map.of("principal", "ben"));
+    fleet.commitWrite("hq-1", revocation);
+    assertThat(readAvailableStock()).isEqualTo(7);
+    runFor(15_000);
+    assertThat(readAvailableStock()).isEqualTo(10);
+    assertThat(listExceptionCodes()).isEmpty();
+  }
+
+  @Test
+  void holdThatAnImportChangedExpires() {
+    reserveStock(5000);
+    runFor(1000);
+    submitCall(
+        "hq-1",
+        "put_records",
+        "'partition':'global','records':{'reservation/r':{'sku':'red','quantity':2}}");
+    runFor(15_000);
+    assertThat(readAvailableStock()).isEqualTo(9);
+    assertThat(readRecord("global", "reservation/r")).isNull();
   }
 
   @Test

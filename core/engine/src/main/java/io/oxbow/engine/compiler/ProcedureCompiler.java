@@ -67,11 +67,15 @@ public final class ProcedureCompiler {
         "preconditions",
         "let",
         "observe",
+        Procedure.OBSERVE_WHEN_DEFERRED,
+        Procedure.RUN_AFTER_REVOCATION,
         "check",
         "update",
         "merge",
         "contested");
     Procedure.parseRole(definition);
+    Procedure.parseFlag(definition, Procedure.OBSERVE_WHEN_DEFERRED);
+    Procedure.parseFlag(definition, Procedure.RUN_AFTER_REVOCATION);
     RuleScope.parse(definition);
     return new ProcedureCompiler(definition).compileProgram();
   }
@@ -129,7 +133,8 @@ public final class ProcedureCompiler {
                 preconditions,
                 "body",
                 body));
-    for (String name : List.of("role", "rule")) {
+    for (String name :
+        List.of("role", "rule", Procedure.OBSERVE_WHEN_DEFERRED, Procedure.RUN_AFTER_REVOCATION)) {
       fields.compute(name, (_, _) -> definition.getField(name).value());
     }
     if (definition.hasField("contested")) {

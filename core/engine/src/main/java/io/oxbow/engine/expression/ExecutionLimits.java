@@ -48,6 +48,10 @@ public final class ExecutionLimits {
   public static final int MAX_INDEX_READ_BYTES = 32 << 20;
 
   public static final int MAX_SCHEDULED_CALLS = 16;
+
+  /** Replaces that limit while the record rules of a write run, which may be once per record. */
+  public static final int MAX_RULE_SCHEDULED_CALLS = MAX_RECORDS;
+
   public static final int MAX_SCHEDULED_ARGUMENT_BYTES = 16 << 10;
 
   private ExecutionLimits() {}

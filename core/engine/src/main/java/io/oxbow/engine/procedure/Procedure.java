@@ -10,6 +10,7 @@ import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.ValueValidator;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,18 +18,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A runnable procedure, linked from its <em>program</em>: the canonical map {@code {format,
- * parameters, variable_count, preconditions, body, role?, rule?, contested?}}. The parameters take
- * the first slots, and the result or reason takes the next one. Immutable and thread-safe.
+ * parameters, variable_count, preconditions, body, role?, rule?, contested?,
+ * observe_when_deferred?, run_after_revocation?}}. The parameters take the first slots, and the
+ * result or reason takes the next one. Immutable and thread-safe.
  */
 public final class Procedure {
   /** Covers the operators, their semantics and their metering, all of which decide verdicts. */
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   public static final int MAX_PROGRAM_BYTES = 256 << 10;
   public static final int MAX_VARIABLES = 4096;
 
   /** The parameter of {@link #linkContested} that holds the predicted result. */
   public static final String PREDICTED = "predicted";
+
+  /** The field of a definition and of a program for {@link #observesWhenDeferred}. */
+  public static final String OBSERVE_WHEN_DEFERRED = "observe_when_deferred";
+
+  /** The same for {@link #runsAfterRevocation}. */
+  public static final String RUN_AFTER_REVOCATION = "run_after_revocation";
 
   /** Leaves room for the catalog record around the program. */
   private static final int MAX_PROGRAM_DEPTH = Values.MAX_DEPTH - 4;
@@ -37,6 +45,9 @@ public final class Procedure {
 
   private record Precondition(String field, String message, Expression condition) {}
 
+  private final int formatVersion;
+  private final boolean observesWhenDeferred;
+  private final boolean runsAfterRevocation;
   private final String role;
   private final boolean isOnlyScheduled;
   private final @Nullable RuleScope rule;
@@ -60,7 +71,9 @@ public final class Procedure {
   private Procedure(byte[] encodedProgram, boolean isTracing) {
     this.encodedProgram = encodedProgram;
     ValueNode program = ValueNode.decode("program", encodedProgram);
-    program.getField("format").getLong(1, FORMAT_VERSION);
+    formatVersion = (int) program.getField("format").getLong(1, FORMAT_VERSION);
+    observesWhenDeferred = parseFlag(program, OBSERVE_WHEN_DEFERRED);
+    runsAfterRevocation = parseFlag(program, RUN_AFTER_REVOCATION);
     role = parseRole(program);
     isOnlyScheduled = role.equals("SCHEDULER");
     rule = RuleScope.parse(program);
@@ -122,6 +135,29 @@ public final class Procedure {
       throw role.createError("must be one of " + ROLES);
     }
     return role.getString().toUpperCase(Locale.ROOT);
+  }
+
+  /** Returns the bool field {@code name} of a definition or a program, or false if it is absent. */
+  public static boolean parseFlag(ValueNode definition, String name) {
+    return definition.getField(name).withDefault(false).getBoolean();
+  }
+
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  public boolean hasObservations() {
+    return Arrays.stream(body).anyMatch(Statement.Observation.class::isInstance);
+  }
+
+  /** Returns whether a node that defers a call still observes its view, which may lag. */
+  public boolean observesWhenDeferred() {
+    return observesWhenDeferred;
+  }
+
+  /** Returns whether a scheduled call runs although its principal has been revoked since. */
+  public boolean runsAfterRevocation() {
+    return runsAfterRevocation;
   }
 
   /** Returns the name of the required role's constant. */

@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes for which a record rule runs: those that an import, or a superseded version of one of
- * {@code procedures}, makes to a key with {@code prefix}.
+ * The changes for which a record rule runs: those that an import, an inline write, or a superseded
+ * version of one of {@code procedures}, makes to a key with {@code prefix}.
  *
  * @param parameters the arguments that the rule declares
  */
@@ -22,7 +22,8 @@ public record RuleScope(String prefix, List<String> procedures, List<String> par
       throw definition.getField("observe").createError("must be absent in a rule");
     }
     ValueNode parameters = definition.getField("parameters");
-    parameters.checkFieldNames("partition", "key", "id", "previous", "procedure");
+    parameters.checkFieldNames(
+        "partition", "key", "id", "previous", "procedure", "observes", "predicted");
     return new RuleScope(
         rule.getField("prefix").getString(),
         rule.getField("procedures").getElements().stream().map(ValueNode::getString).toList(),

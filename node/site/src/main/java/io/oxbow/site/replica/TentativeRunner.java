@@ -1,6 +1,7 @@
 package io.oxbow.site.replica;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.DeferredObservations;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.PartitionSet;
@@ -114,11 +115,12 @@ public final class TentativeRunner implements WriteRunner {
               write.getSequence(),
               VirtualRecords.readFirstAwaitingSequence(reader, write.getSessionKey()));
       execution =
-          Execution.DEFERRED.withEffectIfAbsent(
-              VirtualRecords.createAwaitingKey(write.getSessionKey()),
-              VirtualRecords.encodeWait(awaitedCsn, firstSequence));
+          DeferredObservations.observeView(executor, catalog, write, reader)
+              .withEffectIfAbsent(
+                  VirtualRecords.createAwaitingKey(write.getSessionKey()),
+                  VirtualRecords.encodeWait(awaitedCsn, firstSequence));
     } else if (followsAwaitingWrite(write, reader)) {
-      execution = Execution.DEFERRED;
+      execution = DeferredObservations.observeView(executor, catalog, write, reader);
     } else {
       execution = extendWait(write, recordOutcome(write, execute(write, reader)), reader);
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordDigest {
   /** A history does not determine these: hashes of write ids, and a roaming client's site. */
   private static final Set<String> OPAQUE_FIELDS =
-      Set.of("count_id", "holding_id", "holder_principal", "holder_site");
+      Set.of("count_id", "deferred_writes", "holding_id", "holder_principal", "holder_site");
 
   private long recordCount;
   private long digest;

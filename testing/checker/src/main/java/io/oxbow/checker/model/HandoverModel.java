@@ -69,15 +69,21 @@ final class HandoverModel {
     Handover handover = new Handover(arguments.getText("transit_partition"), palletId);
     Map<String, Object> previous = state.getValue(partition, key);
     boolean hasTitle = false;
+    Handover previousHandover = null;
     if (previous != null) {
       Fields receipt = findReceipt(new Fields(previous));
       hasTitle = findTitledPallet(partition, key, new Fields(previous)) != null;
       if (receipt == null
-          || !handover.holdsReceipt(receipt)
-          || (hasTitle && !receipt.getText("shipment_id").equals(shipmentId))) {
+          || (hasTitle
+              && !(handover.holdsReceipt(receipt)
+                  && receipt.getText("shipment_id").equals(shipmentId)))) {
         return createRejection("already_exists", partition, key);
       }
-      handover.receipts.remove(createEntry(partition, receipt.getText("shipment_id")));
+      previousHandover =
+          handover.holdsReceipt(receipt)
+              ? handover
+              : new Handover(receipt.getText("transit_partition"), palletId);
+      previousHandover.receipts.remove(createEntry(partition, receipt.getText("shipment_id")));
     }
     if (handover.receipts.contains(createEntry(arguments))) {
       return handover.reject("already_received");
@@ -89,6 +95,9 @@ final class HandoverModel {
         return rejection;
       }
       handover.store();
+      if (previousHandover != null && !previousHandover.partition.equals(handover.partition)) {
+        previousHandover.store();
+      }
     }
     Fields pallet =
         new Fields(

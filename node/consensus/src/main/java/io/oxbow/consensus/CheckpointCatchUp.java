@@ -222,7 +222,7 @@ final class CheckpointCatchUp {
       fetchingByChoice = false;
       checkpoints.startFetch(
           leader,
-          log.getLatestMembership().getVotersList(),
+          log.getLatestMembership(),
           Math.max(minimumIndex, log.getBaseIndex()),
           allowsFull);
     }

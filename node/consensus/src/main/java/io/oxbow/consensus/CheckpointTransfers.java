@@ -6,6 +6,7 @@ import io.oxbow.consensus.wire.DownloadProgress;
 import io.oxbow.consensus.wire.LogBase;
 import io.oxbow.consensus.wire.Manifest;
 import io.oxbow.consensus.wire.ManifestRequest;
+import io.oxbow.consensus.wire.Membership;
 import io.oxbow.consensus.wire.Report;
 import io.oxbow.consensus.wire.TransferMessage;
 import io.oxbow.runtime.Channel;
@@ -49,6 +50,7 @@ final class CheckpointTransfers {
 
   // Owned by the Raft loop.
   private final Host host;
+  private final PeerReports peerReports;
   private final SenderSelector senders;
   private long fetchId;
   private boolean fetching;
@@ -60,6 +62,7 @@ final class CheckpointTransfers {
     this.context = context;
     this.historyId = historyId;
     this.host = host;
+    this.peerReports = peerReports;
     this.senders = new SenderSelector(peerReports);
     this.links =
         new GroupLinks(context, Channel.CATCH_UP, context.checkpointLoop(), this::handleMessage);
@@ -116,9 +119,12 @@ final class CheckpointTransfers {
    * is incremental if possible. No fetch may be under way; a stalled one ends itself.
    */
   void startFetch(
-      @Nullable String leader, List<String> voters, long minimumIndex, boolean allowsFull) {
+      @Nullable String leader, Membership ownMembership, long minimumIndex, boolean allowsFull) {
     long position = context.checkpointStore().getDurablePosition();
-    List<String> peers = voters.stream().filter(name -> !name.equals(context.name())).toList();
+    List<String> peers =
+        peerReports.findLatestMembership(ownMembership).getVotersList().stream()
+            .filter(name -> !name.equals(context.name()))
+            .toList();
     Sender sender = senders.selectSender(leader, peers, position > 0, allowsFull);
     if (sender == null) {
       return;
@@ -134,7 +140,8 @@ final class CheckpointTransfers {
             .setMinimumIndex(minimumIndex)
             .setAfterPosition(sender.isIncremental() ? position : 0)
             .build();
-    launchFetch(sender, request, 0, () -> startFetch(leader, voters, minimumIndex, allowsFull));
+    launchFetch(
+        sender, request, 0, () -> startFetch(leader, ownMembership, minimumIndex, allowsFull));
   }
 
   /**

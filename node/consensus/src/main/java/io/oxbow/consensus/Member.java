@@ -281,7 +281,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   public void onSpaceShortage(long index, long missingBytes) {
     boolean isStateSuperseded =
         Quorums.isQuorum(
-            log.getLatestMembership(),
+            peerReports.findLatestMembership(log.getLatestMembership()),
             voter ->
                 peerReports.hasRecentReport(voter, report -> report.getAppliedIndex() >= index));
     catchUp.handleSpaceShortage(
@@ -290,7 +290,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
 
   /** Returns whether this member reaches a quorum, but none of other voters that have caught up. */
   private boolean isNeededForQuorum() {
-    Membership membership = log.getLatestMembership();
+    Membership membership = peerReports.findLatestMembership(log.getLatestMembership());
     return Quorums.isQuorum(
             membership, voter -> voter.equals(context.name()) || peerReports.isReachable(voter))
         && !Quorums.isQuorum(

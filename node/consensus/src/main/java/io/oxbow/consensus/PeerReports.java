@@ -1,5 +1,6 @@
 package io.oxbow.consensus;
 
+import io.oxbow.consensus.wire.Membership;
 import io.oxbow.consensus.wire.Report;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,6 +54,21 @@ final class PeerReports {
 
   void removeReport(String peer) {
     reportsByPeer.remove(peer);
+  }
+
+  /**
+   * Returns the latest of {@code own} and the recently reported memberships. A member's own log may
+   * name only voters that are gone: an empty one starts with the founders.
+   */
+  Membership findLatestMembership(Membership own) {
+    Membership latest = own;
+    for (String peer : reportsByPeer.keySet()) {
+      Report report = findRecentReport(peer);
+      if (report != null && report.getLatestMembership().getIndex() > latest.getIndex()) {
+        latest = report.getLatestMembership();
+      }
+    }
+    return latest;
   }
 
   /** Returns the report of {@code peer}, unless it is older than the leader timeout. */

@@ -42,6 +42,31 @@ class MemberReplacementTest {
     assertThat(group.getStatus(dead).phase()).isEqualTo(Phase.REMOVED);
   }
 
+  /** An empty log starts with the founders as its voters. */
+  @Test
+  void emptyMemberIsRebuiltAfterAllFoundersWereReplaced() {
+    group.getNode(NEW_MEMBER).crash();
+    for (String founder : group.founders) {
+      String successor = founder + "-successor";
+      group.peerNames =
+          group.peerNames.stream().map(name -> name.equals(founder) ? successor : name).toList();
+      group.getNode(founder).crash();
+      group.simulation.addNode(successor, "hq");
+      group.startMember(successor);
+      group.commitCommands(100);
+      assertThat(awaitCompletion(group.awaitLeader().log.replaceMember(founder, successor)))
+          .isCompleted();
+      group.commitEverywhere(100);
+    }
+
+    String emptied = group.getFollowers().getFirst();
+    group.restartWithEmptyDisk(emptied);
+    group.commitEverywhere(1);
+
+    assertThat(group.getStatus(emptied).firstIndex()).isGreaterThan(1);
+    assertThat(group.getStatus(emptied).voters()).isEqualTo(group.peerNames);
+  }
+
   @Test
   void fourOfFiveRestartDirectlyAfterAReplacement() {
     awaitCompletion(leader.log.replaceMember(followers.getFirst(), NEW_MEMBER)).join();

@@ -22,6 +22,10 @@ final class TestGroup {
   final Simulation simulation;
   final CommittedHistory history = new CommittedHistory();
   final List<String> founders;
+
+  /** The commit nodes in the topology file of a member that starts. */
+  List<String> peerNames;
+
   private final ConsensusSettings settings;
   private final Map<String, TestMember> members = new TreeMap<>();
 
@@ -30,6 +34,7 @@ final class TestGroup {
     this.simulation = new Simulation(seed);
     this.settings = settings;
     this.founders = IntStream.range(0, founderCount).mapToObj(i -> "commit-" + i).toList();
+    this.peerNames = founders;
     founders.forEach(name -> simulation.addNode(name, "hq"));
   }
 
@@ -59,7 +64,7 @@ final class TestGroup {
   }
 
   void startMember(String name) {
-    members.put(name, new TestMember(getNode(name), settings, founders, history));
+    members.put(name, new TestMember(getNode(name), settings, peerNames, history));
   }
 
   void restartWithEmptyDisk(String name) {

@@ -122,6 +122,30 @@ final class FleetChangeTest {
     assertThat(createScanner().awaitVerdict(NODE, discarded).isRejected()).isTrue();
   }
 
+  /** Of two peers only the earlier name connects, so both orders are tested. */
+  @ParameterizedTest
+  @ValueSource(strings = {SITE, PEER})
+  void retiredSiteStopsServingOnceOneOfItsNodesReachesAPeerSite(String retired) {
+    startSite(SITE, SITE, NODES);
+    startSite(PEER, SITE, PEER_NODES);
+    List<String> retiredNodes = SimulatedCluster.getNodeNames(retired);
+    List<String> otherNodes = retired.equals(SITE) ? PEER_NODES : NODES;
+    simulation.getNetwork().isolate(retiredNodes);
+    commitCall("remove_site", Map.of("site", retired));
+    simulation.runFor(10_000);
+    assertThat(retiredNodes).allMatch(cluster::isReady);
+
+    simulation.getNetwork().healAll();
+    cutUplink(retiredNodes);
+    for (String node : List.of(retiredNodes.getFirst(), retiredNodes.getLast())) {
+      otherNodes.forEach(other -> simulation.getNetwork().cut(node, other));
+    }
+    simulation.runFor(10_000);
+
+    assertThat(retiredNodes).noneMatch(cluster::isReady);
+    assertCommits(otherNodes.getFirst(), logReceipt(otherNodes.getFirst()));
+  }
+
   @Test
   void retiredSiteStopsServingAlsoAfterARestartWithoutAnUplink() {
     startSite(SITE, SITE, NODES);

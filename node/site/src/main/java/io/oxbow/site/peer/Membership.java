@@ -52,6 +52,13 @@ public final class Membership {
     return isRetired;
   }
 
+  /** Returns whether this node knows that {@code site}, its own or another, was retired. */
+  boolean isSiteRetired(String site) {
+    return site.equals(identity.siteName())
+        ? isRetired
+        : catalog != null && catalog.getRetiredSite(site) != null;
+  }
+
   /** Returns why this node must not serve clients, or null if it may. */
   public @Nullable String findExclusion() {
     if (isRetired) {
@@ -65,6 +72,9 @@ public final class Membership {
 
   /** Follows the catalog of {@code prefix}, and returns whether the peers have changed. */
   public boolean followCatalog(CommittedPrefix prefix) {
+    if (isRetired) {
+      return replacePeers(List.of());
+    }
     Catalog latest = prefix.getCatalog();
     if (latest.equals(catalog)) {
       return false;

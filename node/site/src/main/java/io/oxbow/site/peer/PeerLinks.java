@@ -2,6 +2,7 @@ package io.oxbow.site.peer;
 
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.SiteRetired;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.site.SiteSettings;
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one {@link AntiEntropySession} with each reachable peer. Of two nodes, the one whose name
- * sorts first connects. Owned by the main loop.
+ * sorts first connects. A node of a retired site gets only that notice. Owned by the main loop.
  */
 public final class PeerLinks implements MessageLink.Handler {
   private final Environment environment;
   private final String nodeName;
+  private final Membership membership;
   private final Replica replica;
   private final SnapshotHandoff handoff;
   private final SiteSettings settings;
@@ -25,14 +27,17 @@ public final class PeerLinks implements MessageLink.Handler {
   private final Map<String, PeerState> peers = new LinkedHashMap<>();
   private final Map<String, AntiEntropySession> sessions = new LinkedHashMap<>();
   private final Map<String, ReconnectingLink> connections = new LinkedHashMap<>();
+  private final Map<String, RetirementProbe> probes = new LinkedHashMap<>();
 
   public PeerLinks(
       Environment environment,
       String nodeName,
+      Membership membership,
       Replica replica,
       SnapshotHandoff handoff,
       SiteSettings settings,
       Runnable onEvent) {
+    this.membership = membership;
     this.replica = replica;
     this.handoff = handoff;
     this.settings = settings;
@@ -59,11 +64,16 @@ public final class PeerLinks implements MessageLink.Handler {
     }
     for (PeerState peer : peerStates) {
       String name = peer.getIdentity().name();
-      if (peers.put(name, peer) == null && nodeName.compareTo(name) < 0) {
+      if (peers.put(name, peer) != null) {
+        continue;
+      }
+      if (nodeName.compareTo(name) < 0) {
         ReconnectingLink connection =
             new ReconnectingLink(environment, Channel.PEER, () -> List.of(name), 0, this);
         connections.put(name, connection);
         connection.setEnabled(true);
+      } else {
+        probes.put(name, new RetirementProbe(environment, name, this::handleRetirement));
       }
     }
   }
@@ -73,6 +83,10 @@ public final class PeerLinks implements MessageLink.Handler {
     ReconnectingLink connection = connections.remove(name);
     if (connection != null) {
       connection.setEnabled(false);
+    }
+    RetirementProbe probe = probes.remove(name);
+    if (probe != null) {
+      probe.close();
     }
     AntiEntropySession session = sessions.remove(name);
     if (session != null) {
@@ -126,6 +140,7 @@ public final class PeerLinks implements MessageLink.Handler {
   public void handleTick(long elapsedMillis) {
     peers.values().forEach(peer -> peer.handleTick(elapsedMillis, replica.getCommittedVector()));
     sessions.values().forEach(session -> session.handleTick(elapsedMillis));
+    probes.forEach((name, probe) -> probe.handleTick(elapsedMillis, sessions.containsKey(name)));
   }
 
   /** Restarts every exchange, because what the links have agreed on no longer holds. */
@@ -135,8 +150,15 @@ public final class PeerLinks implements MessageLink.Handler {
 
   @Override
   public void onOpen(MessageLink link) {
+    if (membership.isSiteRetired(link.getPeerSite())) {
+      // The other node closes the link, since closing it here could discard the message.
+      link.send(Envelope.newBuilder().setSiteRetired(SiteRetired.getDefaultInstance()));
+      return;
+    }
     PeerState peer = peers.get(link.getPeerName());
-    if (peer == null || !peer.getIdentity().site().equals(link.getPeerSite())) {
+    ReconnectingLink connection = connections.get(link.getPeerName());
+    boolean isProbe = connection != null && !link.equals(connection.getOpenLink());
+    if (peer == null || isProbe || !peer.getIdentity().site().equals(link.getPeerSite())) {
       link.close();
       return;
     }
@@ -152,10 +174,17 @@ public final class PeerLinks implements MessageLink.Handler {
   @Override
   public void onMessage(MessageLink link, Envelope message) {
     AntiEntropySession session = findSession(link);
-    if (session != null) {
+    if (session != null && message.hasSiteRetired()) {
+      handleRetirement();
+    } else if (session != null) {
       session.handleMessage(message);
       onEvent.run();
     }
+  }
+
+  private void handleRetirement() {
+    membership.markRetired();
+    onEvent.run();
   }
 
   @Override

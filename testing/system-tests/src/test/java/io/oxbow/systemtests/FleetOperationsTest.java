@@ -38,7 +38,7 @@ class FleetOperationsTest {
   private Path directory;
 
   private final List<Topology.Node> nodes = new ArrayList<>();
-  private int nextPort = PortRanges.findFreeRange(14);
+  private int nextPort = PortRanges.findFreeRange(16);
   private List<Topology.Site> sites = List.of();
   private Process machine;
 
@@ -61,6 +61,8 @@ class FleetOperationsTest {
     supervisorRestartsKilledNode();
     replaceMember();
     restoreBackup();
+    rotationChecksTheNodesThatItsFileLacks();
+    removedNodeBlocksCommandsUntilItIsRevoked();
     retireSite();
   }
 
@@ -211,6 +213,37 @@ class FleetOperationsTest {
     waitUntilReady(SITE);
     receiveStock(SITE, 1000, "60s");
     assertThat(readStock(SITE, SITE)).contains("\"available\":1101}");
+  }
+
+  private void rotationChecksTheNodesThatItsFileLacks() throws IOException {
+    Path earlierFile = directory.resolve("earlier.json");
+    new Topology("fleet", nodes.subList(0, 4), List.of()).write(earlierFile);
+    runAdmin("admin rotate-token-key start");
+    assertThat(
+            runForError(
+                "admin rotate-token-key switch --topology %s --ca-certificate %s --token-file %s",
+                earlierFile, getKeys().resolve("ca.crt"), directory.resolve("admin.token")))
+        .contains("hq-6 is not in the topology file", "depot-a is not in the topology file");
+  }
+
+  /** The machine starts its other nodes although the key of the new one is missing. */
+  private void removedNodeBlocksCommandsUntilItIsRevoked() throws Exception {
+    stopMachine();
+    addNode("depot-b", SITE);
+    writeTopology();
+    Files.delete(getKeys().resolve("nodes/depot-b.pem"));
+    startMachine();
+    waitUntilReady("hq");
+    runAdmin("admin apply-topology");
+    nodes.removeLast();
+    writeTopology();
+    runAdmin("admin apply-topology");
+    waitUntilReady(SITE);
+
+    for (String command : List.of("admin retire-site depot", "admin rotate-token-key switch")) {
+      assertThat(runWithAdminToken(command).errors()).contains("depot-b was removed");
+    }
+    runAdmin("admin revoke --principal node:depot-b");
   }
 
   private void retireSite() throws Exception {

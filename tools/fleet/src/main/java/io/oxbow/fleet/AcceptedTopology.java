@@ -85,7 +85,9 @@ final class AcceptedTopology {
       return source;
     }
     Map<String, Topology.Node> nodes = new LinkedHashMap<>();
-    source.nodes().forEach(node -> nodes.put(node.name(), node));
+    source.nodes().stream()
+        .filter(node -> source.revision() == accepted.revision() || !wasRemoved(node))
+        .forEach(node -> nodes.put(node.name(), node));
     List<String> keptNames = new ArrayList<>();
     for (Topology.Node node : accepted.nodes()) {
       Topology.Node listed = nodes.get(node.name());
@@ -115,8 +117,16 @@ final class AcceptedTopology {
     return node.host().equals(host);
   }
 
+  /** The machine keeps the data of a node that it no longer runs. */
+  private boolean wasRemoved(Topology.Node node) {
+    return accepted.findNode(node.name()) == null && Files.exists(getDataDirectory(node));
+  }
+
   private boolean isRetired(Topology.Node node) {
-    Path dataDirectory = new NodeDirectory(machineDirectory, node.name()).getDataDirectory();
-    return Files.exists(dataDirectory.resolve(Membership.RETIRED_FILE));
+    return Files.exists(getDataDirectory(node).resolve(Membership.RETIRED_FILE));
+  }
+
+  private Path getDataDirectory(Topology.Node node) {
+    return new NodeDirectory(machineDirectory, node.name()).getDataDirectory();
   }
 }

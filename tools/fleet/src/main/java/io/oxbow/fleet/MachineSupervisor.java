@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,10 @@ public final class MachineSupervisor {
         throw new ClusterException(
             machine.topologyFile() + " has no node with host " + machine.host() + "; see --host");
       }
-      nodes.forEach(this::checkKeyFiles);
+      // A node without its key waits for it alone, unless the machine can start none.
+      if (nodes.stream().noneMatch(node -> findMissingKeyFile(node).isEmpty())) {
+        checkKeyFiles(nodes.getFirst());
+      }
       NodeMain.checkSettings(machine.settings());
       onLocked.run();
       while (reconcileNodes()) {
@@ -210,6 +214,14 @@ public final class MachineSupervisor {
   }
 
   private void checkKeyFiles(Topology.Node node) {
+    Optional<Path> file = findMissingKeyFile(node);
+    if (file.isPresent()) {
+      throw new ClusterException(
+          file.get() + " is missing or unreadable; `oxbow admin create-keys` creates it");
+    }
+  }
+
+  private Optional<Path> findMissingKeyFile(Topology.Node node) {
     KeyDirectory keys = machine.keys();
     List<Path> files =
         machine.secure()
@@ -218,11 +230,6 @@ public final class MachineSupervisor {
                 keys.getCaCertificateFile(),
                 keys.getTlsFiles(node.name()).identity())
             : List.of(keys.getTokenPublicKeyFile());
-    for (Path file : files) {
-      if (!Files.isReadable(file)) {
-        throw new ClusterException(
-            file + " is missing or unreadable; `oxbow admin create-keys` creates it");
-      }
-    }
+    return files.stream().filter(file -> !Files.isReadable(file)).findFirst();
   }
 }

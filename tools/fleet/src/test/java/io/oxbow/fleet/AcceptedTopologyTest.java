@@ -46,6 +46,14 @@ class AcceptedTopologyTest {
   }
 
   @Test
+  void fileWithoutARevisionDoesNotBringARemovedNodeBack() throws IOException {
+    Files.createDirectories(new NodeDirectory(directory, LOCAL.name()).getDataDirectory());
+    assertThat(offerFile(3, REMOTE)).containsExactly(REMOTE);
+    assertThat(offerFile(0, LOCAL, REMOTE)).containsExactly(REMOTE);
+    assertThat(offerFile(3, LOCAL, REMOTE)).containsExactly(LOCAL, REMOTE);
+  }
+
+  @Test
   void currentRevisionChangesAnAddressWithoutTheCommitGroup() throws IOException {
     assertThat(offerFile(0, LOCAL, MOVED_REMOTE)).contains(REMOTE);
     assertThat(offerFile(2, LOCAL, MOVED_REMOTE)).contains(MOVED_REMOTE);

@@ -59,6 +59,10 @@ final class RetireSiteCommand implements Runnable {
         throw new CommandException(
             "the topology has no node of " + siteName + ", so its tail cannot be checked");
       }
+      List<String> blockers = RemovedNodes.listBlockers(catalog, site);
+      if (!blockers.isEmpty()) {
+        throw new CommandException(String.join("; ", blockers));
+      }
       nodeNames.forEach(this::checkDrained);
       // Once its set is sealed past this change, the site holds no write and can acknowledge none.
       Topology.Site readOnly =
@@ -85,7 +89,10 @@ final class RetireSiteCommand implements Runnable {
   private void checkDrained(String nodeName) {
     StatusReply status;
     try {
-      status = new OxbowClient(connection.createOptions(nodeName)).getStatus();
+      OxbowClient node = new OxbowClient(connection.createOptions(nodeName));
+      // The markers of a seal that a revocation has just requested are tentative writes too.
+      Polling.waitUntil(SEAL_TIMEOUT, () -> node.getStatus().tentativeCount() == 0);
+      status = node.getStatus();
     } catch (OxbowException e) {
       throw new CommandException(nodeName + " may hold tentative writes: " + e.getMessage(), e);
     }

@@ -6,6 +6,8 @@ import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.SiteRecord;
 import io.oxbow.fleet.AuthorityRotation;
 import io.oxbow.fleet.CatalogAdmin;
 import io.oxbow.fleet.KeyDirectory;
@@ -74,7 +76,9 @@ final class RotationCommands {
     }
 
     private void checkNoLockout(KeyRotation rotation) throws IOException {
-      List<String> blockers = new ArrayList<>();
+      OxbowClient client = new OxbowClient(connection.createOptions(Topology.COMMIT_SITE));
+      Catalog catalog = new CatalogAdmin(client).readCatalog(View.LATEST);
+      List<String> blockers = listUncheckedNodes(catalog, client.getStatus());
       for (Map.Entry<String, Future<StatusReply>> entry : fetchStatuses().entrySet()) {
         Future<StatusReply> status = entry.getValue();
         String blocker =
@@ -86,9 +90,7 @@ final class RotationCommands {
         }
       }
       if (step == KeyRotation.Step.FINISH) {
-        blockers.addAll(
-            rotation.listClientBlockers(
-                new CatalogAdmin(connection.createClient()).readCatalog(View.LATEST)));
+        blockers.addAll(rotation.listClientBlockers(catalog));
       }
       if (!blockers.isEmpty()) {
         throw new CommandException(
@@ -99,6 +101,25 @@ final class RotationCommands {
                         .limit(MAX_LISTED_BLOCKERS)
                         .collect(Collectors.joining("; "))));
       }
+    }
+
+    /** The catalog and the commit group know the fleet's nodes; the file may be an old one. */
+    private List<String> listUncheckedNodes(Catalog catalog, StatusReply status) {
+      Topology topology = connection.getTopology();
+      List<String> blockers = new ArrayList<>();
+      List<String> names = new ArrayList<>();
+      status.details().at("/group/voters").forEach(voter -> names.add(voter.asText()));
+      for (SiteRecord site : catalog.getSites()) {
+        names.addAll(site.nodes());
+        if (site.nodes().isEmpty() && topology.listNodeNames(site.name()).isEmpty()) {
+          blockers.add("site " + site.name() + " has no node in the topology file");
+        }
+        blockers.addAll(RemovedNodes.listBlockers(catalog, site));
+      }
+      names.stream()
+          .filter(name -> topology.findNode(name) == null)
+          .forEach(name -> blockers.add(name + " is not in the topology file"));
+      return blockers;
     }
 
     /** Returns each node's completed status request, by node name. */

@@ -194,7 +194,9 @@ public final class NodeServer {
                 metrics));
     listeners.add(network.bind(linkAddress));
     listeners.add(httpServer.bind(httpAddress));
-    scheduleReload(threads.createWorkerPool("reload", 1));
+    Executor prefetcher = threads.createWorkerPool("prefetch", 1);
+    prefetchAddresses(prefetcher);
+    scheduleReload(threads.createWorkerPool("reload", 1), prefetcher);
   }
 
   /** Answers the writes in progress, stops all threads, and releases the data directory. */
@@ -224,7 +226,7 @@ public final class NodeServer {
     return loaded;
   }
 
-  private void scheduleReload(Executor worker) {
+  private void scheduleReload(Executor worker, Executor prefetcher) {
     Runnable reloadFiles =
         () -> {
           topology.reloadIfChanged();
@@ -232,9 +234,23 @@ public final class NodeServer {
           if (tls != null) {
             tls.reloadIfChanged();
           }
-          scheduleReload(worker);
+          prefetchAddresses(prefetcher);
+          scheduleReload(worker, prefetcher);
         };
     threads.getMainLoop().schedule(RELOAD_INTERVAL_MILLIS, () -> worker.execute(reloadFiles));
+  }
+
+  /** The name server may be gone by the time that this node first dials one of these hosts. */
+  private void prefetchAddresses(Executor prefetcher) {
+    if (proxyAddress != null) {
+      return;
+    }
+    Topology current = topology.get();
+    List<Topology.Node> nodes = new ArrayList<>(current.listCommitNodes());
+    current.sites().stream()
+        .filter(site -> site.name().equals(self.site()))
+        .forEach(site -> nodes.addAll(current.listReplicaSetNodes(site.replicaSet())));
+    nodes.forEach(node -> addresses.prefetchAddress(node.host(), prefetcher));
   }
 
   /** No query arrives before {@link #httpServer} is set, since links are accepted only then. */

@@ -10,6 +10,7 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Link;
+import io.oxbow.server.config.AddressCache;
 import io.oxbow.server.config.TlsFiles;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.security.FleetAuthority;
@@ -165,6 +166,25 @@ final class LinkTest extends FleetTestBase {
 
     TestFleet.waitUntil(() -> sendHello(3, "test", 1, "hq-2", COMMIT_NODE).isEmpty());
     assertThat(accepted.expectOpen().getPeerName()).isEqualTo("hq-2");
+  }
+
+  @Test
+  void recordsTheAddressOfACommitNodeThatItHasNeverDialed() throws Exception {
+    startSiteNode();
+    List<Topology.Node> nodes = new ArrayList<>(fleet.topology.nodes());
+    nodes.add(
+        new Topology.Node(
+            "hq-2",
+            Topology.COMMIT_SITE,
+            "localhost",
+            TestFleet.findFreePort(),
+            TestFleet.findFreePort()));
+
+    new Topology("test", nodes, fleet.topology.sites())
+        .write(fleet.directory.resolve("topology.json"));
+
+    Path file = fleet.directory.resolve("data").resolve(SITE_NODE).resolve(AddressCache.FILE_NAME);
+    TestFleet.waitUntil(() -> Files.exists(file) && Files.readString(file).contains("localhost"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.oxbow.server.config;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -75,14 +76,27 @@ public final class AddressCache {
    */
   public @Nullable InetAddress findAddress(String host, Executor executor) {
     InetAddress address = addresses.get(host);
-    if (address != null && refreshingHosts.add(host)) {
+    if (address != null) {
+      startLookup(host, executor);
+    }
+    return address;
+  }
+
+  /** Looks {@code host} up on {@code executor}, unless it is an address or has a recorded one. */
+  public void prefetchAddress(String host, Executor executor) {
+    if (!addresses.containsKey(host) && NetUtil.createByteArrayFromIpAddressString(host) == null) {
+      startLookup(host, executor);
+    }
+  }
+
+  private void startLookup(String host, Executor executor) {
+    if (refreshingHosts.add(host)) {
       executor.execute(
           () -> {
             resolveHost(host);
             refreshingHosts.remove(host);
           });
     }
-    return address;
   }
 
   private synchronized void saveAddresses() {

@@ -25,8 +25,12 @@ public final class ValueValidator {
     }
   }
 
+  static boolean isDecimal(String text) {
+    return text.length() <= MAX_DECIMAL_LENGTH && DECIMAL.matcher(text).matches();
+  }
+
   static void validateDecimal(String text) {
-    if (text.length() > MAX_DECIMAL_LENGTH || !DECIMAL.matcher(text).matches()) {
+    if (!isDecimal(text)) {
       throw new MalformedDataException(
           "decimal must be a JSON number of at most "
               + MAX_DECIMAL_LENGTH

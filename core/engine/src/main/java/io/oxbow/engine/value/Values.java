@@ -181,8 +181,7 @@ public final class Values {
       case Boolean flag -> builder.addBoolean(flag);
       case Integer number -> builder.addInt(number);
       case Long number -> builder.addInt(number);
-      case BigDecimal number ->
-          builder.addDecimal(number.scale() == 0 ? number + "e0" : number.toString());
+      case BigDecimal number -> builder.addDecimal(formatDecimal(number));
       case String text -> builder.addString(text);
       case Collection<?> elements -> {
         int contentStart = builder.beginContainer();
@@ -201,6 +200,23 @@ public final class Values {
       }
       default -> throw new IllegalArgumentException("cannot encode a " + object.getClass());
     }
+  }
+
+  /**
+   * The usual text of a decoded number can exceed the limits that its source kept, so the point
+   * moves until the text fits. One of those positions is that of the source.
+   */
+  private static String formatDecimal(BigDecimal number) {
+    String text = number.scale() == 0 ? number + "e0" : number.toString();
+    for (int fractionDigits = 0;
+        !ValueValidator.isDecimal(text) && fractionDigits < ValueValidator.MAX_DECIMAL_LENGTH;
+        fractionDigits++) {
+      long exponent = (long) fractionDigits - number.scale();
+      text =
+          new BigDecimal(number.unscaledValue(), fractionDigits).toPlainString()
+              + (exponent == 0 && fractionDigits > 0 ? "" : "e" + exponent);
+    }
+    return text;
   }
 
   private static List<@Nullable Object> decodeList(byte[] buffer, int offset) {

@@ -30,6 +30,27 @@ class ValuesTest {
         .isEqualTo(Values.fromJson("{\"\\u0061\":0,\"b\":1}"));
   }
 
+  /** An execution that decodes a value and encodes it again must not fail on any valid one. */
+  @Test
+  void everyDecimalSurvivesDecodingAndEncoding() {
+    Random random = new Random(1);
+    for (int round = 0; round < 2000; round++) {
+      String exponent =
+          List.of("", "e5", "e-7", "e999999999", "e-999999999").get(random.nextInt(5));
+      int digitCount = random.nextBoolean() ? 2 : 98 - exponent.length();
+      StringBuilder text = new StringBuilder("1");
+      random.ints(digitCount - 1, 0, 10).forEach(text::append);
+      if (exponent.isEmpty() || random.nextBoolean()) {
+        text.insert(random.nextInt(1, digitCount), '.');
+      } else {
+        text.append('7');
+      }
+      Object number = Values.toJava(Values.fromJson("-" + text + exponent));
+
+      assertThat(Values.toJava(Values.fromJava(number))).isEqualTo(number);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +31,13 @@ final class IndexMaintainer {
    * Returns {@code execution} with the changes of entries that its effects on rows imply.
    *
    * @param previousRows the rows before the write
-   * @param checkLimits runs after each entry, and may throw
+   * @param checkLimits gets the number of effects on entries so far after each entry, and may throw
    */
   Execution addEntryEffects(
       List<IndexRecord> indexes,
       Execution execution,
       RecordReader previousRows,
-      Runnable checkLimits) {
+      IntConsumer checkLimits) {
     SequencedMap<RecordKey, byte @Nullable []> effects = null;
     RecordReader rows = null;
     for (int effect = 0; effect < execution.getEffectCount(); effect++) {
@@ -52,7 +53,7 @@ final class IndexMaintainer {
         rows = rows == null ? new ChangedRows(execution, previousRows) : rows;
         RecordKey previous = computeEntryKey(index, key, previousRows.read(key), previousRows);
         RecordKey current = computeEntryKey(index, key, execution.getEffectValue(effect), rows);
-        checkLimits.run();
+        checkLimits.accept(effects == null ? 0 : effects.size() - execution.getEffectCount());
         if (Objects.equals(previous, current)) {
           continue;
         }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class RowMapper implements RecordReader {
   private static final int MAX_LINEAR_SEARCH_ROWS = 16;
 
+  /** Bounds the memory of one write, whose records {@code put_records} does not limit. */
+  private static final int MAX_ENTRY_EFFECTS = 1 << 18;
+
   private final IndexMaintainer maintainer = new IndexMaintainer();
   private final List<RecordKey> keys = new ArrayList<>();
   private final List<byte @Nullable []> rows = new ArrayList<>();
@@ -116,20 +119,29 @@ final class RowMapper implements RecordReader {
     long maxCostSteps = maintainer.getTotalCostSteps() + ExecutionLimits.MAX_INDEX_STEPS;
     try {
       return maintainer.addEntryEffects(
-          indexes, execution, this::readRow, () -> checkLimits(write, maxByteCount, maxCostSteps));
+          indexes,
+          execution,
+          this::readRow,
+          entryCount -> checkLimits(write, entryCount, maxByteCount, maxCostSteps));
     } catch (AbortException e) {
       return Execution.createConflict(
           e.getCode(), Objects.requireNonNull(e.getMessage()), Map.of());
     }
   }
 
-  private void checkLimits(Write write, long maxByteCount, long maxCostSteps) {
+  private void checkLimits(Write write, int entryCount, long maxByteCount, long maxCostSteps) {
+    boolean hasTooManyEntries = entryCount > MAX_ENTRY_EFFECTS && write.getFormatVersion() >= 3;
     boolean isWithinLimits =
-        readByteCount <= maxByteCount && maintainer.getTotalCostSteps() <= maxCostSteps;
+        !hasTooManyEntries
+            && readByteCount <= maxByteCount
+            && maintainer.getTotalCostSteps() <= maxCostSteps;
     // The write of a scheduled call must delete that call. It changes at most MAX_RECORDS records.
     if (isWithinLimits
         || (!write.isInline() && write.getProcedure().equals(ScheduledCalls.RUN_PROCEDURE))) {
       return;
+    }
+    if (hasTooManyEntries) {
+      throw AbortException.createLimitExceeded("the count of index entries", MAX_ENTRY_EFFECTS);
     }
     throw readByteCount > maxByteCount
         ? AbortException.createLimitExceeded(

@@ -125,6 +125,22 @@ final class IndexTest {
   }
 
   @Test
+  void writeWithTooManyEntriesIsRejected() throws WriteRefusedException {
+    for (int index = 0; index < 32; index++) {
+      registerIndex("i" + index, "[`value.n`]");
+    }
+    Map<String, Object> records = new TreeMap<>();
+    for (int index = 0; index < 9000; index++) {
+      records.put("k/" + index, Map.of("n", 1));
+    }
+
+    Execution execution = commitCall("put_records", Map.of("partition", "a", "records", records));
+
+    TestStore.assertRejected(execution, "limit_exceeded");
+    assertThat(execution.toString()).contains("index entries");
+  }
+
+  @Test
   void repeatedStepHasNoEffect() throws WriteRefusedException {
     putRecord("k/1", Map.of("text", "a"));
     registerIndex("i", "[`value.text`]");

@@ -89,6 +89,43 @@ final class AdmissionTest {
     assertThat(getCsn(leader)).isGreaterThan(BACKLOG_WRITE_COUNT);
   }
 
+  /** Followers that report late keep an executed costly command in flight at all times. */
+  @Test
+  void backlogDrainsBetweenTheCallsOfACostlySite() {
+    group = new TestGroup(7, settings);
+    group.runAdminWrite(
+        "register_procedure",
+        Map.of(
+            "definition",
+            Map.of(
+                "name",
+                "costly",
+                "let",
+                Map.of("days", "utc_days('2027-01-01T00:00:00Z', '2028-10-01T00:00:00Z')"),
+                "check",
+                "days.all(a, days.all(b, b != ''))",
+                "update",
+                List.of())));
+    ScriptedSite costlySite = group.addSite("costly");
+    ScriptedSite cheapSite = group.addSite("cheap");
+    String leader = group.getLeader();
+    TestGroup.MEMBERS.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(10));
+    TestGroup.MEMBERS.stream()
+        .filter(name -> !name.equals(leader))
+        .limit(2)
+        .forEach(name -> group.simulation.getNetwork().setDelayMillis(leader, name, 100));
+    int callCount = 250;
+    for (int sequence = 1; sequence <= callCount; sequence++) {
+      costlySite.addEntry(costlySite.createWrite("s", sequence, "costly", Map.of()));
+    }
+    group.simulation.runFor(3_000);
+
+    cheapSite.addBacklog(500);
+    cheapSite.waitUntilDrained();
+
+    assertThat(costlySite.getCommittedTimestamp()).isBetween(10L, callCount - 10L);
+  }
+
   @Test
   void pausedSiteDelaysNobody() {
     startStorm();

@@ -25,7 +25,9 @@ import java.util.function.Consumer;
  *
  * <p>Evaluator steps are known only after execution. A queue whose steps far exceed its bytes moves
  * to the costly lane, which has one command in flight at a time and queues fairly by steps. So
- * other writes wait for one step budget, however many queues are costly. Owned by the main loop.
+ * other writes wait for one step budget, however many queues are costly. That command counts as
+ * live: the backlog's budget does not hold it back, so it would otherwise use that budget up. Owned
+ * by the main loop.
  */
 final class Proposer {
   /**
@@ -185,7 +187,7 @@ final class Proposer {
               MIN_ROUND_INTERVAL_MILLIS,
               MAX_ROUND_INTERVAL_MILLIS);
     }
-    if (proposal.lane() == Lane.LIVE) {
+    if (proposal.lane() != Lane.BACKLOG) {
       budget.recordExecution(/* isLive= */ true, proposal.costBytes());
     }
     awaitingFollowers.add(new ExecutedProposal(proposal, csn));
@@ -207,7 +209,7 @@ final class Proposer {
       if (proposal.startsRound()) {
         budget.recordLatency(proposal.round(), clock.getMonotonicNanos());
       }
-      if (proposal.lane() != Lane.LIVE) {
+      if (proposal.lane() == Lane.BACKLOG) {
         budget.recordExecution(/* isLive= */ false, proposal.costBytes());
         budget.addLaggingBytes(proposal.costBytes());
         awaitingSlowest.add(executed);
@@ -357,7 +359,7 @@ final class Proposer {
     Submission submission = queue.proposeFirst();
     sections.add(submission.section());
     sectionBytes += submission.getCostBytes();
-    budget.recordProposal(lane == Lane.LIVE, submission.getCostBytes());
+    budget.recordProposal(/* isLive= */ lane != Lane.BACKLOG, submission.getCostBytes());
   }
 
   private void reenterLane(SubmissionQueue queue) {

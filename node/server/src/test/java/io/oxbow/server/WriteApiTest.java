@@ -36,7 +36,7 @@ final class WriteApiTest extends FleetTestBase {
             {"session": "s", "sequence": 1, "procedure": "reserve_stock", "version": 3,
              "args": {"sku": "Ä😀", "quantity": 5}, "requires": [4, 2], "min_copies": 2,
              "on_predicted_conflict": "reject", "acknowledged_sequence": 9,
-             "writes_follow_reads": true}
+             "writes_follow_reads": true, "attempt": "first"}
             """);
 
     reply.assertJson(
@@ -56,7 +56,7 @@ final class WriteApiTest extends FleetTestBase {
             .withAcknowledgedSequence(9);
     assertThat(service.submissions.getFirst())
         .usingRecursiveComparison()
-        .isEqualTo(new WriteSubmission(expected, 2, true));
+        .isEqualTo(new WriteSubmission(expected, 2, true, WriteSubmission.Attempt.FIRST));
   }
 
   @Test
@@ -134,6 +134,8 @@ final class WriteApiTest extends FleetTestBase {
       {fifthCall + "\"skip\": [4]}", "skip"},
       {call + "\"min_copies\": 3}", "min_copies"},
       {call + "\"on_predicted_conflict\": \"ignore\"}", "on_predicted_conflict"},
+      {call + "\"on_predicted_conflict\": \"reject\", \"attempt\": \"second\"}", "attempt"},
+      {call + "\"attempt\": \"after_conflict\"}", "attempt"},
       {call + "\"writes_follow_reads\": 1}", "writes_follow_reads"},
     };
     for (String[] bodyAndField : bodiesAndFields) {

@@ -17,6 +17,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.service.WriteSubmission.Attempt;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -59,6 +60,7 @@ final class WriteParser {
   private @Nullable WriteReference previous;
   private List<WriteReference> skipped = List.of();
   private boolean rejectOnPredictedConflict;
+  private Attempt attempt = Attempt.UNKNOWN;
   private int minCopies = 1;
   private long acknowledgedSequence;
   private boolean writesFollowReads;
@@ -76,6 +78,7 @@ final class WriteParser {
     MERGE,
     REQUIRES,
     ON_PREDICTED_CONFLICT,
+    ATTEMPT,
     MIN_COPIES,
     ACKNOWLEDGED_SEQUENCE,
     WRITES_FOLLOW_READS,
@@ -230,6 +233,14 @@ final class WriteParser {
                 case "submit" -> false;
                 default -> throw createInvalid(name, name + " must be \"submit\" or \"reject\"");
               };
+      case ATTEMPT ->
+          attempt =
+              switch (readString(name)) {
+                case "first" -> Attempt.FIRST;
+                case "after_conflict" -> Attempt.AFTER_CONFLICT;
+                default ->
+                    throw createInvalid(name, name + " must be \"first\" or \"after_conflict\"");
+              };
       case MIN_COPIES -> minCopies = (int) readInteger(name, 1, 2);
       case ACKNOWLEDGED_SEQUENCE ->
           acknowledgedSequence = readInteger(name, 0, SessionEndpoints.MAX_SEQUENCE);
@@ -249,6 +260,9 @@ final class WriteParser {
         && (procedure != null || args != null || version != WriteRequest.LATEST_VERSION)) {
       throw createInvalid(
           "procedure", "a write has either procedure and args, or check, update and merge");
+    }
+    if (attempt != Attempt.UNKNOWN && !rejectOnPredictedConflict) {
+      throw createInvalid("attempt", "attempt needs \"on_predicted_conflict\": \"reject\"");
     }
     byte[] body = inlineBody != null ? Values.fromJava(inlineBody) : args;
     List<Long> requiredSequences = new ArrayList<>(requires.size());
@@ -277,7 +291,8 @@ final class WriteParser {
             null,
             null),
         minCopies,
-        writesFollowReads);
+        writesFollowReads,
+        session == null && attempt == Attempt.UNKNOWN ? Attempt.FIRST : attempt);
   }
 
   private @Nullable WriteLink createLink() {

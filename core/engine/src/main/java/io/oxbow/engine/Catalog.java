@@ -310,9 +310,22 @@ public final class Catalog {
    */
   public @Nullable Footprint findFootprint(Write write) {
     ProcedureRecord record = getProcedure(write);
-    return record == null || getProcedure(record.name(), record.version() + 1) != null
+    return record == null || isSuperseded(record.name(), record.version())
         ? null
         : record.procedure().getFootprint();
+  }
+
+  /** Returns whether a later version is registered. An undo can leave gaps in the numbers. */
+  boolean isSuperseded(String name, int version) {
+    NavigableMap<Integer, ProcedureRecord> versions = procedureVersions.get(name);
+    return versions != null && versions.lastKey() > version;
+  }
+
+  /**
+   * Returns whether {@code version}, which is above the latest, was that of an undone registration.
+   */
+  boolean isVersionReserved(String name, int version) {
+    return records.versionStates.containsKey(name + "/" + version);
   }
 
   /** Returns whether nodes accept new writes for a registered version of a procedure. */

@@ -78,6 +78,9 @@ final class CatalogProcedures {
             Outcome.APPLIED, createResult(name, latest.version()), new LinkedHashMap<>());
       }
       int version = latest == null ? 1 : latest.version() + 1;
+      while (catalog.isVersionReserved(name, version)) {
+        version++;
+      }
       byte[] program = write.getProgram();
       Procedure.link(program);
       byte[] record =
@@ -134,7 +137,7 @@ final class CatalogProcedures {
       if (catalog.isVersionOpen(name, version) == isOpen) {
         return Execution.NO_CHANGE;
       }
-      if (catalog.getProcedure(name, version + 1) == null) {
+      if (!catalog.isSuperseded(name, version)) {
         return Execution.createConflict(
             "latest_version",
             "version "

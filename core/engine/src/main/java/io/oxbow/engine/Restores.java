@@ -39,6 +39,34 @@ public final class Restores {
     return restore != null && csn > restore.forkCsn() ? restore : null;
   }
 
+  /**
+   * Returns whether a site node at {@code csn} must report before it follows the history. That also
+   * holds for a node that missed the recovery of an earlier restore.
+   */
+  public boolean needsReport(long csn) {
+    RestoreRecord latest = findLatest();
+    RestoreRecord first = findFirstAfter(csn);
+    return (latest != null && latest.isRecovered()) || (first != null && first.isRecovered());
+  }
+
+  /**
+   * Returns whether a call of the built-in {@code procedure} may commit ahead of the recovered
+   * writes: a catalog change, which {@link RecoveredExecutor} hides from those that preceded it. It
+   * cannot bring back the entries of an index.
+   */
+  public static boolean mayPrecedeRecovery(String procedure) {
+    BuiltInProcedure builtIn = BuiltInProcedure.find(procedure);
+    return builtIn != null
+        && builtIn.changesCatalog()
+        && !(builtIn instanceof IndexProcedures.DropIndex);
+  }
+
+  /** Returns whether the last restore still waits for its authorization. */
+  public boolean awaitsAuthorization() {
+    RestoreRecord latest = findLatest();
+    return latest != null && !latest.authorized();
+  }
+
   /** Returns the first restore since {@code csn} was issued, or null if there was none. */
   public @Nullable RestoreRecord findFirstAfter(long csn) {
     Map.Entry<Long, RestoreRecord> next = recordsByStartCsn.higherEntry(csn);

@@ -7,13 +7,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.wire.ReportChunk;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
 import io.oxbow.runtime.MalformedDataException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the writes that a site node reports after a restore. Any thread may use it. */
@@ -33,7 +34,7 @@ public final class ReportCodec {
   }
 
   /** Throws {@link MalformedDataException} unless every write and verdict is well-formed. */
-  public static List<ReportedWrite> decompressWrites(ReportChunk chunk) {
+  public static ReportedWrites decompressWrites(ReportChunk chunk) {
     if (chunk.getRawBytes() < 0 || chunk.getRawBytes() > MAX_RAW_BYTES) {
       throw new MalformedDataException("report chunk declares raw_bytes " + chunk.getRawBytes());
     }
@@ -41,9 +42,12 @@ public final class ReportCodec {
     byte[] raw = new byte[chunk.getRawBytes()];
     try {
       int length = Blocks.CODEC.decompressBytes(payload, 0, payload.length, raw);
-      List<ReportedWrite> writes =
-          ReportedWrites.parser().parseFrom(raw, 0, length).getWritesList();
-      writes.forEach(ReportCodec::checkWrite);
+      ReportedWrites writes = ReportedWrites.parser().parseFrom(raw, 0, length);
+      writes.getWritesList().forEach(ReportCodec::checkWrite);
+      writes.getScheduledRunsList().forEach(ReportCodec::checkScheduledRun);
+      writes
+          .getSessionEndsList()
+          .forEach(end -> SessionKey.wrap(end.getSessionKey().toByteArray()));
       return writes;
     } catch (ZstdException | InvalidProtocolBufferException e) {
       throw new MalformedDataException("report chunk holds no writes", e);
@@ -64,6 +68,14 @@ public final class ReportCodec {
     return encoded.isEmpty()
         ? null
         : VerdictRun.decode(sequence, encoded.toByteArray()).findVerdict(sequence);
+  }
+
+  private static void checkScheduledRun(ReportedWrite reported) {
+    checkWrite(reported);
+    Write write = Write.wrap(reported.getWrite().toByteArray());
+    if (!RecoveredExecutor.isScheduledRun(write)) {
+      throw new MalformedDataException("reported write " + write + " runs no scheduled call");
+    }
   }
 
   private static void checkWrite(ReportedWrite reported) {

@@ -23,6 +23,7 @@ import java.util.Arrays;
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.
  *   <li>{@code 'p' csn}: the resolution that the exception had when it was last reopened.
  *   <li>{@code 'r' csn}: that exception's {@link ExceptionResolution}.
+ *   <li>{@code 's' csn}: one of the {@link ScheduledRuns}.
  *   <li>{@code 'v' session 0x00 lastSequence}: a {@link VerdictRun}.
  * </ul>
  *

@@ -179,14 +179,19 @@ public final class CommitNode implements NodeService {
     new VerdictExpiry(environment, settings.retention(), state, readers, admission).start();
     new IndexBuilder(environment, state, readers, admission).start();
     recoveryReads = new RecoveryReads(environment.getMainLoop(), state, readers, reads);
-    RecoveryServer.startServer(environment, settings.link(), state, readers, admission);
+    RecoveryServer recovery =
+        RecoveryServer.startServer(environment, settings.link(), state, readers, admission);
     feed.start(settings.link());
     seals = new SealMonitor(environment.getMainLoop(), readers, state);
     seals.scheduleRefresh();
     new CallScheduler(
             environment,
             new CallScheduler.Components(
-                state, readers, forwarder, admission::isLeader, seals::getEndedRoundCount))
+                state,
+                readers,
+                forwarder,
+                () -> admission.isLeader() && !recovery.hasPendingReplay(),
+                seals::getEndedRoundCount))
         .start();
     new CommitIntegrity(state, readiness, readers)
         .startDigests(environment, settings.digest(), nodeName, commitNodeNames);

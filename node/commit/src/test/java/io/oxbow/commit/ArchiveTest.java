@@ -78,15 +78,19 @@ final class ArchiveTest {
     List<Verdict> keptVerdicts = readVerdicts().subList(0, 50);
     long toCsn = keptVerdicts.getLast().csn();
 
-    assertThat(restoreGroup(backup, toCsn, 1).forkCsn()).isEqualTo(toCsn);
+    PendingRestore restore = restoreGroup(backup, toCsn, 1);
+    assertThat(restore.forkCsn()).isEqualTo(toCsn);
     assertThat(readVerdicts()).usingRecursiveComparison().isEqualTo(keptVerdicts);
     assertThat(readStock()).isEqualTo(50 - 50 / 7);
 
     group.runAdminWrite(
+        "authorize_history", Map.of("history_id", Long.toHexString(restore.historyId())));
+    group.runAdminWrite(
         "receive_stock", Map.of("partition", "global", "sku", "A", "quantity", 1000));
     waitUntilArchived();
     List<Effect> expected = listAllRecords();
-    assertThat(restoreGroup(backup, 0, 2).forkCsn()).isEqualTo(Histories.getStartCsn(1) + 1);
+    // The authorization, the receipt, and the step with which a leader starts to serve reports.
+    assertThat(restoreGroup(backup, 0, 2).forkCsn()).isEqualTo(Histories.getStartCsn(1) + 3);
     assertThat(listAllRecords()).isEqualTo(expected);
     assertThat(readStock()).isEqualTo(1050 - 50 / 7);
   }

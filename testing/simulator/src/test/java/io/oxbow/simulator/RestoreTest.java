@@ -130,9 +130,10 @@ final class RestoreTest {
     startFleetAndBackUp(1);
     fleet.cutSite(THIRD_SITE);
     PendingRestore first = runbook.restoreGroup();
-    long firstCsn = fleet.commitWrite("hq-1", createReceipt("first", 1, 10)).csn();
+    long firstCsn = fleet.commitWrite("hq-1", createCatalogChange("first")).csn();
     if (isFirstAuthorized) {
       runbook.authorizeHistory(first);
+      fleet.commitWrite("hq-1", createReceipt("first", 2, 10));
       fleet.waitUntil(() -> fleet.getStatus(NODE_A).csn() > firstCsn);
     }
     SITE_NODES.forEach(name -> fleet.simulation.getNode(name).crash());
@@ -142,8 +143,9 @@ final class RestoreTest {
     fleet.startNodes(SITE_NODES);
 
     PendingRestore second = runbook.restoreGroup();
-    long secondCsn = fleet.commitWrite("hq-1", createReceipt("second", 1, 1)).csn();
+    long secondCsn = fleet.commitWrite("hq-1", createCatalogChange("second")).csn();
     runbook.authorizeHistory(second);
+    fleet.commitWrite("hq-1", createReceipt("second", 2, 1));
     network.healAll();
 
     assertThat(List.of(firstCsn, secondCsn)).containsExactly((1L << 45) + 1, (2L << 45) + 1);
@@ -172,7 +174,8 @@ final class RestoreTest {
   void writeLogContinuesFromTheBackupWithoutTheLostWrites() {
     startFleetAndBackUp(1);
     fleet.commitWrite(NODE_A, createReceipt("lost", 1, 10));
-    runbook.restoreGroup();
+    runbook.authorizeHistory(runbook.restoreGroup());
+    fleet.simulation.runFor(1000);
     fleet.commitWrite("hq-3", createReceipt("new", 1, 1));
 
     LogRequest request = new LogRequest(0, 10, 0, new LogFilter("global", null, null));
@@ -193,7 +196,13 @@ final class RestoreTest {
     runbook.startRestore(7);
     fleet.startNodes(MEMBERS);
 
-    assertThat(fleet.commitWrite("hq-2", createReceipt("s", 2, 1)).csn()).isEqualTo((7L << 45) + 1);
+    assertThat(fleet.commitWrite("hq-2", createCatalogChange("first")).csn())
+        .isEqualTo((7L << 45) + 1);
+  }
+
+  /** No other write commits before the authorization. */
+  private static WriteRequest createCatalogChange(String session) {
+    return WriteRequest.createCall(session, 1, "revoke", Map.of("principal", session));
   }
 
   /** Each receipt has its own bit of the stock, and every other bit shows a repeated one. */

@@ -11,13 +11,11 @@ import static io.oxbow.simulator.RestoreRunbook.createRecovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.archive.UndoneCsns;
 import io.oxbow.commit.settings.AdmissionSettings;
-import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
@@ -30,8 +28,6 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.site.SiteSettings;
-import io.oxbow.testkit.SimulatedNetwork;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -42,19 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovery from the sites. The backup holds a stock of 100. */
-final class SiteRecoveryTest {
-  private static final String OTHER_NODE = "site-002-a";
-
-  /** Segments of 4 KiB, so that a few dozen writes leave the tentative log. */
-  private static final SiteSettings SETTINGS =
-      SettingsRecords.replaceComponents(
-          SiteSettings.DEFAULTS, Map.of("logRetentionBytes", 16L << 10));
-
-  @TempDir private Path backup;
-  private RestoreRunbook runbook;
-  private RecoveryCluster fleet;
-  private SimulatedNetwork network;
-
+final class SiteRecoveryTest extends RecoveryTestBase {
   /** Site by site, either site's first reservation or its second would find too little stock. */
   @Test
   void runsTheSitesWritesInTheirOldOrder() {
@@ -167,7 +151,7 @@ final class SiteRecoveryTest {
     fleet.commitWrite(OTHER_NODE, createReservation("b", 4, 121));
     runbook.waitForCommonStock();
     commitWithoutVerdictAtSite();
-    long lastCsn = fleet.getStatus("hq-1").csn();
+    lastCsn = fleet.getStatus("hq-1").csn();
     fleet.simulation.runFor(5000);
     UndoneCsns undone = UndoneCsns.parse(List.of("" + mistakeCsn, lastCsn + "-" + (lastCsn + 9)));
 
@@ -508,40 +492,6 @@ final class SiteRecoveryTest {
     fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == stock + 10);
   }
 
-  private void startFleet(SiteSettings settings) {
-    runbook = RestoreRunbook.startFleetAndBackUp(1, settings, backup);
-    fleet = runbook.fleet();
-    network = fleet.simulation.getNetwork();
-  }
-
-  private void startFleetWithArchive(Path archive) {
-    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
-    WriteLogSettings writeLog =
-        SettingsRecords.replaceComponents(
-            settings.writeLog(), Map.of("archiveDirectory", archive.toString()));
-    runbook =
-        RestoreRunbook.startFleetAndBackUp(
-            1,
-            SETTINGS,
-            SettingsRecords.replaceComponents(settings, Map.of("writeLog", writeLog)),
-            backup);
-    fleet = runbook.fleet();
-    network = fleet.simulation.getNetwork();
-  }
-
-  /** Replaces the group, heals the network and recovers from the sites. */
-  private PendingRestore restoreFromArchive(ArchiveReplay replay) {
-    MEMBERS.forEach(fleet::wipeNode);
-    network.healAll();
-    long randomBits = fleet.simulation.getRandom().nextLong();
-    PendingRestore restore =
-        Backups.restoreBackup(backup, replay, fleet.getDisk("hq-1"), MEMBERS, randomBits, 0);
-    fleet.startNodes(MEMBERS);
-    fleet.commitWrite("hq-1", createRecovery(restore, 600));
-    fleet.waitUntil(() -> getStatus().get("authorized").equals(true));
-    return restore;
-  }
-
   private long sumBytesBetweenMembers() {
     return MEMBERS.stream()
         .flatMapToLong(from -> MEMBERS.stream().mapToLong(to -> network.getSentBytes(from, to)))
@@ -560,45 +510,5 @@ final class SiteRecoveryTest {
       fleet.simulation.runFor(20);
     }
     fleet.simulation.runFor(5000);
-  }
-
-  private void recoverGroup(long timeoutSeconds) {
-    fleet.commitWrite("hq-1", createRecovery(runbook.restoreGroup(), timeoutSeconds));
-    fleet.simulation.runFor(500);
-    fleet.waitUntil(() -> getStatus().get("authorized").equals(true));
-  }
-
-  private Map<String, Object> getStatus() {
-    return runbook.runCommand("recovery-status", Map.of());
-  }
-
-  private Map<String, Object> getMissingCsns() {
-    return runbook.runCommand("recovery-missing-csns", Map.of());
-  }
-
-  private List<String> listWrites() {
-    return ((List<?>) runbook.runCommand("recovery-verdicts", Map.of()).get("writes"))
-        .stream()
-            .map(write -> (Map<?, ?>) write)
-            .map(
-                write ->
-                    write.get("kind") + " " + write.get("session") + " " + write.get("sequence"))
-            .toList();
-  }
-
-  private static WriteRequest createReservation(String session, long sequence, long quantity) {
-    return WriteRequest.createCall(
-        session,
-        sequence,
-        "reserve_stock",
-        Map.of(
-            "partition",
-            "global",
-            "sku",
-            "bolt",
-            "reservation_id",
-            session + sequence,
-            "quantity",
-            quantity));
   }
 }

@@ -10,6 +10,8 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
+import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
@@ -107,7 +109,8 @@ public final class VerdictExpiry {
   }
 
   private void startStep() {
-    if (!admission.isLeader()) {
+    // A recovered write may still need a verdict or an exception that has since become old.
+    if (!admission.isLeader() || state.getApplied().catalog().getRestores().awaitsAuthorization()) {
       scheduleStep(false);
       return;
     }
@@ -209,6 +212,12 @@ public final class VerdictExpiry {
       ByteWriter payload) {
     Cutoff anyCutoff = computeCutoff(settings.verdictMillis(), heldCsn);
     Cutoff acknowledgedCutoff = computeCutoff(settings.acknowledgedVerdictMillis(), heldCsn);
+    if (afterKey == null || !afterKey.startsWith(set.getVerdictPrefix())) {
+      RecordKey lastRunKey = addExpiredScheduledRuns(view, set, acknowledgedCutoff, payload);
+      if (lastRunKey != null) {
+        return new Step(payload.toByteArray(), lastRunKey);
+      }
+    }
     KeyRange allRuns = KeyRange.ofPrefix(set.getVerdictPrefix());
     RecordKey position = afterKey;
     for (int budget = settings.sweepRecordCount(); budget > 0; ) {
@@ -248,6 +257,29 @@ public final class VerdictExpiry {
       }
     }
     return new Step(payload.toByteArray(), position);
+  }
+
+  /** Returns the last key that it added if more may follow, and otherwise null. */
+  private @Nullable RecordKey addExpiredScheduledRuns(
+      StateView view, SetRecords set, Cutoff cutoff, ByteWriter payload) {
+    KeyRange range = KeyRange.ofPrefix(new ScheduledRuns(set.getReplicaSet()).getPrefix());
+    try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
+      int budget = settings.sweepRecordCount();
+      for (Effect record; (record = cursor.readNextLive()) != null; ) {
+        Write write =
+            Write.wrap(ScheduledRuns.decodeRun(record.getLiveValue()).getWrite().toByteArray());
+        if (record.version() > cutoff.version()
+            || write.getAcceptTimeMillis() > cutoff.commitTimeMillis()) {
+          break;
+        }
+        payload.writeBytes(record.key().getEncoded());
+        payload.writeBytes(new byte[0]);
+        if (--budget == 0) {
+          return record.key();
+        }
+      }
+    }
+    return null;
   }
 
   private Cutoff computeCutoff(long ageMillis, long heldCsn) {

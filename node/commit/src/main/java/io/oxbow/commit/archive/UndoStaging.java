@@ -83,6 +83,7 @@ final class UndoStaging {
         .setOrderCsn(logged.verdict().csn())
         .setReplicaSet(logged.replicaSet())
         .setUndone(isUndone)
+        .setArchived(true)
         .build();
   }
 }

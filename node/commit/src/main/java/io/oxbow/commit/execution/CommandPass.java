@@ -9,6 +9,7 @@ import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.WriteRefusedException;
@@ -360,12 +361,16 @@ final class CommandPass {
     VerdictWriter finalVerdicts = recorder.getVerdicts();
     RecoveryWriter writer =
         finalVerdicts == null ? null : new RecoveryWriter(records, finalVerdicts, recovery.step());
+    RecoveryRules rules = recovery.rules();
+    int visitedCount = 0;
     for (DecodedSection.RecoveredWrite recovered : recovery.writes()) {
       if (csn >= maxCsn
           || records.getBudget().isExhausted()
-          || steps.isExhausted(recovered.source().replicaSet())) {
+          || steps.isExhausted(recovered.source().replicaSet())
+          || (rules != null && RecoveredExecutor.awaitsIndex(recorder.getCatalog()))) {
         break;
       }
+      visitedCount++;
       PendingWrite pending = recovered.pending();
       SessionRecord record = sessions.getRecord(pending.session);
       if (record.isDecided(pending.sequence)) {
@@ -376,11 +381,17 @@ final class CommandPass {
         }
       } else if (writer != null && writer.tryPostponeWrite(recovered, csn + 1)) {
         csn++;
-      } else {
+      } else if (rules == null || !rules.isHeld(recovered, sessions)) {
+        if (rules != null) {
+          record.suspendGapLimit();
+        }
         Verdict verdict =
             executeWrite(recovered.source(), pending, record, recovered.findRejection());
         if (writer != null && verdict != null) {
           writer.addExecution(recovered, verdict);
+        }
+        if (rules != null && recovered.report().getUndone()) {
+          reserveUndoneVersion(recovered);
         }
       }
     }
@@ -389,9 +400,23 @@ final class CommandPass {
     }
     csn++;
     if (writer != null) {
-      recorder.setCatalog(writer.finishStep(recovery.stagedWrites(), recorder.getCatalog(), csn));
+      recorder.setCatalog(
+          writer.finishStep(recovery.staged(), visitedCount, recorder.getCatalog(), csn));
     }
     return Status.COMPLETED;
+  }
+
+  private void reserveUndoneVersion(DecodedSection.RecoveredWrite undone) {
+    Execution reservation =
+        RecoveredExecutor.reserveUndoneVersion(
+            recorder.getCatalog(),
+            undone.pending().write,
+            Objects.requireNonNull(undone.previousVerdict()).detail());
+    if (reservation != null) {
+      records.write(
+          records.getSlot(reservation.getEffectKey(0)), csn, reservation.getEffectValue(0));
+      recorder.setCatalog(recorder.getCatalog().withEffects(reservation, csn));
+    }
   }
 
   /**

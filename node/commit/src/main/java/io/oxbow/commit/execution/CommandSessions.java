@@ -83,6 +83,18 @@ final class CommandSessions {
         : Refusal.createLinkGap(previous);
   }
 
+  /** Returns whether the write before {@code pending} has neither run nor been skipped by it. */
+  boolean lacksPredecessor(PendingWrite pending) {
+    WriteLink link = pending.link;
+    WriteId previous = link == null ? null : link.previous();
+    if (previous != null) {
+      return !getRecord(getNamedSession(pending, previous)).isDecided(previous.sequence());
+    }
+    // A node removes the predecessor from a link once the client has its verdict.
+    return (link == null || link.skipped().isEmpty())
+        && !getRecord(pending.session).isDecided(pending.sequence - 1);
+  }
+
   /** Returns the write's rejection if a write that it requires is not known to have committed. */
   @Nullable Execution checkDependencies(PendingWrite pending) {
     Execution ownRejection = checkOwnDependencies(pending);
@@ -92,7 +104,8 @@ final class CommandSessions {
     for (int index = 0; index < pending.requiredIds.size(); index++) {
       WriteId id = pending.requiredIds.get(index);
       Execution rejection =
-          checkDependency(getRecord(getNamedSession(pending, id)), id.session(), id.sequence());
+          checkDependency(
+              pending, getRecord(getNamedSession(pending, id)), id.session(), id.sequence());
       if (rejection != null) {
         return rejection;
       }
@@ -103,7 +116,7 @@ final class CommandSessions {
   /** Like {@link #checkDependencies}, for the required writes of the same session. */
   @Nullable Execution checkOwnDependencies(CommandWrite write) {
     for (long required : write.requires) {
-      Execution rejection = checkDependency(getRecord(write.session), null, required);
+      Execution rejection = checkDependency(write, getRecord(write.session), null, required);
       if (rejection != null) {
         return rejection;
       }
@@ -228,9 +241,13 @@ final class CommandSessions {
   }
 
   private static @Nullable Execution checkDependency(
-      SessionRecord record, @Nullable String session, long sequence) {
+      CommandWrite write, SessionRecord record, @Nullable String session, long sequence) {
     if (!record.hasOutcome(sequence)) {
-      return Dependencies.createUnknown(session, sequence);
+      // A late report finds its session far ahead. The write's former commit shows the outcome.
+      boolean hadCommitted = write instanceof PendingWrite pending && pending.rerun != null;
+      return hadCommitted && record.isDecided(sequence)
+          ? null
+          : Dependencies.createUnknown(session, sequence);
     }
     return record.isRejected(sequence) ? Dependencies.createRejection(session, sequence) : null;
   }

@@ -196,7 +196,7 @@ final class CommandWriteRunner implements RecordReader {
     hasRangeRead = false;
     pending.accessIndex = accessCount;
     long startSteps = executor.getTotalCostSteps();
-    Execution execution = evaluateWrite(pending.write, catalog, replicaSet);
+    Execution execution = evaluateWrite(pending, catalog, replicaSet);
     pending.hasRangeRead = hasRangeRead;
     for (int index = 0; index < execution.getEffectCount(); index++) {
       recordAccess(records.getSlot(execution.getEffectKey(index)), execution.getEffectValue(index));
@@ -209,13 +209,17 @@ final class CommandWriteRunner implements RecordReader {
     return execution;
   }
 
-  private Execution evaluateWrite(Write write, Catalog catalog, String replicaSet) {
-    return isAcceptedBy(catalog, write, replicaSet)
+  private Execution evaluateWrite(PendingWrite pending, Catalog catalog, String replicaSet) {
+    Write write = pending.write;
+    if (!isAcceptedBy(catalog, write, replicaSet)) {
+      return Execution.createConflict(
+          Execution.FORBIDDEN,
+          "site " + write.getSite() + " is not in replica set " + replicaSet,
+          Map.of("site", write.getSite()));
+    }
+    return pending.rerun == null
         ? executor.execute(catalog, write, this)
-        : Execution.createConflict(
-            Execution.FORBIDDEN,
-            "site " + write.getSite() + " is not in replica set " + replicaSet,
-            Map.of("site", write.getSite()));
+        : pending.rerun.execute(executor, catalog, this);
   }
 
   /** Makes the recorded execution the latest one of {@code pending}. */

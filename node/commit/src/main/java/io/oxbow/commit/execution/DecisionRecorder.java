@@ -167,6 +167,7 @@ final class DecisionRecorder {
           "the write at CSN " + csn + " read a record whose body is missing");
     }
     Verdict verdict = verdicts.addVerdict(source, pending, record, execution, csn);
+    verdicts.addScheduledRun(catalog, pending, verdict);
     verdicts.addExceptions(
         source,
         pending,

@@ -2,6 +2,7 @@ package io.oxbow.commit.execution;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.commit.log.Command;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
@@ -18,6 +19,8 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.replication.wire.ReportedWrite;
+import io.oxbow.replication.wire.ReportedWrites;
+import io.oxbow.replication.wire.StagedChunk;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
@@ -46,13 +49,15 @@ sealed interface DecodedSection {
   record Expiry(List<Effect> replacements) implements DecodedSection {}
 
   /**
-   * A step of the recovery from the sites, with the writes that it stages or those that it runs.
+   * A step of the recovery from the sites, with the report that it stages or the writes that it
+   * runs.
    */
   record Recovery(
       Source source,
       RecoveryStep step,
-      List<ReportedWrite> stagedWrites,
-      List<RecoveredWrite> writes)
+      ReportedWrites staged,
+      List<RecoveredWrite> writes,
+      @Nullable RecoveryRules rules)
       implements DecodedSection {}
 
   /** A write that a site reported, with the verdict that it had, if known. */
@@ -133,17 +138,8 @@ sealed interface DecodedSection {
 
   private static Recovery decodeRecovery(
       Source source, RecoveryStep step, Function<Write, PendingWrite> prepare) {
-    List<ReportedWrite> stagedWrites = new ArrayList<>();
-    if (step.hasStage()) {
-      for (ReportedWrite report : ReportCodec.decompressWrites(step.getStage().getChunk())) {
-        stagedWrites.add(
-            report.toBuilder()
-                .setReplicaSet(step.getStage().getReplicaSet())
-                .clearUndone()
-                .clearPostponed()
-                .build());
-      }
-    }
+    ReportedWrites staged =
+        step.hasStage() ? decodeChunk(step.getStage()) : ReportedWrites.getDefaultInstance();
     Map<String, Source> sourcesBySet = new HashMap<>();
     List<RecoveredWrite> writes = new ArrayList<>();
     for (ReportedWrite report : step.getReplay().getWritesList()) {
@@ -158,7 +154,34 @@ sealed interface DecodedSection {
               report,
               pending.previousVerdict));
     }
-    return new Recovery(source, step, stagedWrites, writes);
+    RecoveryRules rules = step.hasRules() ? new RecoveryRules(step.getRules()) : null;
+    if (rules != null) {
+      writes.forEach(rules::prepareWrite);
+    }
+    return new Recovery(source, step, staged, writes, rules);
+  }
+
+  /** Returns the chunk's report, in which the scheduled runs are writes of headquarters. */
+  private static ReportedWrites decodeChunk(StagedChunk chunk) {
+    ReportedWrites reported = ReportCodec.decompressWrites(chunk.getChunk());
+    ReportedWrites.Builder staged = reported.toBuilder().clearWrites().clearScheduledRuns();
+    for (ReportedWrite report : reported.getWritesList()) {
+      staged.addWrites(assignReplicaSet(report, chunk.getReplicaSet()));
+    }
+    for (ReportedWrite report : reported.getScheduledRunsList()) {
+      staged.addWrites(assignReplicaSet(report, Catalog.HEADQUARTERS));
+    }
+    return staged.build();
+  }
+
+  /** Also clears the fields that only the commit group may set. */
+  private static ReportedWrite assignReplicaSet(ReportedWrite report, String replicaSet) {
+    return report.toBuilder()
+        .setReplicaSet(replicaSet)
+        .clearUndone()
+        .clearPostponed()
+        .clearArchived()
+        .build();
   }
 
   private static List<PendingWrite> prepareWrites(

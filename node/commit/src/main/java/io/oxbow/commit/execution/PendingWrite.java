@@ -55,6 +55,9 @@ final class PendingWrite extends CommandWrite {
   /** Whether a site reported the write after a restore. */
   boolean isRecovered;
 
+  /** Set if the write committed before a restore. */
+  RecoveryRules.@Nullable Rerun rerun;
+
   /** The verdict that a recovered write had in the lost history, if known. */
   @Nullable Verdict previousVerdict;
 

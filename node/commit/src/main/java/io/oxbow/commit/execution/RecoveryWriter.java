@@ -15,12 +15,15 @@ import io.oxbow.engine.Write;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.CsnRanges;
 import io.oxbow.replication.wire.ListedWrite;
 import io.oxbow.replication.wire.NodeReport;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.replication.wire.ReportedWrite;
+import io.oxbow.replication.wire.ReportedWrites;
+import io.oxbow.replication.wire.SessionEnd;
 import io.oxbow.replication.wire.StagedChunk;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -111,7 +114,13 @@ final class RecoveryWriter {
   }
 
   /** Applies the rest of the step at {@code csn}, and returns the catalog after it. */
-  Catalog finishStep(List<ReportedWrite> stagedWrites, Catalog catalog, long csn) {
+  Catalog finishStep(ReportedWrites chunk, int visitedCount, Catalog catalog, long csn) {
+    if (step.hasRules()) {
+      totals.setVisitedCount(visitedCount);
+    }
+    chunk.getCatalogChangesList().forEach(change -> stageCatalogChange(change, csn));
+    chunk.getSessionEndsList().forEach(end -> stageSessionEnd(end, csn));
+    List<ReportedWrite> stagedWrites = chunk.getWritesList();
     for (ReportedWrite write : stagedWrites) {
       write(keys.createStagedKey(write), csn, write.toByteArray());
       if (hasOrderRecord(write)) {
@@ -126,11 +135,8 @@ final class RecoveryWriter {
       totals.setSpansGenerations(true);
     }
     if (staged.getChunk().getLast()) {
-      NodeReport.Builder report =
-          NodeReport.newBuilder()
-              .setOfferedCsn(staged.getOfferedCsn())
-              .setIncomplete(staged.getChunk().getIncomplete());
-      write(keys.createNodeKey(staged.getNodeName()), csn, report.build().toByteArray());
+      NodeReport report = RecoveryRecords.createNodeReport(staged);
+      write(keys.createNodeKey(staged.getNodeName()), csn, report.toByteArray());
     }
     if (ranges.getFirstCsnsCount() > 0) {
       write(keys.createRangesKey(csn), csn, ranges.build().toByteArray());
@@ -138,6 +144,7 @@ final class RecoveryWriter {
     Catalog result = catalog;
     if (step.hasFinish()) {
       totals.setFinishedCsn(csn);
+      totals.clearHeldReplicaSets().addAllHeldReplicaSets(step.getHeldReplicaSetsList());
       if (totals.getAuthorizedCsn() == 0) {
         totals.setAuthorizedCsn(csn);
         Execution authorization =
@@ -236,6 +243,23 @@ final class RecoveryWriter {
             shown.contentHash(),
             shown.partitions());
     write(key, csn, new ExceptionRecord(recovered.pending().write, verdict, causes).encode());
+  }
+
+  private void stageCatalogChange(CatalogChange change, long csn) {
+    RecordKey key = keys.createCatalogChangeKey(change.getKey());
+    byte[] stored = read(key);
+    if (stored == null
+        || change.getCsn() < RecoveryRecords.decodeValue(CatalogChange.parser(), stored).getCsn()) {
+      write(key, csn, change.toByteArray());
+    }
+  }
+
+  private void stageSessionEnd(SessionEnd end, long csn) {
+    RecordKey key = keys.createSessionEndKey(step.getStage().getReplicaSet(), end.getSessionKey());
+    if (end.getSequence()
+        > RecoveryRecords.decodeValue(SessionEnd.parser(), read(key)).getSequence()) {
+      write(key, csn, end.toByteArray());
+    }
   }
 
   private void unstageWrite(RecoveredWrite recovered, long csn) {

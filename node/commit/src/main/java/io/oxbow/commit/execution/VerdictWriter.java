@@ -7,7 +7,9 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
@@ -85,6 +87,19 @@ final class VerdictWriter {
     Verdict verdict = createVerdict(pending, execution, csn);
     appendVerdict(source, pending, record, verdict).isExplicit |= pending.isRecovered;
     return verdict;
+  }
+
+  /** Gives a replica set its copy of a write that has run a scheduled call. */
+  void addScheduledRun(Catalog catalog, PendingWrite pending, Verdict verdict) {
+    ScheduledRuns keeper =
+        commandVersion >= 3 && RecoveredExecutor.isScheduledRun(pending.write)
+            ? ScheduledRuns.findKeeper(catalog, verdict)
+            : null;
+    if (keeper != null) {
+      byte[] run = ScheduledRuns.encodeRun(pending.write, verdict);
+      pending.session.derivedSlots.add(
+          writeRecord(keeper.createKey(verdict.csn()), verdict.csn(), run));
+    }
   }
 
   /** Records the verdict that a hint names. */

@@ -5,28 +5,23 @@ import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Histories;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SiteRecord;
-import io.oxbow.replication.state.Effect;
-import io.oxbow.replication.state.KeyRange;
-import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.NodeReport;
 import io.oxbow.replication.wire.RecoveryStep;
+import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.replication.wire.ReportChunk;
 import io.oxbow.replication.wire.ReportedWrite;
-import io.oxbow.replication.wire.ReportedWrites;
 import io.oxbow.replication.wire.StagedChunk;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -40,6 +35,10 @@ import org.slf4j.LoggerFactory;
  * The first round expects every node, and authorizes the history. Later ones serve the nodes that
  * were unreachable, and expect only their replica sets. All progress is in the replicated state, so
  * the next leader continues. Owned by the main loop.
+ *
+ * <p>A node holds only some of its replica set's writes. If a round ends with a gap in a session of
+ * a set whose reports are incomplete, the set is <em>held</em>: that session's later writes stay
+ * staged, and the set's nodes go on as if they were cut off, until the reports are complete.
  */
 final class RecoveryCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
@@ -50,10 +49,7 @@ final class RecoveryCoordinator {
   /** How long a late report waits for those of its replica set's other nodes. */
   private static final long LATE_ROUND_TIMEOUT_MILLIS = 8000;
 
-  private static final int REPLAY_STEP_BYTES = 1 << 20;
-  private static final int MIN_REPLAY_STEP_WRITES = 4;
-
-  /** LOADING leads to the other two, which alternate. */
+  /** LOADING leads to COLLECTING, which alternates with REPLAYING. */
   private enum Phase {
     LOADING,
     COLLECTING,
@@ -66,13 +62,19 @@ final class RecoveryCoordinator {
   private final Admission admission;
   private final long term;
   private final RecoveryRecords keys;
-  private final Map<String, Long> reportedCsnsByNode = new HashMap<>();
+  private final RecoveryRoster roster = new RecoveryRoster();
   private final Set<String> unreplayedNodes = new HashSet<>();
 
   /** After the round's timeout these get no further attempt, so that the round ends. */
   private final Set<String> requestedNodes = new HashSet<>();
 
   private Phase phase = Phase.LOADING;
+  private Set<String> heldSets = Set.of();
+
+  /** The sites that were retired after the fork point, according to {@link #retirementCatalog}. */
+  private List<SiteRecord> retiredSites = List.of();
+
+  private Catalog retirementCatalog = Catalog.EMPTY;
   private long roundMillis;
   private int stagingCount;
 
@@ -92,6 +94,11 @@ final class RecoveryCoordinator {
     return term;
   }
 
+  /** Returns whether reported writes are about to run, which no other write may overtake. */
+  boolean hasPendingReplay() {
+    return phase != Phase.COLLECTING || !unreplayedNodes.isEmpty();
+  }
+
   void stageChunk(ReportLink link, ReportChunk chunk) {
     StagedChunk staged = link.receiveChunk(chunk);
     stagingCount++;
@@ -105,7 +112,7 @@ final class RecoveryCoordinator {
             return;
           }
           if (chunk.getLast()) {
-            reportedCsnsByNode.put(link.getNodeName(), link.getOfferedCsn());
+            roster.addReport(link.getNodeName(), RecoveryRecords.createNodeReport(staged));
             unreplayedNodes.add(link.getNodeName());
           }
           link.acknowledgeChunk(chunk.getLast());
@@ -117,7 +124,20 @@ final class RecoveryCoordinator {
       return;
     }
     Catalog catalog = state.getApplied().catalog();
-    boolean isRoundOpen = !restore.authorized() || !unreplayedNodes.isEmpty();
+    if (!catalog.equals(retirementCatalog)) {
+      loadRetiredSites(catalog, restore);
+      return;
+    }
+    links.forEach(link -> roster.addFollowingNodes(link.listPeersFollowing(restore.historyId())));
+    // A timeout of 0 gives up on the missing nodes.
+    Set<String> incompleteSets =
+        restore.recoveryTimeoutSeconds() == 0
+            ? Set.of()
+            : roster.listIncompleteSets(catalog.getSites());
+    boolean isRoundOpen =
+        !restore.authorized()
+            || !unreplayedNodes.isEmpty()
+            || !incompleteSets.containsAll(heldSets);
     roundMillis = isRoundOpen ? roundMillis + RecoveryServer.TICK_MILLIS : 0;
     boolean hasTimedOut =
         roundMillis
@@ -131,9 +151,13 @@ final class RecoveryCoordinator {
       if (!link.isWaiting()) {
         continue;
       }
-      if (Objects.equals(reportedCsnsByNode.get(nodeName), link.getOfferedCsn())) {
+      if (!catalog.getRestores().needsReport(link.getOfferedCsn())) {
+        link.release(restore, /* minFollowedCsn= */ 0);
+      } else if (roster.hasReport(nodeName, link.getOfferedCsn())) {
         // No node is offered the history before the first round has been replayed.
-        if (!restore.authorized() || !unreplayedNodes.contains(nodeName)) {
+        if (restore.authorized()
+            ? !unreplayedNodes.contains(nodeName) && !heldSets.contains(link.getReplicaSet())
+            : !incompleteSets.contains(link.getReplicaSet())) {
           link.release(restore, state.getApplied().csn());
         }
       } else if (reportingCount < MAX_CONCURRENT_REPORTS
@@ -147,120 +171,91 @@ final class RecoveryCoordinator {
         && (hasTimedOut || haveExpectedNodesReported(catalog, restore.authorized()))) {
       LOG.info("replaying the reports of {} site nodes", unreplayedNodes.size());
       phase = Phase.REPLAYING;
-      replayAfter(List.of());
+      replayAfter(new ReplayPlanner(keys, incompleteSets), List.of());
     }
   }
 
   private boolean haveExpectedNodesReported(Catalog catalog, boolean isLateRound) {
-    Set<String> lateSets = new HashSet<>();
-    for (SiteRecord site : catalog.getSites()) {
-      if (site.nodes().stream().anyMatch(unreplayedNodes::contains)) {
-        lateSets.add(site.replicaSet());
-      }
-    }
+    List<SiteRecord> sites = new ArrayList<>(catalog.getSites());
+    sites.addAll(retiredSites);
+    Set<String> incompleteSets = roster.listIncompleteSets(sites);
     // Release 0.1.0 registered a site without its nodes, so only the timeout ends the wait for it.
-    return catalog.getSites().stream()
-        .filter(
-            site -> !isLateRound || site.nodes().isEmpty() || lateSets.contains(site.replicaSet()))
-        .allMatch(
+    return sites.stream()
+        .noneMatch(
             site ->
-                !site.nodes().isEmpty() && reportedCsnsByNode.keySet().containsAll(site.nodes()));
+                site.nodes().isEmpty()
+                    || (incompleteSets.contains(site.replicaSet())
+                        && (!isLateRound
+                            || site.nodes().stream().anyMatch(unreplayedNodes::contains))));
   }
 
   private void loadReports() {
     readState(
-        view -> Map.entry(keys.readTotals(view).getFinishedCsn(), keys.readNodeRecords(view)),
+        view -> Map.entry(keys.readTotals(view), keys.readNodeRecords(view)),
         loaded -> {
+          RecoveryTotals totals = loaded.getKey();
           loaded
               .getValue()
               .forEach(
                   (nodeName, record) -> {
-                    NodeReport report =
-                        RecoveryRecords.decodeValue(NodeReport.parser(), record.value());
-                    reportedCsnsByNode.put(nodeName, report.getOfferedCsn());
-                    if (record.version() > loaded.getKey()) {
+                    roster.addReport(
+                        nodeName, RecoveryRecords.decodeValue(NodeReport.parser(), record.value()));
+                    if (record.version() > totals.getFinishedCsn()) {
                       unreplayedNodes.add(nodeName);
                     }
                   });
+          heldSets = Set.copyOf(totals.getHeldReplicaSetsList());
           phase = Phase.COLLECTING;
+        });
+  }
+
+  private void loadRetiredSites(Catalog catalog, RestoreRecord restore) {
+    readState(
+        view -> RecoveryRoster.readRetiredSites(view, catalog, restore),
+        sites -> {
+          retiredSites = sites;
+          retirementCatalog = catalog;
         });
   }
 
   /**
    * A step unstages the writes that it runs before its budget ends, so one is in flight at a time.
+   * It also ends at an index that is not ready, since the next write may have read that index.
    */
-  private void replayAfter(List<ReportedWrite> previousStep) {
+  private void replayAfter(ReplayPlanner planner, List<ReportedWrite> previousStep) {
+    if (RecoveredExecutor.awaitsIndex(state.getApplied().catalog())) {
+      if (admission.getLeaderTerm() == term) {
+        loop.schedule(RecoveryServer.TICK_MILLIS, () -> replayAfter(planner, previousStep));
+      }
+      return;
+    }
     readState(
-        view -> readStagedWrites(view, previousStep),
-        writes -> {
-          if (writes.getWritesCount() == 0) {
-            submitStep(RecoveryStep.newBuilder().setFinish(true), 0, _ -> finishRound());
-          } else {
+        view -> planner.planStep(view, previousStep),
+        step ->
             submitStep(
-                RecoveryStep.newBuilder().setReplay(writes),
+                step,
                 0,
                 status -> {
                   Invariants.check(
-                      status == CommandResult.Status.COMPLETED,
-                      "the replay from %s is %s",
-                      keys.createStagedKey(writes.getWrites(0)),
-                      status);
-                  replayAfter(writes.getWritesList());
-                });
-          }
-        });
+                      status == CommandResult.Status.COMPLETED, "a replay step is %s", status);
+                  if (step.hasFinish()) {
+                    finishRound(step.getHeldReplicaSetsList());
+                  } else {
+                    replayAfter(planner, step.getReplay().getWritesList());
+                  }
+                }));
   }
 
-  private void finishRound() {
-    LOG.info("replayed the reports of {} site nodes", unreplayedNodes.size());
+  private void finishRound(List<String> newHeldSets) {
+    LOG.info(
+        "replayed the reports of {} site nodes; held replica sets: {}",
+        unreplayedNodes.size(),
+        newHeldSets);
+    heldSets = Set.copyOf(newHeldSets);
     unreplayedNodes.clear();
     requestedNodes.clear();
     roundMillis = 0;
     phase = Phase.COLLECTING;
-  }
-
-  /**
-   * Returns at most twice as many writes as the previous step has run. The logs keep a step whole,
-   * so full steps that a budget ends early would make them grow quadratically.
-   *
-   * <p>The writes are of one generation. A step may postpone a write to a later generation, whose
-   * writes must therefore be read after that step has run.
-   */
-  private ReportedWrites readStagedWrites(StateView view, List<ReportedWrite> previousStep) {
-    KeyRange range = KeyRange.ofPrefix(keys.getStagedPrefix());
-    if (!previousStep.isEmpty()) {
-      range = range.startAt(keys.createStagedKey(previousStep.getFirst()));
-    }
-    ReportedWrites.Builder writes = ReportedWrites.newBuilder();
-    try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
-      Effect record = cursor.readNextLive();
-      long maxWriteCount =
-          record == null || previousStep.isEmpty()
-              ? Long.MAX_VALUE
-              : Math.max(MIN_REPLAY_STEP_WRITES, 2 * countWritesBefore(previousStep, record.key()));
-      for (long bytes = 0;
-          record != null && bytes < REPLAY_STEP_BYTES && writes.getWritesCount() < maxWriteCount;
-          record = cursor.readNextLive()) {
-        ReportedWrite write = RecoveryRecords.decodeValue(ReportedWrite.parser(), record.value());
-        if (writes.getWritesCount() > 0
-            && getSortGeneration(write) != getSortGeneration(writes.getWrites(0))) {
-          break;
-        }
-        writes.addWrites(write);
-        bytes += record.getSizeBytes();
-      }
-    }
-    return writes.build();
-  }
-
-  private static int getSortGeneration(ReportedWrite write) {
-    return Histories.getGeneration(RecoveryRecords.getSortCsn(write));
-  }
-
-  private long countWritesBefore(List<ReportedWrite> writes, RecordKey key) {
-    return writes.stream()
-        .takeWhile(write -> keys.createStagedKey(write).compareTo(key) < 0)
-        .count();
   }
 
   private <T> void readState(Function<StateView, T> reader, Consumer<T> onRead) {

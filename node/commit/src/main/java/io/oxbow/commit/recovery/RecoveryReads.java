@@ -29,6 +29,7 @@ import io.oxbow.service.Refusal;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -89,7 +91,7 @@ public final class RecoveryReads {
       String command, Map<String, Object> arguments, Responder<Map<String, Object>> responder) {
     Catalog catalog = state.getApplied().catalog();
     RestoreRecord restore = catalog.getRestores().findLatest();
-    if (restore == null || !restore.isRecovered()) {
+    if (restore == null || findRecovered(catalog.getRestores()) == null) {
       responder.refuse(
           new Refusal(
               ErrorCode.FAILED_PRECONDITION,
@@ -119,10 +121,16 @@ public final class RecoveryReads {
       StateView view, RecoveryRecords keys, Catalog catalog, RestoreRecord restore) {
     RecoveryTotals totals = keys.readTotals(view);
     Map<String, Effect> nodeRecords = keys.readNodeRecords(view);
+    // A restore without a recovery still waits for the nodes that the last recovery missed.
+    RestoreRecord recovered = Objects.requireNonNull(findRecovered(catalog.getRestores()));
+    Set<String> reportedNodes = new HashSet<>();
+    for (int generation = recovered.generation(); generation <= keys.generation(); generation++) {
+      reportedNodes.addAll(new RecoveryRecords(generation).readNodeRecords(view).keySet());
+    }
     Map<String, Object> status = new LinkedHashMap<>();
     status.put("history_id", HexFormat.of().toHexDigits(restore.historyId()));
     status.put("fork_csn", restore.forkCsn());
-    status.put("authorized", totals.getAuthorizedCsn() != 0);
+    status.put("authorized", restore.authorized());
     status.put("reported_copies", totals.getReportedCount());
     status.put("recovered_writes", totals.getExecutedCount());
     status.put("changed_verdicts", totals.getChangedCount());
@@ -130,11 +138,12 @@ public final class RecoveryReads {
     status.put("reported_node_count", nodeRecords.size());
     status.put(
         "missing_nodes",
-        catalog.getSites().stream()
+        Stream.of(catalog.getSites(), RecoveryRoster.readRetiredSites(view, catalog, restore))
+            .flatMap(List::stream)
             // Release 0.1.0 registered a site without its nodes.
             .flatMap(
                 site -> site.nodes().isEmpty() ? Stream.of(site.name()) : site.nodes().stream())
-            .filter(node -> !nodeRecords.containsKey(node))
+            .filter(node -> !reportedNodes.contains(node))
             .toList());
     status.put(
         "unreplayed_nodes",
@@ -142,7 +151,15 @@ public final class RecoveryReads {
     status.put(
         "incomplete_nodes",
         selectNodes(nodeRecords, record -> decodeReport(record).getIncomplete()));
+    status.put("held_replica_sets", List.copyOf(totals.getHeldReplicaSetsList()));
     return status;
+  }
+
+  private static @Nullable RestoreRecord findRecovered(Restores restores) {
+    return restores.listRecords().reversed().stream()
+        .filter(RestoreRecord::isRecovered)
+        .findFirst()
+        .orElse(null);
   }
 
   private static List<String> selectNodes(

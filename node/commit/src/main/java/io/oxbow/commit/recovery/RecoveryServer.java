@@ -2,7 +2,9 @@ package io.oxbow.commit.recovery;
 
 import io.oxbow.commit.admission.Admission;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Restores;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
@@ -29,7 +31,7 @@ public final class RecoveryServer implements MessageLink.Handler {
   private final Admission admission;
   private final Map<MessageLink, ReportLink> links = new LinkedHashMap<>();
 
-  /** Null unless this member leads a history that is recovered from the sites. */
+  /** Null unless this member leads a restored history that is authorized, or being recovered. */
   private @Nullable RecoveryCoordinator coordinator;
 
   private RecoveryServer(EventLoop loop, CommitState state, Executor readers, Admission admission) {
@@ -39,7 +41,7 @@ public final class RecoveryServer implements MessageLink.Handler {
     this.admission = admission;
   }
 
-  public static void startServer(
+  public static RecoveryServer startServer(
       Environment environment,
       MessageLink.Timeouts timeouts,
       CommitState state,
@@ -49,11 +51,21 @@ public final class RecoveryServer implements MessageLink.Handler {
     RecoveryServer server = new RecoveryServer(loop, state, readers, admission);
     MessageLink.listen(environment, loop, timeouts, Channel.RECOVERY, _ -> server);
     loop.schedule(TICK_MILLIS, server::runTick);
+    return server;
+  }
+
+  /** Returns whether a write that this member issued now could overtake a recovered one. */
+  public boolean hasPendingReplay() {
+    Restores restores = state.getApplied().catalog().getRestores();
+    return restores.awaitsAuthorization()
+        || (coordinator == null ? restores.findLatest() != null : coordinator.hasPendingReplay());
   }
 
   @Override
   public void onOpen(MessageLink link) {
-    SiteRecord site = state.getApplied().catalog().getSite(link.getPeerSite());
+    Catalog catalog = state.getApplied().catalog();
+    SiteRecord site = catalog.getSite(link.getPeerSite());
+    site = site == null ? catalog.getRetiredSite(link.getPeerSite()) : site;
     if (site == null || !admission.isLeader()) {
       link.close();
     } else {
@@ -66,7 +78,7 @@ public final class RecoveryServer implements MessageLink.Handler {
     ReportLink report = links.get(link);
     RecoveryMessage body = message.getRecovery();
     if (report != null && body.hasOfferedCsn()) {
-      report.recordOffer(body.getOfferedCsn());
+      report.recordOffer(body);
     } else if (report != null && body.hasChunk() && coordinator != null) {
       coordinator.stageChunk(report, body.getChunk());
     } else {
@@ -83,20 +95,16 @@ public final class RecoveryServer implements MessageLink.Handler {
     loop.schedule(TICK_MILLIS, this::runTick);
     long term = admission.getLeaderTerm();
     RestoreRecord restore = state.getApplied().catalog().getRestores().findLatest();
-    if (restore == null || term == 0 || (coordinator != null && coordinator.getTerm() != term)) {
+    if (term == 0 || (coordinator != null && coordinator.getTerm() != term)) {
       coordinator = null;
       links.keySet().forEach(MessageLink::close);
       links.clear();
-    } else if (restore.isRecovered()) {
+    } else if (restore != null && (restore.isRecovered() || restore.authorized())) {
       if (coordinator == null) {
         coordinator =
             new RecoveryCoordinator(loop, state, readers, admission, restore.generation());
       }
       coordinator.handleTick(restore, links.values());
-    } else if (restore.authorized()) {
-      links.values().stream()
-          .filter(ReportLink::isWaiting)
-          .forEach(link -> link.release(restore, /* minFollowedCsn= */ 0));
     }
   }
 }

@@ -10,6 +10,8 @@ import io.oxbow.replication.wire.ReportChunk;
 import io.oxbow.replication.wire.ReportRequest;
 import io.oxbow.replication.wire.StagedChunk;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.List;
+import java.util.Map;
 
 /** The leader's end of one site node's RECOVERY link. Owned by the main loop. */
 final class ReportLink {
@@ -29,6 +31,7 @@ final class ReportLink {
   private final String replicaSet;
   private State state = State.OPENED;
   private long offeredCsn;
+  private Map<String, Long> historyIdsByPeer = Map.of();
   private long silentMillis;
 
   ReportLink(MessageLink link, String replicaSet) {
@@ -38,6 +41,17 @@ final class ReportLink {
 
   String getNodeName() {
     return link.getPeerName();
+  }
+
+  String getReplicaSet() {
+    return replicaSet;
+  }
+
+  List<String> listPeersFollowing(long historyId) {
+    return historyIdsByPeer.entrySet().stream()
+        .filter(peer -> peer.getValue() == historyId)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   long getOfferedCsn() {
@@ -52,9 +66,10 @@ final class ReportLink {
     return state == State.RECEIVING || state == State.STAGING;
   }
 
-  void recordOffer(long csn) {
+  void recordOffer(RecoveryMessage offer) {
     changeState(State.OPENED, State.WAITING);
-    offeredCsn = csn;
+    offeredCsn = offer.getOfferedCsn();
+    historyIdsByPeer = offer.getHistoryIdsByPeerMap();
   }
 
   void requestReport(Restores restores) {
@@ -87,7 +102,10 @@ final class ReportLink {
     link.closeMalformed(new MalformedDataException("a report chunk could not be staged"));
   }
 
-  /** Lets the node follow the history of {@code restore}. The node closes the link. */
+  /**
+   * Lets the node follow the history of {@code restore}. The node closes the link, unless it is
+   * retired.
+   */
   void release(RestoreRecord restore, long minFollowedCsn) {
     changeState(State.WAITING, State.RELEASED);
     sendMessage(

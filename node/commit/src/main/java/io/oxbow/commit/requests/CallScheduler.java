@@ -46,13 +46,14 @@ public final class CallScheduler {
   /**
    * What the scheduler uses of its member.
    *
+   * @param isEnabled whether the member leads, and no recovered write is about to run
    * @param endedRoundCounts for a replica set, at most the round of its seal; called on a reader
    */
   public record Components(
       CommitState state,
       Executor readers,
       WriteForwarder forwarder,
-      BooleanSupplier isLeader,
+      BooleanSupplier isEnabled,
       ToLongFunction<String> endedRoundCounts) {}
 
   /** The due calls that a step found, and where the next one resumes; null at the start. */
@@ -85,7 +86,7 @@ public final class CallScheduler {
   }
 
   private void startStep(@Nullable RecordKey afterKey) {
-    if (!components.isLeader().getAsBoolean()) {
+    if (!components.isEnabled().getAsBoolean()) {
       scheduleStep(null);
       return;
     }
@@ -139,7 +140,7 @@ public final class CallScheduler {
   }
 
   private void issueCalls(Step step) {
-    if (step.dueKeys().isEmpty()) {
+    if (step.dueKeys().isEmpty() || !components.isEnabled().getAsBoolean()) {
       scheduleStep(step.lastKey());
       return;
     }

@@ -5,7 +5,6 @@ import io.oxbow.commit.admission.Admission;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
@@ -74,13 +73,9 @@ public final class CommitWrites {
       responder.refuse(ViewReads.createNotReady());
       return;
     }
-    // Such a write would precede the older ones that a recovery runs, also those of its session.
-    RestoreRecord restore = state.getApplied().catalog().getRestores().findLatest();
-    if (restore != null && !restore.authorized() && !context.caller().isAdmin()) {
-      responder.refuse(
-          new Refusal(
-              ErrorCode.NOT_READY,
-              "only admins may write until the restored history is authorized"));
+    Refusal awaitsRecovery = RestoreGate.findRefusal(state, submissions);
+    if (awaitsRecovery != null) {
+      responder.refuse(awaitsRecovery);
       return;
     }
     boolean followsReads = submissions.stream().anyMatch(WriteSubmission::writesFollowReads);

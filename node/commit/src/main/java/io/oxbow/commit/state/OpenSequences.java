@@ -13,11 +13,18 @@ final class OpenSequences {
   /**
    * Bounds a session's record. Beyond it the lowest range closes, and a late copy of one of its
    * writes is listed as a duplicate that cannot be verified. That range has always left the window
-   * of outcomes.
+   * of outcomes. A recovery may exceed the bound, since late reports fill its gaps.
    */
   static final int MAX_RANGE_COUNT = Write.MAX_REQUIRES_DISTANCE / 2;
 
   private final NavigableMap<Long, Long> lastByFirst = new TreeMap<>();
+
+  private boolean isLimited = true;
+
+  /** Lets this instance open any number of ranges. */
+  void suspendLimit() {
+    isLimited = false;
+  }
 
   boolean isEmpty() {
     return lastByFirst.isEmpty();
@@ -35,12 +42,14 @@ final class OpenSequences {
 
   /** Opens a range above all others. */
   void openRange(long first, long last) {
+    int previousCount = lastByFirst.size();
     lastByFirst.put(findClosedFloor(first - 1) + 1, last);
-    enforceLimit();
+    enforceLimit(previousCount);
   }
 
   /** Closes a sequence that is open. */
   void closeSequence(long sequence) {
+    int previousCount = lastByFirst.size();
     long first = findClosedFloor(sequence) + 1;
     long last = Objects.requireNonNull(lastByFirst.remove(first));
     if (first < sequence) {
@@ -49,7 +58,7 @@ final class OpenSequences {
     if (sequence < last) {
       lastByFirst.put(sequence + 1, last);
     }
-    enforceLimit();
+    enforceLimit(previousCount);
   }
 
   void writeTo(ByteWriter output) {
@@ -71,8 +80,8 @@ final class OpenSequences {
     }
   }
 
-  private void enforceLimit() {
-    if (lastByFirst.size() > MAX_RANGE_COUNT) {
+  private void enforceLimit(int previousCount) {
+    if (isLimited && lastByFirst.size() > Math.max(MAX_RANGE_COUNT, previousCount)) {
       lastByFirst.pollFirstEntry();
     }
   }

@@ -1,5 +1,6 @@
 package io.oxbow.commit.state;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.oxbow.engine.RecordKey;
@@ -10,8 +11,10 @@ import io.oxbow.replication.state.EffectBatch;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.NodeReport;
 import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.replication.wire.ReportedWrite;
+import io.oxbow.replication.wire.StagedChunk;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
@@ -26,11 +29,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code 'c' csn}: the {@code CsnRanges} of the lost history that one step recovered.
+ *   <li>{@code 'e' replicaSet 0x00 session}: the highest {@code SessionEnd} that the set reported.
  *   <li>{@code 'g' session 0x00 sequence generation}: the CSN, as a varint, of a staged write's
  *       verdict in a generation above 0. Sequence 0 has that to which the session was postponed.
+ *   <li>{@code 'k' key}: the earliest {@code CatalogChange} that a node reported for that key.
  *   <li>{@code 'l' session 0x00 sequence}: a {@code ListedWrite}.
  *   <li>{@code 'n' node}: a {@code NodeReport}.
  *   <li>{@code 't'}: the {@code RecoveryTotals}.
+ *   <li>{@code 'u'}: a marker, if the restore undoes writes.
  *   <li>{@code 'w' order stamp replicaSet}: a staged {@code ReportedWrite}. The store thus sorts
  *       all reports into the old order, and merges the nodes' copies of an entry.
  * </ul>
@@ -59,6 +65,15 @@ public record RecoveryRecords(int generation) {
     return write.hasOrderCsn() ? write.getOrderCsn() : Long.MAX_VALUE;
   }
 
+  /** Returns the record of the report that ends with {@code lastChunk}. */
+  public static NodeReport createNodeReport(StagedChunk lastChunk) {
+    return NodeReport.newBuilder()
+        .setOfferedCsn(lastChunk.getOfferedCsn())
+        .setIncomplete(lastChunk.getChunk().getIncomplete())
+        .setHasTentativeWrites(lastChunk.getChunk().getHasTentativeWrites())
+        .build();
+  }
+
   public RecordKey getRangesPrefix() {
     return createKey('c', _ -> {});
   }
@@ -73,6 +88,25 @@ public record RecoveryRecords(int generation) {
 
   public RecordKey getTotalsKey() {
     return createKey('t', _ -> {});
+  }
+
+  public RecordKey getUndoKey() {
+    return createKey('u', _ -> {});
+  }
+
+  public RecordKey createCatalogChangeKey(String catalogKey) {
+    return createKey('k', key -> key.writeRaw(catalogKey.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** Without {@code session}, returns the prefix of the set's keys. */
+  public RecordKey createSessionEndKey(String replicaSet, ByteString session) {
+    return createKey(
+        'e',
+        key -> {
+          key.writeRaw(replicaSet.getBytes(StandardCharsets.UTF_8));
+          key.writeByte(0);
+          key.writeRaw(session.toByteArray());
+        });
   }
 
   public RecordKey createRangesKey(long csn) {
@@ -117,6 +151,7 @@ public record RecoveryRecords(int generation) {
   public void adoptUnassignedWrites(CommittedStore store) {
     long csn = store.getPosition().getCsn();
     EffectBatch batch = new EffectBatch(1 << 10);
+    boolean isMarked = false;
     try (StateView view = store.openView();
         StateCursor cursor =
             view.openCursor(
@@ -125,6 +160,10 @@ public record RecoveryRecords(int generation) {
         RecordKey key = createStagedKey(decodeValue(ReportedWrite.parser(), record.value()));
         batch.add(new Effect(record.key(), csn, null));
         batch.add(new Effect(key, csn, record.value()));
+        if (!isMarked) {
+          isMarked = true;
+          batch.add(new Effect(getUndoKey(), csn, new byte[] {1}));
+        }
         if (batch.getSizeBytes() >= MAX_MOVED_BYTES) {
           store.apply(batch, store.getPosition(), null);
           batch = new EffectBatch(1 << 10);

@@ -158,6 +158,11 @@ public final class SessionRecord {
     return hasOutcome(sequence) && !isRejected(sequence);
   }
 
+  /** Keeps every gap that opens in this instance, since a late report may fill it. */
+  public void suspendGapLimit() {
+    openSequences.suspendLimit();
+  }
+
   /** Advances the mark to at least {@code sequence}, and leaves the passed sequences open. */
   public void skipThrough(long sequence) {
     if (sequence > highWaterMark) {

@@ -1,6 +1,7 @@
 package io.oxbow.site.peer;
 
 import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Restores;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.MessageLink;
@@ -148,10 +149,11 @@ final class PeerSender {
 
   /** A history without a recovery needs no report, so the peer need not reach the leader. */
   private void releaseUnrecoveredHistory() {
-    RestoreRecord restore = replica.getPrefix().getCatalog().getRestores().findLatest();
+    Restores restores = replica.getPrefix().getCatalog().getRestores();
+    RestoreRecord restore = restores.findLatest();
     if (restore != null
         && restore.authorized()
-        && !restore.isRecovered()
+        && !restores.needsReport(peer.getPosition().getCsn())
         && HistoryRule.isLaterGeneration(replica.getPrefix().getPosition(), peer.getPosition())) {
       link.send(
           Envelope.newBuilder()

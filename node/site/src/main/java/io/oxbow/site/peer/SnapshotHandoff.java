@@ -160,10 +160,15 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   /** Returns whether a restored history needs a release, and the store has every received frame. */
   public boolean awaitsRelease() {
-    return historyGuard.lacksRelease() && !isReceiving() && applier.isIdle();
+    return historyGuard.lacksRelease() && isSettled();
   }
 
-  public ReportReader openReport(Restores restores, VersionVector uploadedVector) {
+  /** Returns whether the store holds everything that the node has received. */
+  public boolean isSettled() {
+    return !isReceiving() && applier.isIdle();
+  }
+
+  public ReportReader openReport(Restores restores, @Nullable VersionVector uploadedVector) {
     ReportScan.Scope scope =
         new ReportScan.Scope(restores, uploadedVector, storage.getDiscardedVector());
     return new ReportReader(storeLoop, () -> new ReportScan(disk, storage, scope));

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a node's report for a restored history, chunk by chunk: the writes that committed at a CSN
  * which that history lacks, and the tentative ones that may have. The writes come from the retained
- * and the live segments of the tentative log, and the verdicts from the store. Owned by the store's
- * loop; every call blocks on the disk.
+ * and the live segments of the tentative log, and the verdicts from the store. The {@link
+ * StoreReport} precedes them. Owned by the store's loop; every call blocks on the disk.
  */
 public final class ReportScan implements AutoCloseable {
   private static final int CHUNK_BYTES = 256 << 10;
@@ -49,17 +49,19 @@ public final class ReportScan implements AutoCloseable {
   /**
    * What selects the writes.
    *
-   * @param uploadedVector covers the tentative entries that may have reached the lost history
+   * @param uploadedVector covers the tentative entries that may have reached the lost history; null
+   *     at a retired site, whose tentative entries are discarded
    * @param discardedVector covers the entries that committed in a history which the node has left
    */
   public record Scope(
-      Restores restores, VersionVector uploadedVector, VersionVector discardedVector) {}
+      Restores restores, @Nullable VersionVector uploadedVector, VersionVector discardedVector) {}
 
   private final Disk disk;
   private final RetainedWrites retained;
   private final Scope scope;
   private final CommittedPrefix prefix;
   private final VersionVector committedVector;
+  private final StoreReport storeReport;
   private final ArrayDeque<RetainedWrites.Batch> batches = new ArrayDeque<>();
   private final SegmentLog.Cursor tailCursor;
   private final long tailEndPosition;
@@ -70,6 +72,7 @@ public final class ReportScan implements AutoCloseable {
   private long cachedBytes;
   private long batchEndPosition;
   private boolean isIncomplete;
+  private boolean hasTentativeWrites;
 
   public ReportScan(Disk disk, SiteStorage storage, Scope scope) {
     this.disk = disk;
@@ -77,6 +80,7 @@ public final class ReportScan implements AutoCloseable {
     retained = storage.getRetainedWrites();
     prefix = CommittedPrefix.load(storage.getStore().openView());
     committedVector = prefix.getSetReader().readCommittedVector();
+    storeReport = new StoreReport(prefix.getState(), prefix.getSetRecords(), this::isLost);
     retained.pinBatches().stream().filter(batch -> isLost(batch.csn())).forEach(batches::add);
     isIncomplete = isLost(retained.getDroppedCsn());
     SegmentLog tail = storage.getTailSegments();
@@ -89,12 +93,17 @@ public final class ReportScan implements AutoCloseable {
     long scannedBytes = 0;
     long chunkBytes = 0;
     while (chunkBytes < CHUNK_BYTES && scannedBytes < MAX_SCANNED_BYTES) {
+      if (!storeReport.isFinished()) {
+        chunkBytes += storeReport.readItem(writes);
+        continue;
+      }
       if (!entryWrites.hasNext()) {
         byte[] record = readRecord();
         if (record == null) {
           return ReportCodec.compressWrites(writes.build())
               .setLast(true)
               .setIncomplete(isIncomplete)
+              .setHasTentativeWrites(hasTentativeWrites)
               .build();
         }
         scannedBytes += record.length;
@@ -164,14 +173,19 @@ public final class ReportScan implements AutoCloseable {
       report
           .setVerdict(ReportCodec.encodeVerdict(verdict))
           .setOrderCsn(verdict.csn())
-          .setRunVersion(stored.version());
+          .setRunVersion(stored.version())
+          .setFollowsOtherSet(followsOtherSet(write, stored.run()));
     } else if (scope.discardedVector().covers(stamp.originId(), stamp.timestamp())) {
       // An earlier restore was authorized without a recovery, which gave the write up.
       return null;
     } else if (isCommitted) {
       report.setOrderCsn(lastCsnsByOrigin.getOrDefault(stamp.originId(), 0L));
-    } else if (!scope.uploadedVector().covers(stamp.originId(), stamp.timestamp())) {
-      return null;
+    } else {
+      VersionVector uploaded = scope.uploadedVector();
+      hasTentativeWrites |= uploaded != null;
+      if (uploaded == null || !uploaded.covers(stamp.originId(), stamp.timestamp())) {
+        return null;
+      }
     }
     return report
         .setWrite(
@@ -181,6 +195,16 @@ public final class ReportScan implements AutoCloseable {
         .setOriginId(stamp.originId())
         .setEntryIndex(stamp.index())
         .build();
+  }
+
+  /**
+   * Returns whether the set has no verdict for the sequence before {@code write} of {@code run}.
+   */
+  private boolean followsOtherSet(Write write, VerdictRun run) {
+    long sequence = write.getSequence();
+    return sequence > 1
+        && sequence == run.firstSequence()
+        && prefix.getSetReader().findRun(write.getSessionKey(), sequence - 1) == null;
   }
 
   /** Returns the session's first run that ends at or after {@code sequence}. */

@@ -12,29 +12,36 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.peer.ReconnectingLink;
 import io.oxbow.site.peer.SnapshotHandoff;
+import io.oxbow.site.replica.HistoryRule;
 import io.oxbow.site.replica.ReportReader;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Obtains the leader's permission to follow a restored history, and first sends the node's report
  * if the leader asks for it. Every node reports for itself, since it lacks the entries that
  * committed before they reached it. A report holds for one CSN: if a peer brings further commits of
- * the old history, the node reports again. Owned by the main loop.
+ * the old history, the node reports again. A retired node has no feed that could tell it of a
+ * restore, so it keeps a link to the leader open, and follows nothing. Owned by the main loop.
  */
 final class RecoveryReporter implements MessageLink.Handler {
   private final EventLoop mainLoop;
   private final CommitLog commitLog;
   private final UploadHorizon horizon;
   private final SnapshotHandoff handoff;
+  private final Membership membership;
   private final List<PeerState> peers;
   private final ReconnectingLink connection;
   private final Metrics.Counter reportedBytes;
 
   private long offeredCsn;
+  private Map<String, Long> offeredPeerHistoryIds = Map.of();
 
   private @Nullable ReportReader report;
 
@@ -44,7 +51,8 @@ final class RecoveryReporter implements MessageLink.Handler {
     commitLog = parts.replica().getCommitLog();
     this.horizon = horizon;
     handoff = parts.handoff();
-    peers = parts.membership().getPeers();
+    membership = parts.membership();
+    peers = membership.getPeers();
     connection =
         new ReconnectingLink(environment, Channel.RECOVERY, identity.commitNodeNames(), 0, this);
     reportedBytes =
@@ -54,18 +62,25 @@ final class RecoveryReporter implements MessageLink.Handler {
   }
 
   void handleTick() {
-    connection.setEnabled(handoff.awaitsRelease() && peers.stream().noneMatch(this::isAhead));
+    connection.setEnabled(shouldOffer() && peers.stream().noneMatch(this::isAhead));
     MessageLink link = connection.getOpenLink();
-    if (link != null && offeredCsn != commitLog.getCsn()) {
+    if (link != null
+        && (offeredCsn != commitLog.getCsn()
+            || !offeredPeerHistoryIds.equals(listPeerHistoryIds()))) {
       link.close();
     }
   }
 
   @Override
   public void onOpen(MessageLink link) {
-    if (handoff.awaitsRelease()) {
+    if (shouldOffer()) {
       offeredCsn = commitLog.getCsn();
-      sendMessage(link, RecoveryMessage.newBuilder().setOfferedCsn(offeredCsn));
+      offeredPeerHistoryIds = listPeerHistoryIds();
+      sendMessage(
+          link,
+          RecoveryMessage.newBuilder()
+              .setOfferedCsn(offeredCsn)
+              .putAllHistoryIdsByPeer(offeredPeerHistoryIds));
     } else {
       link.close();
     }
@@ -75,14 +90,16 @@ final class RecoveryReporter implements MessageLink.Handler {
   public void onMessage(MessageLink link, Envelope message) {
     RecoveryMessage body = message.getRecovery();
     if (body.hasReleasedHistoryId()) {
-      handoff.getHistoryGuard().releaseHistory(body, offeredCsn);
-      connection.setEnabled(false);
+      if (!membership.isRetired()) {
+        handoff.getHistoryGuard().releaseHistory(body, offeredCsn);
+        connection.setEnabled(false);
+      }
     } else if (body.hasRequest() && report == null) {
       Restores restores = Restores.NONE;
       for (ByteString record : body.getRequest().getRestoreRecordsList()) {
         restores = restores.withRecord(record.toByteArray());
       }
-      report = handoff.openReport(restores, horizon.getVector());
+      report = handoff.openReport(restores, membership.isRetired() ? null : horizon.getVector());
       sendChunk(link, report);
     } else if (body.hasChunkAcknowledged() && report != null) {
       sendChunk(link, report);
@@ -97,6 +114,20 @@ final class RecoveryReporter implements MessageLink.Handler {
       report.close();
       report = null;
     }
+  }
+
+  private boolean shouldOffer() {
+    return membership.isRetired() ? handoff.isSettled() : handoff.awaitsRelease();
+  }
+
+  private Map<String, Long> listPeerHistoryIds() {
+    Map<String, Long> historyIds = new TreeMap<>();
+    for (PeerState peer : peers) {
+      if (HistoryRule.isLaterGeneration(peer.getPosition(), commitLog.getPosition())) {
+        historyIds.put(peer.getIdentity().name(), peer.getPosition().getHistoryId());
+      }
+    }
+    return historyIds;
   }
 
   /** Such a peer may know the verdicts of entries that only this node holds. */

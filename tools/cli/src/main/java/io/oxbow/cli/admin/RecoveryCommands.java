@@ -40,7 +40,7 @@ final class RecoveryCommands {
         paramLabel = "N",
         defaultValue = "120",
         description =
-            "How long to wait for unreachable site nodes, which otherwise report late. Default: ${DEFAULT-VALUE}.")
+            "How long to wait for unreachable site nodes, which otherwise report late. With 0, no replica set is held for its missing nodes. Default: ${DEFAULT-VALUE}.")
     private long timeoutSeconds;
 
     @Mixin private Connection connection;
@@ -138,8 +138,17 @@ final class RecoveryCommands {
               + formatNames(report.path("incomplete_nodes"))
               + " no longer hold all of their writes.");
     }
+    if (!report.path("held_replica_sets").isEmpty()) {
+      lines.add(
+          "Some replica sets"
+              + formatNames(report.path("held_replica_sets"))
+              + " work as if cut off, because their missing nodes may hold earlier writes."
+              + " Start or replace those nodes, or repeat `recover` with --wait-seconds 0.");
+    }
     lines.add(
-        report.path("missing_nodes").isEmpty() && report.path("unreplayed_nodes").isEmpty()
+        report.path("missing_nodes").isEmpty()
+                && report.path("unreplayed_nodes").isEmpty()
+                && report.path("held_replica_sets").isEmpty()
             ? "The recovery is complete. Take a backup."
             : "The remaining nodes report when they return; see `oxbow admin recovery-report`.");
     output.printResult(String.join("\n", lines), report);

@@ -1,0 +1,210 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a write that committed before a restore under the catalog of that time. An admin repeats the
+ * lost catalog changes before the recovery, so the current catalog also has those that followed the
+ * write. Owned by the thread of its command.
+ */
+public final class RecoveredExecutor {
+  /** The records whose position among the writes matters to a write that committed. */
+  private static final List<String> ORDERED_PREFIXES =
+      List.of(
+          Catalog.SITE_PREFIX,
+          Catalog.RETIRED_SITE_PREFIX,
+          Catalog.PROCEDURE_PREFIX,
+          Catalog.VERSION_STATE_PREFIX,
+          Catalog.REVOKED_CREDENTIAL_PREFIX,
+          Catalog.REVOKED_PRINCIPAL_PREFIX);
+
+  private record Grant(Catalog catalog, String site, Set<String> partitions) {}
+
+  private final Map<String, Long> changeCsnsByKey;
+  private final NavigableSet<Long> changeCsns;
+  private final Map<Long, Catalog> catalogsByNextChangeCsn = new HashMap<>();
+  private final Map<Grant, Catalog> catalogsByGrant = new HashMap<>();
+  private Catalog currentCatalog = Catalog.EMPTY;
+
+  /** {@code changeCsnsByKey} has the CSN at which the lost history wrote a catalog record. */
+  public RecoveredExecutor(Map<String, Long> changeCsnsByKey) {
+    this.changeCsnsByKey = changeCsnsByKey;
+    changeCsns = new TreeSet<>(changeCsnsByKey.values());
+  }
+
+  /** Returns whether the constructor uses the CSN of the catalog record under {@code key}. */
+  public static boolean isOrderedRecord(RecordKey key) {
+    return ORDERED_PREFIXES.stream().anyMatch(key.getKey()::startsWith);
+  }
+
+  /** Returns whether a replay must pause, because its next write may have read an unready index. */
+  public static boolean awaitsIndex(Catalog catalog) {
+    return catalog.getIndexes().stream()
+        .anyMatch(index -> index.state() != IndexRecord.State.READY);
+  }
+
+  /** Returns whether {@code write} is the commit group's own, and runs a scheduled call. */
+  public static boolean isScheduledRun(Write write) {
+    return write.getProcedureVersion() == 0
+        && write.getProcedure().equals(ScheduledCalls.RUN_PROCEDURE)
+        && write.getSite().equals(Catalog.HEADQUARTERS);
+  }
+
+  /**
+   * Returns {@code write}, or if it runs a scheduled call, a copy with the call's present key. No
+   * seal advances during a recovery, so each call that was scheduled again waits for the round that
+   * its replica set's seal has last been asked for.
+   */
+  public static Write resolveScheduledCall(Write write, RecordReader reader) {
+    if (!isScheduledRun(write)
+        || !(Values.toJava(write.getArgs()) instanceof Map<?, ?> arguments)
+        || !(arguments.get("key") instanceof String key)) {
+      return write;
+    }
+    String[] parts = key.split("/", -1);
+    if (parts.length != 3
+        || parts[0].equals(ScheduledCalls.CLOCK_QUEUE)
+        || reader.read(RecordKey.of(ScheduledCalls.PARTITION, key)) != null) {
+      return write;
+    }
+    long round = Seal.readFrom(reader, parts[0]).requestedRound();
+    RecordKey presentKey =
+        RecordKey.of(ScheduledCalls.PARTITION, "%s/%016x/%s".formatted(parts[0], round, parts[2]));
+    SessionKey session = write.getSessionKey();
+    return Write.create(
+        ScheduledCalls.createRunRequest(session.getSession(), write.getSequence(), presentKey)
+            .withCsns(write.getAcceptedCsn(), 0),
+        new Caller(
+            session.getPrincipal(), write.getCredentialId(), write.getRole(), write.getSite()),
+        write.getSite(),
+        write.getAcceptTimeMillis());
+  }
+
+  /**
+   * Returns the catalog record that keeps the version number of an undone registration from being
+   * used again, since writes name versions by number. Returns null for any other write.
+   *
+   * @param result that of the write's former commit
+   */
+  public static @Nullable Execution reserveUndoneVersion(
+      Catalog catalog, Write write, byte @Nullable [] result) {
+    if (result == null || !write.getProcedure().equals(BuiltInProcedure.REGISTER_PROCEDURE)) {
+      return null;
+    }
+    ValueNode fields = ValueNode.decode("result", result);
+    String name = fields.getField("name").getString();
+    int version = (int) fields.getField("version").getLong(1, Integer.MAX_VALUE);
+    return catalog.getProcedure(name, version) != null
+        ? null
+        : Execution.createApplied(
+            null, VersionState.createKey(name, version), VersionState.encode(/* isOpen= */ false));
+  }
+
+  /**
+   * Runs {@code write}, which committed at {@code csn}. The catalog does not show a right that was
+   * both granted and removed after the backup, so the verdict is the evidence of it, and the write
+   * is listed.
+   *
+   * @param partitions those of the verdict
+   */
+  public Execution repeatCommit(
+      WriteExecutor executor,
+      Catalog catalog,
+      Write write,
+      long csn,
+      @Nullable List<String> partitions,
+      RecordReader reader) {
+    Catalog former = getCatalogAt(catalog, csn);
+    Execution execution = executor.execute(former, write, reader);
+    SiteRecord site = former.getAcceptingOrRetiredSite(write);
+    if (!execution.isForbidden() || site == null) {
+      return execution;
+    }
+    Set<String> used = new TreeSet<>(Objects.requireNonNullElse(partitions, List.of()));
+    used.addAll(
+        Objects.requireNonNullElse(ArgumentPartitions.listPartitions(former, write), List.of()));
+    used.removeIf(partition -> partition.startsWith("_"));
+    Catalog granting =
+        catalogsByGrant.computeIfAbsent(
+            new Grant(former, site.name(), used), grant -> addRights(grant, site));
+    Execution granted = executor.execute(granting, write, reader);
+    return granted.getOutcome() == Outcome.CONFLICT
+        ? granted
+        : granted.withCause(
+            ExceptionCause.create(
+                "right_removed",
+                "a recovery ran the write, because it had committed with a right that site '"
+                    + site.name()
+                    + "' lacks in the restored catalog",
+                Map.of("accepted_csn", write.getAcceptedCsn())));
+  }
+
+  private Catalog getCatalogAt(Catalog catalog, long csn) {
+    if (!catalog.equals(currentCatalog)) {
+      currentCatalog = catalog;
+      catalogsByNextChangeCsn.clear();
+      catalogsByGrant.clear();
+    }
+    Long nextChangeCsn = changeCsns.higher(csn);
+    return nextChangeCsn == null
+        ? catalog
+        : catalogsByNextChangeCsn.computeIfAbsent(nextChangeCsn, this::revertChanges);
+  }
+
+  /** Returns the catalog without the changes from {@code firstCsn} on. New rights remain. */
+  private Catalog revertChanges(long firstCsn) {
+    Catalog.Builder builder = currentCatalog.toBuilder();
+    changeCsnsByKey.forEach(
+        (key, csn) -> {
+          if (csn < firstCsn) {
+            return;
+          }
+          String name = key.substring(key.indexOf('/') + 1);
+          SiteRecord site = null;
+          if (key.startsWith(Catalog.SITE_PREFIX)) {
+            site = currentCatalog.getSite(name);
+          } else {
+            builder.applyRecord(Catalog.createKey(key), 0, null);
+            if (key.startsWith(Catalog.RETIRED_SITE_PREFIX)) {
+              site = currentCatalog.getRetiredSite(name);
+            }
+          }
+          if (site != null) {
+            putSite(builder, site.withRightsRemovedAfter(firstCsn - 1));
+          }
+        });
+    return builder.build();
+  }
+
+  private static Catalog addRights(Grant grant, SiteRecord site) {
+    List<String> writable = new ArrayList<>(site.writablePartitions().getNames());
+    writable.addAll(grant.partitions());
+    Catalog.Builder builder = grant.catalog().toBuilder();
+    putSite(
+        builder,
+        new SiteRecord(
+            site.name(),
+            site.replicaSet(),
+            site.subscriptions(),
+            new PartitionSet(writable),
+            site.ownedPartitions(),
+            site.nodes(),
+            site.history()));
+    return builder.build();
+  }
+
+  private static void putSite(Catalog.Builder builder, SiteRecord site) {
+    builder.applyRecord(
+        Catalog.createKey(Catalog.SITE_PREFIX + site.name()), 0, site.encodeRecord(site.history()));
+  }
+}

@@ -1,0 +1,75 @@
+package io.oxbow.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.wire.ReportedWrite;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica set's copies of the writes with which the commit group ran scheduled calls. The sites'
+ * later writes depend on those calls, so a recovery needs them at their old positions. Each is a
+ * {@code ReportedWrite} under {@code 's' csn} in the set's partition, and expires with the
+ * acknowledged verdicts.
+ */
+public record ScheduledRuns(String replicaSet) {
+  private static final byte KEY_TAG = 's';
+
+  /**
+   * Returns the records of the set that keeps the run with {@code verdict}: that of the call's
+   * site, or else the first that may depend on the call. Returns null if no call ran.
+   */
+  public static @Nullable ScheduledRuns findKeeper(Catalog catalog, Verdict verdict) {
+    byte[] result = verdict.detail();
+    if (result == null || !(Values.toJavaMap(result).get("site") instanceof String siteName)) {
+      return null;
+    }
+    SiteRecord callSite = catalog.getSite(siteName);
+    if (callSite != null) {
+      return new ScheduledRuns(callSite.replicaSet());
+    }
+    List<String> partitions = Objects.requireNonNullElse(verdict.partitions(), List.of());
+    return catalog.getSites().stream()
+        .filter(site -> !partitions.isEmpty() && verdict.showsOnly(site::canRead))
+        .findFirst()
+        .map(site -> new ScheduledRuns(site.replicaSet()))
+        .orElse(null);
+  }
+
+  public static byte[] encodeRun(Write write, Verdict verdict) {
+    return ReportedWrite.newBuilder()
+        .setWrite(ByteString.copyFrom(write.getEncoded()))
+        .setVerdict(ReportCodec.encodeVerdict(verdict))
+        .setOrderCsn(verdict.csn())
+        .setRunVersion(verdict.csn())
+        .build()
+        .toByteArray();
+  }
+
+  public static ReportedWrite decodeRun(byte[] value) {
+    try {
+      return ReportedWrite.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("the record of a scheduled run holds no message", e);
+    }
+  }
+
+  public RecordKey getPrefix() {
+    return RecordKey.of(Catalog.getSetPartition(replicaSet), new byte[] {KEY_TAG});
+  }
+
+  public RecordKey createKey(long csn) {
+    ByteWriter key = new ByteWriter(1 + Long.BYTES);
+    key.writeByte(KEY_TAG);
+    key.writeLong(csn);
+    return RecordKey.of(Catalog.getSetPartition(replicaSet), key.toByteArray());
+  }
+}

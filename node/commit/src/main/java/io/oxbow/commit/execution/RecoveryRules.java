@@ -1,0 +1,65 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.execution.DecodedSection.RecoveredWrite;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteExecutor;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.wire.CatalogChange;
+import io.oxbow.replication.wire.ReplayRules;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * How a replay step reproduces what its writes depended on; docs/internals/recovery.md lists it. A
+ * step that release 0.2.0 logged has no rules, and runs its writes like new ones. Owned by the
+ * thread of its command.
+ */
+final class RecoveryRules {
+  private final Set<String> incompleteSets;
+  private final RecoveredExecutor formerCatalogs;
+
+  /** Runs one recovered write in place of {@link WriteExecutor#execute}. */
+  interface Rerun {
+    Execution execute(WriteExecutor executor, Catalog catalog, RecordReader reader);
+  }
+
+  RecoveryRules(ReplayRules rules) {
+    incompleteSets = Set.copyOf(rules.getIncompleteReplicaSetsList());
+    formerCatalogs =
+        new RecoveredExecutor(
+            rules.getCatalogChangesList().stream()
+                .collect(Collectors.toMap(CatalogChange::getKey, CatalogChange::getCsn)));
+  }
+
+  /**
+   * Prepares the execution of {@code recovered}. The archive repeats the catalog changes itself.
+   */
+  void prepareWrite(RecoveredWrite recovered) {
+    PendingWrite pending = recovered.pending();
+    Verdict previous = recovered.previousVerdict();
+    if (previous == null || previous.outcome() == Outcome.CONFLICT) {
+      return;
+    }
+    pending.rerun =
+        (executor, catalog, reader) -> {
+          Write write = RecoveredExecutor.resolveScheduledCall(pending.write, reader);
+          return recovered.report().getArchived()
+              ? executor.execute(catalog, write, reader)
+              : formerCatalogs.repeatCommit(
+                  executor, catalog, write, previous.csn(), previous.partitions(), reader);
+        };
+  }
+
+  /** Returns whether the write stays staged, since a missing node may report its predecessor. */
+  boolean isHeld(RecoveredWrite recovered, CommandSessions sessions) {
+    return !recovered.report().getArchived()
+        && !recovered.report().getFollowsOtherSet()
+        && incompleteSets.contains(recovered.source().replicaSet())
+        && sessions.lacksPredecessor(recovered.pending());
+  }
+}

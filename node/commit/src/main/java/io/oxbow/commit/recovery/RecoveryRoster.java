@@ -1,0 +1,94 @@
+package io.oxbow.commit.recovery;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Histories;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.NodeReport;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** Which site nodes have reported, and which reports are still of use. Owned by the main loop. */
+final class RecoveryRoster {
+  private static final String RETIRED_SITE_PREFIX = "retired_site/";
+
+  private final Map<String, NodeReport> reportsByNode = new HashMap<>();
+
+  /** These follow the restored history, so they have reported or have an empty disk. */
+  private final Set<String> followingNodes = new HashSet<>();
+
+  /** Returns the sites that were retired after the fork point, whose nodes hold lost writes. */
+  static List<SiteRecord> readRetiredSites(StateView view, Catalog catalog, RestoreRecord restore) {
+    RecordKey prefix = RecordKey.of(Catalog.SYSTEM_PARTITION, RETIRED_SITE_PREFIX);
+    List<SiteRecord> sites = new ArrayList<>();
+    for (Effect record : view.scan(prefix, null, Integer.MAX_VALUE)) {
+      SiteRecord site =
+          catalog.getRetiredSite(record.key().getKey().substring(RETIRED_SITE_PREFIX.length()));
+      if (site != null && record.version() > restore.forkCsn()) {
+        sites.add(site);
+      }
+    }
+    return sites;
+  }
+
+  void addReport(String nodeName, NodeReport report) {
+    reportsByNode.put(nodeName, report);
+  }
+
+  void addFollowingNodes(Collection<String> nodeNames) {
+    followingNodes.addAll(nodeNames);
+  }
+
+  boolean hasReport(String nodeName, long offeredCsn) {
+    NodeReport report = reportsByNode.get(nodeName);
+    return report != null && report.getOfferedCsn() == offeredCsn;
+  }
+
+  /** Returns the replica sets of {@code sites} from whose nodes another report is due. */
+  Set<String> listIncompleteSets(List<SiteRecord> sites) {
+    Set<String> incompleteSets = new TreeSet<>();
+    sites.stream()
+        .collect(Collectors.groupingBy(SiteRecord::replicaSet))
+        .forEach(
+            (replicaSet, members) -> {
+              if (!isComplete(members)) {
+                incompleteSets.add(replicaSet);
+              }
+            });
+    return incompleteSets;
+  }
+
+  private boolean isComplete(List<SiteRecord> members) {
+    List<String> nodes =
+        members.stream()
+            .flatMap(site -> site.nodes().stream())
+            .filter(node -> !followingNodes.contains(node))
+            .toList();
+    if (!reportsByNode.keySet().containsAll(nodes)) {
+      return false;
+    }
+    List<NodeReport> reports =
+        nodes.stream().map(node -> Objects.requireNonNull(reportsByNode.get(node))).toList();
+    return reports.stream()
+        .filter(NodeReport::getHasTentativeWrites)
+        .noneMatch(report -> reports.stream().anyMatch(other -> isBehind(report, other)));
+  }
+
+  /** The node that is behind catches up, learns verdicts of its writes, and reports again. */
+  private static boolean isBehind(NodeReport report, NodeReport other) {
+    return report.getOfferedCsn() < other.getOfferedCsn()
+        && Histories.getGeneration(report.getOfferedCsn())
+            == Histories.getGeneration(other.getOfferedCsn());
+  }
+}

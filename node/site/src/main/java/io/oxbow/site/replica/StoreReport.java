@@ -1,0 +1,105 @@
+package io.oxbow.site.replica;
+
+import com.google.protobuf.ByteString;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.ScheduledRuns;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.VerdictRun;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.CatalogChange;
+import io.oxbow.replication.wire.ReportedWrites;
+import io.oxbow.replication.wire.SessionEnd;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a {@link ReportScan} that comes from the committed state alone: when the catalog
+ * changed, which scheduled calls ran, and how far each session got. It has the owner of its scan.
+ */
+final class StoreReport {
+  private final StateView state;
+  private final SetRecords set;
+  private final LongPredicate isLost;
+  private final ScheduledRuns runs;
+
+  /** The key after which each listing continues, or null once it has ended. */
+  private @Nullable RecordKey lastRunKey;
+
+  private @Nullable RecordKey lastVerdictKey;
+  private boolean hasListedCatalog;
+
+  StoreReport(StateView state, SetRecords set, LongPredicate isLost) {
+    this.state = state;
+    this.set = set;
+    this.isLost = isLost;
+    runs = new ScheduledRuns(set.getReplicaSet());
+    lastRunKey = runs.getPrefix();
+    lastVerdictKey = set.getVerdictPrefix();
+  }
+
+  boolean isFinished() {
+    return lastVerdictKey == null;
+  }
+
+  /** Adds the next item to {@code chunk} if it is lost, and returns the bytes that it has read. */
+  long readItem(ReportedWrites.Builder chunk) {
+    if (!hasListedCatalog) {
+      hasListedCatalog = true;
+      addCatalogChanges(chunk);
+      return 0;
+    }
+    return lastRunKey != null
+        ? readScheduledRun(chunk, lastRunKey)
+        : readSessionEnd(chunk, Objects.requireNonNull(lastVerdictKey));
+  }
+
+  private void addCatalogChanges(ReportedWrites.Builder chunk) {
+    RecordKey prefix = RecordKey.of(Catalog.SYSTEM_PARTITION, "");
+    for (Effect record : state.scan(prefix, null, Integer.MAX_VALUE)) {
+      if (RecoveredExecutor.isOrderedRecord(record.key()) && isLost.test(record.version())) {
+        chunk.addCatalogChanges(
+            CatalogChange.newBuilder().setKey(record.key().getKey()).setCsn(record.version()));
+      }
+    }
+  }
+
+  private long readScheduledRun(ReportedWrites.Builder chunk, RecordKey afterKey) {
+    List<Effect> next = state.scan(runs.getPrefix(), afterKey, 1);
+    if (next.isEmpty()) {
+      lastRunKey = null;
+      return 0;
+    }
+    Effect record = next.getFirst();
+    lastRunKey = record.key();
+    if (isLost.test(record.version())) {
+      chunk.addScheduledRuns(ScheduledRuns.decodeRun(record.getLiveValue()));
+    }
+    return record.getSizeBytes();
+  }
+
+  private long readSessionEnd(ReportedWrites.Builder chunk, RecordKey afterKey) {
+    Effect first = state.findCeiling(set.getVerdictPrefix(), afterKey);
+    if (first == null) {
+      lastVerdictKey = null;
+      return 0;
+    }
+    SessionKey session = SetRecords.getKeySession(first.key());
+    RecordKey endKey = set.createVerdictRunKey(session, Long.MAX_VALUE);
+    lastVerdictKey = endKey.getSuccessor();
+    Effect last = Objects.requireNonNull(state.findFloor(set.createSessionPrefix(session), endKey));
+    VerdictRun run = VerdictRun.decode(SetRecords.getKeyNumber(last.key()), last.getLiveValue());
+    if (!run.isExpired() && isLost.test(run.verdicts().getLast().csn())) {
+      chunk.addSessionEnds(
+          SessionEnd.newBuilder()
+              .setSessionKey(ByteString.copyFrom(session.getEncoded()))
+              .setSequence(run.lastSequence()));
+    }
+    return last.getSizeBytes();
+  }
+}

@@ -1,0 +1,321 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.PendingRestore;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.freight.FreightPack;
+import io.oxbow.service.NodeService;
+import io.oxbow.service.ReadView;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A recovered write meets the catalog, the indexes and the scheduled calls of its first run. */
+final class RecoveryEnvironmentTest extends RecoveryTestBase {
+  private static final RequestContext ANA =
+      new RequestContext(RunContext.createCaller("ana"), SessionToken.EMPTY);
+
+  @TempDir private Path archive;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retiredSiteReportsItsCommittedWritesAndNoDiscardedOne(boolean repeatsRetirement) {
+    startFleet(SETTINGS);
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 1, 30));
+    fleet.simulation.runFor(2000);
+    fleet.cutSite(OTHER_SITE);
+    fleet.submitWrite(OTHER_NODE, createReceipt("b", 2, 7), 0);
+    commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
+    fleet.simulation.runFor(10_000);
+    network.healAll();
+    List<String> retiredNodes = SimulatedCluster.getNodeNames(OTHER_SITE);
+    fleet.waitUntil(() -> retiredNodes.stream().noneMatch(fleet.cluster::isReady));
+    fleet.killNodes(retiredNodes);
+    PendingRestore restore = restoreGroup();
+    if (repeatsRetirement) {
+      commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
+    }
+
+    recoverHistory(restore, 3);
+    assertThat(getStatus()).containsEntry("missing_nodes", retiredNodes);
+    retiredNodes.forEach(fleet.cluster::startNode);
+
+    fleet.waitUntil(() -> getStatus().get("missing_nodes").equals(List.of()));
+    fleet.simulation.runFor(15_000);
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(130);
+    assertThat(listWrites()).isEmpty();
+    assertThat(retiredNodes).noneMatch(fleet.cluster::isReady);
+  }
+
+  @Test
+  void repeatedRevocationRejectsOnlyThePendingWrites() {
+    startFleet(SETTINGS);
+    Map<String, Object> revocation = Map.of("principal", "ana", "all_pending_writes", true);
+    assertThat(submitAsAna(createReceipt("a", 1, 50), 10_000).csn()).isPositive();
+    fleet.cutSite(SITE);
+    submitAsAna(createReceipt("a", 2, 7), 0);
+    commitCall("hq-1", "revoke", revocation);
+    MEMBERS.forEach(fleet::wipeNode);
+    network.healAll();
+    PendingRestore restore = restoreGroup();
+    commitCall("hq-1", "revoke", revocation);
+
+    recoverHistory(restore, 600);
+
+    assertThat(waitForConvergence()).isEqualTo(150);
+    assertThat(listExceptions(NODE_A))
+        .extracting(exception -> exception.write().getSequence())
+        .containsExactly(2L);
+  }
+
+  @Test
+  void writeKeepsARightThatWasGrantedAndRemovedAfterTheBackup() {
+    startFleet(SETTINGS);
+    commitCall("hq-1", "put_site", fleet.cluster.describeSite(SITE, false, List.of("yard")));
+    fleet.simulation.runFor(5000);
+    WriteRequest transfer =
+        commitCall(
+            NODE_A,
+            "transfer_stock",
+            Map.of("partition", "global", "sku", "bolt", "quantity", 10, "to_partition", "yard"));
+    commitCall("hq-1", "put_site", fleet.cluster.describeSite(SITE, false, List.of()));
+    fleet.simulation.runFor(5000);
+
+    recoverGroup(600);
+
+    assertThat(waitForConvergence()).isEqualTo(90);
+    assertThat(getVerdict(transfer).isRejected()).isFalse();
+    assertThat(listExceptions(NODE_A))
+        .singleElement()
+        .matches(listed -> Values.toJson(listed.causes().getFirst()).contains("right_removed"));
+  }
+
+  /** The rule rejects every call of a superseded version. */
+  @Test
+  void callOfAVersionThatWasSupersededLaterMeetsNoRecordRuleAndIsNotListed() {
+    startFleet(SETTINGS);
+    Map<String, Object> rule =
+        Map.of(
+            "definition",
+            Map.of(
+                "name",
+                "note_rule",
+                "rule",
+                Map.of("prefix", "note/", "procedures", List.of("put_note")),
+                "parameters",
+                Map.of(),
+                "update",
+                List.of(Map.of("reject", Map.of("code", "stale", "message", "superseded")))));
+    commitCall("hq-1", "register_procedure", rule);
+    registerNote(1);
+    WriteRequest call = commitNote();
+    registerNote(2);
+    PendingRestore restore = restoreGroup();
+    commitCall("hq-1", "register_procedure", rule);
+    registerNote(1);
+    registerNote(2);
+
+    recoverHistory(restore, 600);
+
+    waitForConvergence();
+    assertThat(getVerdict(call).isRejected()).isFalse();
+    assertThat(listExceptions(NODE_A)).isEmpty();
+  }
+
+  /** The second expiry waits for a later round of the seal than the first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesThatFollowedExpiriesStayCommitted(boolean undoes) {
+    startFleetWithArchive(archive);
+    commitCall("hq-1", "noop", Map.of());
+    long mistakeCsn = lastCsn;
+    for (int index = 0; index < 2; index++) {
+      commitCall(NODE_A, "reserve_stock", describeReservation("cart" + index, 100 - 10 * index, 1));
+      fleet.waitUntil(() -> fleet.readStock(NODE_A, ReadView.COMMITTED) > 0);
+      fleet.commitWrite(OTHER_NODE, createReservation("order", index + 1, 10));
+    }
+
+    for (int count = 0; count < (undoes ? 1 : 2); count++) {
+      recoverHistory(undoes ? restoreWithUndo(archive, mistakeCsn) : restoreGroup(), 600);
+
+      assertThat(waitForConvergence()).isEqualTo(80);
+      assertThat(listWrites()).hasSize(undoes ? 1 : 0);
+    }
+  }
+
+  @Test
+  void scheduledCallDoesNotOvertakeTheRecoveredWrites() {
+    startFleetWithArchive(archive);
+    Map<String, Object> reservation = new HashMap<>(describeReservation("order", 100, 5));
+    reservation.put("for_site", SITE);
+    commitCall("hq-1", "reserve_stock", reservation);
+    commitCall("hq-1", "noop", Map.of());
+    long mistakeCsn = lastCsn;
+    WriteRequest pick =
+        commitCall("hq-1", "pick_stock", Map.of("partition", "global", "reservation_id", "order"));
+    PendingRestore restore = restoreWithUndo(archive, mistakeCsn);
+    fleet.simulation.runFor(5000);
+
+    recoverHistory(restore, 600);
+
+    assertThat(getVerdict(pick).isRejected()).isFalse();
+    assertThat(waitForConvergence()).isZero();
+  }
+
+  @Test
+  void undoWaitsForTheIndexThatLaterWritesRead() {
+    startFleetWithArchive(archive);
+    commitCall(
+        "hq-1",
+        "create_pallet",
+        Map.of(
+            "partition",
+            "global",
+            "pallet_id",
+            "p1",
+            "location",
+            "bay",
+            "sku",
+            "bolt",
+            "received_at",
+            "2020-01-01T00:00:00Z"));
+    commitCall("hq-1", "noop", Map.of());
+    long mistakeCsn = lastCsn;
+    FreightPack.getIndexArgs().forEach(index -> commitCall("hq-1", "register_index", index));
+    fleet.simulation.runFor(5000);
+    WriteRequest claim =
+        commitCall(
+            NODE_A,
+            "reserve_oldest_pallet",
+            Map.of("partition", "global", "sku", "bolt", "holder", "ana"));
+
+    recoverHistory(restoreWithUndo(archive, mistakeCsn), 600);
+
+    assertThat(getVerdict(claim).isRejected()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoneRegistrationKeepsItsVersionNumber(boolean isCorrectedBeforeUndo) {
+    startFleetWithArchive(archive);
+    registerNote(1);
+    registerNote(2);
+    long mistakeCsn = lastCsn;
+    if (isCorrectedBeforeUndo) {
+      registerNote(3);
+      commitNote();
+    }
+
+    recoverHistory(restoreWithUndo(archive, mistakeCsn), 600);
+
+    assertThat(listWrites()).hasSize(1);
+    assertThat(Values.toJavaMap(getVerdict(registerNote(3)).detail())).containsEntry("version", 3L);
+    commitNote();
+    commitCall("hq-1", "open_procedure_version", Map.of("name", "put_note", "version", 1));
+    commitCall("hq-1", "close_procedure_version", Map.of("name", "put_note", "version", 1));
+  }
+
+  @Test
+  void adminMayOnlyChangeTheCatalogBeforeTheRecovery() {
+    startFleet(SETTINGS);
+    restoreGroup();
+
+    assertRefusedAsNotReady(createReceipt("hq", 1, 5));
+    assertRefusedAsNotReady(WriteRequest.createCall("hq", 1, "drop_index", Map.of("name", "any")));
+    registerNote(1);
+  }
+
+  @Test
+  void undoneWriteCannotBeRepeatedBeforeTheRecovery() {
+    startFleetWithArchive(archive);
+    WriteRequest mistake = commitCall("hq-1", "revoke", Map.of("principal", "ana"));
+    PendingRestore restore = restoreWithUndo(archive, lastCsn);
+
+    assertRefusedAsNotReady(mistake);
+    assertRefusedAsNotReady(RestoreRunbook.createAuthorization(restore));
+
+    recoverHistory(restore, 600);
+    assertThat(Values.toJavaMap(fleet.submitWrite("hq-1", mistake, 0).detail()))
+        .containsEntry("code", "undone");
+  }
+
+  /** Returns the stock once the seals and the scheduled calls have come to rest. */
+  private long waitForConvergence() {
+    fleet.simulation.runFor(10_000);
+    return runbook.waitForCommonStock();
+  }
+
+  private void assertRefusedAsNotReady(WriteRequest request) {
+    BiConsumer<NodeService, Responder<List<WriteResult>>> submission =
+        (service, responder) ->
+            service.submitWrites(
+                NodePair.CONTEXT, List.of(new WriteSubmission(request)), 0, responder);
+    SessionTestBase.assertRefused(
+        new ScriptedScanner(fleet.cluster).sendRequest("hq-1", submission).refusal(),
+        ErrorCode.NOT_READY);
+  }
+
+  private WriteStatus submitAsAna(WriteRequest request, long waitMillis) {
+    List<WriteResult> results =
+        fleet.sendRequest(
+            NODE_A,
+            (service, responder) ->
+                service.submitWrites(
+                    ANA, List.of(new WriteSubmission(request)), waitMillis, responder));
+    return (WriteStatus) results.getFirst();
+  }
+
+  private Map<String, Object> describeReservation(String id, long quantity, long lifeSeconds) {
+    long nowMillis =
+        fleet.simulation.getNode("hq-1").getEnvironment().getClock().getWallClockMillis();
+    return Map.of(
+        "partition",
+        "global",
+        "sku",
+        "bolt",
+        "reservation_id",
+        id,
+        "quantity",
+        quantity,
+        "expires_at",
+        Instant.ofEpochMilli(nowMillis).plusSeconds(lifeSeconds).toString());
+  }
+
+  private WriteRequest registerNote(int version) {
+    Map<String, Object> put =
+        Map.of(
+            "partition", "partition", "key", "'note/1'", "value", Map.of("version", "" + version));
+    Map<String, Object> definition =
+        Map.of(
+            "name", "put_note",
+            "parameters", Map.of("partition", "partition"),
+            "update", List.of(Map.of("put", put)));
+    return commitCall("hq-1", "register_procedure", Map.of("definition", definition));
+  }
+
+  private WriteRequest commitNote() {
+    waitForConvergence();
+    return commitCall(NODE_A, "put_note", Map.of("partition", "global"));
+  }
+}

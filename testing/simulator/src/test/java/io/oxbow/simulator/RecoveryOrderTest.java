@@ -1,0 +1,165 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.NODE_B;
+import static io.oxbow.simulator.RecoveryCluster.NODE_C;
+import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
+import static io.oxbow.simulator.RestoreRunbook.createRecovery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.PendingRestore;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.ReadView;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session keeps its order although the nodes that hold its writes report at different times. */
+final class RecoveryOrderTest extends RecoveryTestBase {
+  private static final WriteRequest RECEIPT = createReceipt("a", 1, 50);
+
+  /** Only the receipt makes it possible. */
+  private static final WriteRequest RESERVATION = createReservation("a", 2, 120);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeWaitsForThePredecessorThatOnlyAMissingNodeHolds(boolean changesLeader) {
+    commitReceiptAtNodeAAlone();
+    fleet.commitWrite(NODE_B, RESERVATION);
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 1, 1));
+
+    recoverGroup(3);
+    fleet.waitUntil(() -> fleet.getStatus(OTHER_NODE).csn() > 1L << 45);
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(101);
+    assertThat(getStatus()).containsEntry("held_replica_sets", List.of(SITE));
+    if (changesLeader) {
+      fleet.killNodes(MEMBERS);
+      fleet.startNodes(MEMBERS);
+    }
+    fleet.simulation.runFor(20_000);
+    fleet.cluster.startNode(NODE_A);
+
+    assertRecoveredInOrder(31);
+  }
+
+  @Test
+  void newWriteDoesNotOvertakeThePredecessorThatOnlyAMissingNodeHolds() {
+    commitReceiptAtNodeAAlone();
+    recoverGroup(3);
+
+    assertThat(fleet.submitWrite(NODE_B, RESERVATION, 20_000).isTentative()).isTrue();
+    fleet.cluster.startNode(NODE_A);
+
+    assertRecoveredInOrder(30);
+  }
+
+  /** Node a holds the receipt without its verdict, and reports before it hears from its peers. */
+  @Test
+  void recoveryWaitsForALaggingNodeToLearnItsVerdicts() {
+    startFleet(SETTINGS);
+    fleet.killNodes(List.of(NODE_B, NODE_C));
+    fleet.simulation.runFor(10_000);
+    fleet.submitWrite(NODE_A, RECEIPT, 0);
+    MEMBERS.forEach(member -> network.cutOneWay(member, NODE_A));
+    fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 150);
+    network.isolate(List.of(NODE_A));
+    fleet.startNodes(List.of(NODE_B, NODE_C));
+    fleet.simulation.runFor(5000);
+    fleet.commitWrite(NODE_B, RESERVATION);
+    MEMBERS.forEach(fleet::wipeNode);
+    MEMBERS.forEach(member -> network.heal(member, NODE_A));
+
+    fleet.commitWrite("hq-1", createRecovery(restoreGroup(), 600));
+    fleet.waitUntil(() -> getStatus().get("missing_nodes").equals(List.of()));
+    fleet.simulation.runFor(5000);
+    network.healAll();
+
+    assertRecoveredInOrder(30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heldSetFollowsOnceTheMissingNodeIsReplacedOrGivenUp(boolean replacesDisk) {
+    commitReceiptAtNodeAAlone();
+    fleet.commitWrite(NODE_B, createReceipt("a", 2, 5));
+    PendingRestore restore = restoreGroup();
+    recoverHistory(restore, 3);
+    assertThat(getStatus()).containsEntry("held_replica_sets", List.of(SITE));
+
+    if (replacesDisk) {
+      fleet.wipeNode(NODE_A);
+      fleet.cluster.startNode(NODE_A);
+    } else {
+      fleet.commitWrite("hq-1", createRecovery(restore, 0));
+    }
+
+    fleet.waitUntil(() -> fleet.getStatus(NODE_B).csn() > 1L << 45);
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(105);
+    assertThat(getStatus()).containsEntry("held_replica_sets", List.of());
+  }
+
+  /** Each late write requires its predecessor, which is far behind the session's mark by then. */
+  @Test
+  void lateReportFillsAnyNumberOfGaps() {
+    startFleet(SETTINGS);
+    int writeCount = 1200;
+    for (long sequence = 1; sequence <= writeCount; sequence++) {
+      WriteRequest receipt = createReceipt("roaming", sequence, 1);
+      boolean isLate = sequence % 2 == 0;
+      fleet.commitWrite(
+          isLate ? OTHER_NODE : NODE_A,
+          isLate ? receipt.withRequires(List.of(sequence - 1)) : receipt);
+    }
+    fleet.cutSite(OTHER_SITE);
+    recoverGroup(3);
+
+    network.healAll();
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100 + writeCount);
+    assertThat(listWrites()).isEmpty();
+  }
+
+  @Test
+  void siteThatMissedARecoveryReportsAfterARestoreWithoutOne(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    fleet.cutSite(SITE);
+    recoverGroup(3);
+    fleet.simulation.runFor(5000);
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    fleet.commitWrite(OTHER_NODE, createReceipt("mistake", 1, 999));
+    runbook.authorizeHistory(restoreGroup());
+    assertThat(getStatus()).containsEntry("missing_nodes", SimulatedCluster.getNodeNames(SITE));
+
+    network.healAll();
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(150);
+    assertThat(getStatus()).containsEntry("missing_nodes", List.of());
+  }
+
+  /** Nodes b and c get only the receipt's effects and verdict. Node a then goes down. */
+  private void commitReceiptAtNodeAAlone() {
+    startFleet(SETTINGS);
+    fleet.killNodes(List.of(NODE_B, NODE_C));
+    fleet.simulation.runFor(10_000);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    fleet.startNodes(List.of(NODE_B, NODE_C));
+    runbook.waitForCommonStock();
+    fleet.killNodes(List.of(NODE_A));
+    fleet.simulation.runFor(10_000);
+  }
+
+  private void assertRecoveredInOrder(long expectedStock) {
+    fleet.simulation.runFor(1000);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(expectedStock);
+    assertThat(getVerdict(RECEIPT).csn()).isLessThan(getVerdict(RESERVATION).csn());
+    assertThat(listWrites()).isEmpty();
+    assertThat(getStatus()).containsEntry("held_replica_sets", List.of());
+  }
+}

@@ -11,10 +11,12 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.SessionReply;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.server.security.Credential;
 import io.oxbow.server.security.FleetAuthority;
 import io.oxbow.server.security.TokenIssuer;
+import io.oxbow.service.WriteStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
@@ -26,6 +28,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManagerFactory;
@@ -85,6 +88,20 @@ final class ClientSecurityTest extends FleetTestBase {
 
     service.addRevocation("principal", "ana");
     assertUnauthorized(scanner.bearerToken(), "revoked");
+  }
+
+  @Test
+  void refusesALongPollWhoseTokenWasRevokedWhileItWaited() throws Exception {
+    FakeService service = startSiteNode();
+    FutureTask<TestClient.Reply> poll =
+        new FutureTask<>(() -> scanner.get("/v1/sessions/s/verdicts?wait_ms=60000"));
+    Thread.startVirtualThread(poll);
+    TestFleet.waitUntil(() -> service.hasVerdictRequest);
+
+    service.addRevocation("principal", "ana");
+    service.addVerdict(new WriteStatus("s", 1, 9, Outcome.APPLIED, null, 0, false));
+
+    assertThat(poll.get().getStatus()).isEqualTo(401);
   }
 
   @Test

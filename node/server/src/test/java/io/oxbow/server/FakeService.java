@@ -65,6 +65,7 @@ final class FakeService implements NodeService {
   volatile boolean isAlone;
   volatile RuntimeException readFailure;
   volatile int listedVerdictCount;
+  volatile boolean hasVerdictRequest;
 
   private final Map<SessionKey, Long> lastSequences = new HashMap<>();
   private final List<WriteStatus> verdicts = new ArrayList<>();
@@ -212,6 +213,7 @@ final class FakeService implements NodeService {
       int limit,
       long waitMillis,
       Responder<List<WriteStatus>> responder) {
+    hasVerdictRequest = true;
     waiters.await(
         session,
         waitMillis,

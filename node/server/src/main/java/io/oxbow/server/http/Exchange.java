@@ -208,7 +208,7 @@ final class Exchange {
         new Responder<>() {
           @Override
           public void respond(T value, SessionToken newToken) {
-            if (refuseAcrossFork()) {
+            if (refuseAcrossFork() || refuseLongPollOfInvalidToken()) {
               return;
             }
             token = newToken;
@@ -221,6 +221,25 @@ final class Exchange {
           }
         };
     server.api().threads().runTask(() -> call.accept(responder));
+  }
+
+  /**
+   * Answers with {@code unauthorized} if the token has lost its validity while a read waited. A
+   * write gets its answer, since a refusal would deny its effect. A stream checks before each page.
+   */
+  private boolean refuseLongPollOfInvalidToken() {
+    if (isStreaming
+        || query.getText("wait_ms") == null
+        || !request.head().method().equals(HttpMethod.GET)) {
+      return false;
+    }
+    try {
+      server.authenticator().checkValidity(getIdentity());
+      return false;
+    } catch (ProblemException e) {
+      sendProblem(e.getRefusal());
+      return true;
+    }
   }
 
   /** Answers with {@code history_forked} if a restore has lost what the request builds on. */

@@ -97,7 +97,9 @@ final class MemberReplacement {
     if (learners.contains(newMember)) {
       // A busy log never stands still, so the learner only has to be close to its end.
       long minimumIndex = core.getCommitIndex() - context.settings().maxPendingEntries();
+      // Its log may be complete while it still downloads the state.
       if (!report.getLogLost()
+          && report.getCanLead()
           && sender.getDurableIndex(newMember) >= Math.max(membership.getIndex(), minimumIndex)) {
         core.tryChangeMembership(newMember, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
       }

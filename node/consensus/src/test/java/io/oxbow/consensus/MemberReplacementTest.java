@@ -42,6 +42,26 @@ class MemberReplacementTest {
     assertThat(group.getStatus(dead).phase()).isEqualTo(Phase.REMOVED);
   }
 
+  /** With a log that was never truncated, the new member syncs it long before it has a state. */
+  @Test
+  void replacementEndsOnlyOnceTheNewMemberHasItsState() {
+    TestGroup slowGroup =
+        TestGroup.startFive(
+            1,
+            new ConsensusSettings(
+                1_000, 1 << 30, 3_600_000, 1_024, 0, 1_024, 4_096, 16, 8, 100, 200));
+    slowGroup.commitEverywhere(100);
+    slowGroup.simulation.addNode(NEW_MEMBER, "hq");
+    slowGroup.startMember(NEW_MEMBER);
+
+    CompletableFuture<Void> result =
+        slowGroup.awaitLeader().log.replaceMember(slowGroup.getFollowers().getFirst(), NEW_MEMBER);
+    slowGroup.simulation.runUntil(result::isDone, TIMEOUT_MILLIS);
+
+    assertThat(result).isCompleted();
+    assertThat(slowGroup.getMember(NEW_MEMBER).getAppliedIndex()).isGreaterThan(100);
+  }
+
   /** An empty log starts with the founders as its voters. */
   @Test
   void emptyMemberIsRebuiltAfterAllFoundersWereReplaced() {

@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class ValidationScope {
   private ValidationScope() {}
 
-  /** Returns the scope in which a node of {@code site} validates the writes of {@code caller}. */
+  /** Returns the scope of a node of {@code site}. Clients rely only on the site and its colon. */
   public static String format(Catalog catalog, String site, Caller caller) {
     String rights = catalog.isRevoked(caller) ? "revoked" : caller.role().name();
-    return site + "." + rights + "." + catalog.getVersionTag();
+    return site + ":" + rights + ":" + catalog.getVersionTag();
   }
 
   /** Refuses the writes of a request that names another scope than the current one. */

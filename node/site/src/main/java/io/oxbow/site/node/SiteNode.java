@@ -315,6 +315,11 @@ public final class SiteNode implements NodeService {
   }
 
   @Override
+  public SessionToken compactToken(SessionToken token) {
+    return parts.readiness.isReady() ? sessionReads.compactToken(token) : token;
+  }
+
+  @Override
   public Catalog getCatalog() {
     return replica.getPrefix().getCatalog();
   }

@@ -36,6 +36,14 @@ public final class SessionReads {
     this.published = support.published();
   }
 
+  /** Replaces the marks beyond {@link SessionToken#MAX_MARKS} that the view holds by its vector. */
+  public SessionToken compactToken(SessionToken token) {
+    long uncommittedCount = token.marks().stream().filter(mark -> !mark.isCommitted()).count();
+    return uncommittedCount > SessionToken.MAX_MARKS
+        ? support.guarantees().issueWriteToken(token, List.of())
+        : token;
+  }
+
   public void getWrite(
       RequestContext context,
       SessionKey key,

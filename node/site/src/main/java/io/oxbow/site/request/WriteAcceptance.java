@@ -14,6 +14,7 @@ import io.oxbow.replay.WriteRunner;
 import io.oxbow.runtime.Clock;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
+import io.oxbow.service.ValidationScope;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -284,6 +285,12 @@ public final class WriteAcceptance {
   }
 
   private @Nullable Refusal checkPreconditions(SessionState session, WriteSubmission submission) {
+    Refusal otherScope =
+        ValidationScope.check(
+            context, published.getPrefix().getCatalog(), support.identity().siteName());
+    if (otherScope != null) {
+      return otherScope;
+    }
     Refusal gap = order.checkPredecessor(session, submission.request());
     if (gap != null) {
       return gap;

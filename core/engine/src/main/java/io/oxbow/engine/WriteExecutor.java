@@ -232,7 +232,7 @@ public final class WriteExecutor {
 
   private Execution runStoredProcedure(
       Catalog catalog, Write write, ProcedureRecord record, RecordReader reader) {
-    boolean isSuperseded = catalog.getProcedure(record.name(), record.version() + 1) != null;
+    boolean isSuperseded = catalog.isSuperseded(record.name(), record.version());
     if (isSuperseded) {
       rows.enableJoins();
     }

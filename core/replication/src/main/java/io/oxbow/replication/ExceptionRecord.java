@@ -1,7 +1,9 @@
 package io.oxbow.replication;
 
 import io.oxbow.engine.ExceptionIndex;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
@@ -27,6 +29,15 @@ public record ExceptionRecord(Write write, Verdict verdict, List<byte[]> causes)
   /** See {@link ExceptionIndex}. */
   public String computeId() {
     return ExceptionIndex.computeId(write, verdict.outcome());
+  }
+
+  /** Returns whether this record, of {@code version}, lists a copy whose sequence was decided. */
+  public boolean isOfDuplicate(long version) {
+    byte[] reason = verdict.outcome() == Outcome.CONFLICT ? verdict.detail() : null;
+    Object code = reason == null ? null : Values.toJavaMap(reason).get("code");
+    return version != verdict.csn()
+        || "sequence_reused".equals(code)
+        || "duplicate_unverifiable".equals(code);
   }
 
   public byte[] encode() {

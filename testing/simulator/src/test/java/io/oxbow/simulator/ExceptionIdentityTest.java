@@ -106,10 +106,11 @@ final class ExceptionIdentityTest {
     }
     fleet.submitWrite(
         NODE_A, WriteRequest.createCall("manual", 1, ExceptionProcedures.END_RETRY, lock), 0);
-    assertThat(getCode(fleet.submitWrite(NODE_A, createRetry(entry, "early"), 0)))
-        .isEqualTo("retry_running");
+    WriteRequest early = createRetry(entry, "early");
+    fleet.submitWrite(NODE_A, early, 0);
 
     healNetwork();
+    assertThat(getCode(fleet.submitWrite(NODE_A, early, 0))).isEqualTo("retry_running");
     assertThat(listStates()).containsExactly(hasCallCommitted ? "retried: " : "open");
     WriteStatus retry = fleet.submitWrite(NODE_A, createRetry(entry, "late"), 10_000);
 
@@ -152,6 +153,9 @@ final class ExceptionIdentityTest {
     fleet.commitWrite(NODE_A, createRetry(entries.getFirst(), "once"));
 
     assertThat(listStates()).containsExactly("retried: once", "retried: once");
+    recoverGroup(600);
+    assertThat(listStates()).containsExactly("retried: once", "retried: once");
+    assertThat(runbook.waitForCommonStock()).isEqualTo(91);
   }
 
   @ParameterizedTest
@@ -198,7 +202,7 @@ final class ExceptionIdentityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false})
+  @ValueSource(booleans = {false, true})
   void recoveryKeepsTheExceptionOfACopyAtTheSameSite(boolean backupHasVerdict) {
     fleet.simulation.getNetwork().isolate(List.of(NODE_C));
     fleet.simulation.runFor(10_000);
@@ -210,12 +214,27 @@ final class ExceptionIdentityTest {
       runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
     }
     healNetwork();
-    commitChange(ExceptionProcedures.RESOLVE, listEntries(), true);
+    commitChange(ExceptionProcedures.RESOLVE, listEntries(), false);
     assertThat(listStates()).containsExactly("resolved");
 
     recoverGroup(600);
 
     assertThat(listStates()).containsExactly("resolved");
+  }
+
+  @Test
+  void recoveryKeepsTheExceptionOfASequenceThatOneSiteReused() {
+    fleet.simulation.getNetwork().isolate(List.of(NODE_C));
+    fleet.simulation.runFor(10_000);
+    fleet.commitWrite(NODE_A, createReceipt("reused", 1, 1));
+    fleet.submitWrite(NODE_C, createTransfer("reused", 1, 10), 0);
+    healNetwork();
+    fleet.commitWrite(NODE_A, createRetry(listEntries().getFirst(), "once"));
+
+    recoverGroup(600);
+
+    assertThat(listStates()).containsExactly("retried: once");
+    assertThat(runbook.waitForCommonStock()).isEqualTo(91);
   }
 
   @Test

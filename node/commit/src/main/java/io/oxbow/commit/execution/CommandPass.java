@@ -373,7 +373,12 @@ final class CommandPass {
       visitedCount++;
       PendingWrite pending = recovered.pending();
       SessionRecord record = sessions.getRecord(pending.session);
-      if (record.isDecided(pending.sequence)) {
+      if (recovered.report().getListedCsn() != 0) {
+        csn++;
+        if (writer != null) {
+          writer.addListedDuplicate(recorder.getCatalog(), recovered, record, csn);
+        }
+      } else if (record.isDecided(pending.sequence)) {
         csn++;
         duplicateCount++;
         if (writer != null) {

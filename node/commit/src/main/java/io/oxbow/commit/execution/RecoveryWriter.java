@@ -6,12 +6,14 @@ import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
+import io.oxbow.engine.ExceptionIndex;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
@@ -111,6 +113,26 @@ final class RecoveryWriter {
       listWrite(recovered, current, csn);
     }
     verdicts.addDuplicate(catalog, recovered.source(), pending, session, csn);
+  }
+
+  /** Lists a duplicate again at {@code csn}, unless an earlier copy of this recovery has. */
+  void addListedDuplicate(
+      Catalog catalog, RecoveredWrite recovered, SessionRecord session, long csn) {
+    PendingWrite pending = recovered.pending();
+    unstageWrite(recovered, csn);
+    if (!session.isDecided(pending.sequence)) {
+      return;
+    }
+    verdicts.addDuplicate(catalog, recovered.source(), pending, session, csn);
+    Verdict first = verdicts.findFirstVerdict(pending, session);
+    Outcome outcome =
+        first == null || first.contentHash() != pending.contentHash
+            ? Outcome.CONFLICT
+            : first.outcome();
+    write(
+        ExceptionIndex.createLostKey(recovered.report().getListedCsn()),
+        csn,
+        Values.fromJava(ExceptionIndex.computeId(pending.write, outcome)));
   }
 
   /** Applies the rest of the step at {@code csn}, and returns the catalog after it. */

@@ -5,12 +5,14 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.CatalogChange;
+import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
 import io.oxbow.replication.wire.SessionEnd;
 import java.util.List;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link ReportScan} that comes from the committed state alone: when the catalog
- * changed, which scheduled calls ran, and how far each session got. It has the owner of its scan.
+ * changed, which scheduled calls ran, which duplicates were listed, and how far each session got.
+ * It has the owner of its scan.
  */
 final class StoreReport {
   private final StateView state;
@@ -31,6 +34,7 @@ final class StoreReport {
   /** The key after which each listing continues, or null once it has ended. */
   private @Nullable RecordKey lastRunKey;
 
+  private @Nullable RecordKey lastExceptionKey;
   private @Nullable RecordKey lastVerdictKey;
   private boolean hasListedCatalog;
 
@@ -40,6 +44,7 @@ final class StoreReport {
     this.isLost = isLost;
     runs = new ScheduledRuns(set.getReplicaSet());
     lastRunKey = runs.getPrefix();
+    lastExceptionKey = set.getExceptionPrefix();
     lastVerdictKey = set.getVerdictPrefix();
   }
 
@@ -54,6 +59,9 @@ final class StoreReport {
       addCatalogChanges(chunk);
       return 0;
     }
+    if (lastExceptionKey != null) {
+      return readException(chunk, lastExceptionKey);
+    }
     return lastRunKey != null
         ? readScheduledRun(chunk, lastRunKey)
         : readSessionEnd(chunk, Objects.requireNonNull(lastVerdictKey));
@@ -67,6 +75,28 @@ final class StoreReport {
             CatalogChange.newBuilder().setKey(record.key().getKey()).setCsn(record.version()));
       }
     }
+  }
+
+  /** A duplicate has no verdict of its own, so only its exception shows that it was lost. */
+  private long readException(ReportedWrites.Builder chunk, RecordKey afterKey) {
+    List<Effect> next = state.scan(set.getExceptionPrefix(), afterKey, 1);
+    if (next.isEmpty()) {
+      lastExceptionKey = null;
+      return 0;
+    }
+    Effect record = next.getFirst();
+    lastExceptionKey = record.key();
+    if (isLost.test(record.version())) {
+      ExceptionRecord exception = ExceptionRecord.decode(record.getLiveValue());
+      if (exception.isOfDuplicate(record.version())) {
+        chunk.addWrites(
+            ReportedWrite.newBuilder()
+                .setWrite(ByteString.copyFrom(exception.write().getEncoded()))
+                .setOrderCsn(record.version())
+                .setListedCsn(SetRecords.getKeyNumber(record.key())));
+      }
+    }
+    return record.getSizeBytes();
   }
 
   private long readScheduledRun(ReportedWrites.Builder chunk, RecordKey afterKey) {

@@ -2,6 +2,8 @@ package io.oxbow.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -100,6 +102,26 @@ final class UploadForwardingTest {
   }
 
   @Test
+  void backlogOnASlowLinkDoesNotReturnToThatOfAnOldReport() {
+    startDrainAtFollower();
+    site.waitUntilDrained();
+    TestGroup.MEMBERS.forEach(
+        member -> group.simulation.getNetwork().setBandwidth(site.nodeName, member, 4_000));
+    site.addBacklog(2 * WRITE_COUNT);
+    group.simulation.runUntil(() -> getBacklogCount() > WRITE_COUNT, 60_000);
+
+    List<Long> counts = new ArrayList<>();
+    while (getBacklogCount() > 0 && counts.size() < 10_000) {
+      counts.add(getBacklogCount());
+      group.simulation.runFor(20);
+    }
+
+    assertThat(counts.stream().distinct()).hasSizeGreaterThan(3);
+    assertThat(counts).isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(getBacklogCount()).isZero();
+  }
+
+  @Test
   void backlogsAtOneMemberAreSpreadOverAllMembers() {
     List<ScriptedSite> sites =
         IntStream.range(0, 5).mapToObj(index -> group.addSite("cut-" + index)).toList();
@@ -119,12 +141,16 @@ final class UploadForwardingTest {
     assertThat(site.closedUploadCount).as("reconnections of the live site").isZero();
   }
 
-  /** Returns the follower at which the site is in the middle of its backlog. */
+  private long getBacklogCount() {
+    return (Long) getSiteStatus().get("tentative_count");
+  }
+
   private Map<?, ?> getSiteStatus() {
     List<?> sites = (List<?>) group.getMember(group.getLeader()).getStatus().details().get("sites");
     return (Map<?, ?>) sites.getFirst();
   }
 
+  /** Returns the follower at which the site is in the middle of its backlog. */
   private String startDrainAtFollower() {
     String follower = group.getLeader().equals("hq-2") ? "hq-3" : "hq-2";
     site.moveUpload(follower);

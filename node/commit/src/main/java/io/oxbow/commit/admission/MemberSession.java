@@ -9,6 +9,7 @@ import io.oxbow.replication.wire.LeaderReply;
 import io.oxbow.replication.wire.MemberBatch;
 import io.oxbow.replication.wire.Query;
 import io.oxbow.replication.wire.QueryReply;
+import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.UploadEnd;
 import io.oxbow.replication.wire.UploadEvent;
 import io.oxbow.replication.wire.UploadStart;
@@ -38,6 +39,7 @@ final class MemberSession {
   private LeaderReply.Builder reply = LeaderReply.newBuilder();
 
   private long nextSummaryMillis = Long.MIN_VALUE;
+  private long memberCsn;
   private int executionDelayMicros;
   private boolean isReplyScheduled;
   private boolean isClosed;
@@ -51,6 +53,14 @@ final class MemberSession {
     /** The unsent writes that the site reported, at least 1; 0 while it is in the live lane. */
     private long backlogWriteCount;
 
+    /** The last count above 0 of unsent writes, and whether the latest block had that count. */
+    private long lastUnsentCount;
+
+    private boolean hasUnsentWrites;
+
+    /** The member's CSN when the last of those writes arrived. */
+    private long arrivalCsn;
+
     private Upload(long id, UploadStart start) {
       this.id = id;
       this.start = start;
@@ -62,6 +72,20 @@ final class MemberSession {
 
     long getBacklogWriteCount() {
       return backlogWriteCount;
+    }
+
+    /**
+     * Returns how many of the site's writes have yet to arrive. A report waits behind the blocks
+     * that were sent before it and still counts their writes, so only the blocks show a slow link's
+     * progress, until the site has their verdicts.
+     */
+    long getBacklogCount(SiteReport report) {
+      if (hasUnsentWrites) {
+        return lastUnsentCount;
+      }
+      return lastUnsentCount > 0 && report.getCsn() <= arrivalCsn
+          ? Math.min(lastUnsentCount, report.getTentativeCount())
+          : report.getTentativeCount();
     }
 
     /** Makes the member close the link. The site tries {@code nextMemberName}, unless empty. */
@@ -81,6 +105,9 @@ final class MemberSession {
     private void queueBlock(ForwardedBlock block) {
       leadership.updateBacklog(backlogWriteCount, block.getBacklogWriteCount());
       backlogWriteCount = block.getBacklogWriteCount();
+      arrivalCsn = hasUnsentWrites ? memberCsn : arrivalCsn;
+      hasUnsentWrites = block.getUnsentWriteCount() > 0;
+      lastUnsentCount = hasUnsentWrites ? block.getUnsentWriteCount() : lastUnsentCount;
       if (backlogWriteCount > 0) {
         leadership.getReports().recordBacklogBlock(start.getSite(), this);
       }
@@ -166,7 +193,8 @@ final class MemberSession {
     }
     executionDelayMicros = batch.getExecutionDelayMicros();
     if (batch.hasCsn()) {
-      leadership.recordProgress(memberName, batch.getCsn());
+      memberCsn = batch.getCsn();
+      leadership.recordProgress(memberName, memberCsn);
     }
     batch.getEventsList().forEach(this::receiveEvent);
     long nowMillis = environment.getClock().getMonotonicMillis();

@@ -38,7 +38,7 @@ public final class SiteReports {
 
     void recordArrival(long nowMillis) {
       receiveMillis = nowMillis;
-      estimator.recordCount(nowMillis, getBacklogCount());
+      estimator.recordCount(nowMillis, upload.getBacklogCount(report));
     }
 
     @Override
@@ -53,20 +53,11 @@ public final class SiteReports {
               .setAgeMillis(ageMillis)
               .setConnected(isConnected)
               .setInBacklogLane(upload.getBacklogWriteCount() > 0)
-              .setBacklogCount(getBacklogCount());
+              .setBacklogCount(upload.getBacklogCount(report));
       if (isConnected && summary.getInBacklogLane()) {
         estimator.estimateMillis(nowMillis).ifPresent(summary::setDrainEstimateMillis);
       }
       return summary.build();
-    }
-
-    /**
-     * A report waits behind the blocks that were sent before it and still counts their writes, so
-     * only the blocks show a slow link's progress. A count of 1 merely marks the backlog lane.
-     */
-    private long getBacklogCount() {
-      long unsentCount = upload.getBacklogWriteCount();
-      return unsentCount > 1 ? unsentCount : report.getTentativeCount();
     }
   }
 

@@ -127,6 +127,7 @@ final class UploadLink {
             .setRawBytes(rawBytes)
             .setBacklogWriteCount(
                 isBacklogged ? Math.clamp(upload.getUnsentWriteCount(), 1, Integer.MAX_VALUE) : 0)
+            .setUnsentWriteCount(Math.clamp(upload.getUnsentWriteCount(), 0, Integer.MAX_VALUE))
             .build();
     receivedBytes += rawBytes;
     heldBytes += getHeldBytes(block);

@@ -1,6 +1,7 @@
 package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.DeferredObservations;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
@@ -321,8 +322,8 @@ public final class WriteAcceptance {
             isOvertaken && !isBound ? write.withPrediction(Execution.DEFERRED) : write);
     boolean followsInsertion = order.followsInsertion(session, request);
     if (followsInsertion) {
-      // The view lacks a predecessor, so that execution only gave the write's cost.
-      execution = Execution.DEFERRED;
+      // The view lacks a predecessor, so that execution only gave its cost and observations.
+      execution = deferExecution(write, execution);
     }
     byte[] reason = execution.getReason();
     if (reason != null && execution.isForbidden()) {
@@ -342,7 +343,7 @@ public final class WriteAcceptance {
             Math.max(context.token().csn(), order.getPredecessorsAwaitedCsn(session, request));
         write =
             validateWrite(request, Math.max(awaitedCsn, published.getCsn()))
-                .withPrediction(Execution.DEFERRED);
+                .withPrediction(deferExecution(write, execution));
         execution = acceptor.predictWrite(write);
       }
     }
@@ -365,6 +366,11 @@ public final class WriteAcceptance {
             0,
             /* singleDisk= */ false,
             execution.getOutcome() != Outcome.DEFERRED && published.hasSiteScope(write)));
+  }
+
+  private Execution deferExecution(Write write, Execution execution) {
+    return DeferredObservations.deferExecution(
+        published.getPrefix().getCatalog(), write, execution);
   }
 
   private Write validateWrite(WriteRequest request, long awaitedCsn) throws WriteRefusedException {

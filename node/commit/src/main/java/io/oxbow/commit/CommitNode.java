@@ -191,6 +191,7 @@ public final class CommitNode implements NodeService {
                 readers,
                 forwarder,
                 () -> admission.isLeader() && !recovery.hasPendingReplay(),
+                log::getQuorumWallClockMillis,
                 seals::getEndedRoundCount))
         .start();
     new CommitIntegrity(state, readiness, readers)

@@ -476,6 +476,10 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     return supervisor.getHealth();
   }
 
+  long computeQuorumWallClockMillis() {
+    return supervisor.computeQuorumWallClockMillis();
+  }
+
   LogStatus createStatus() {
     Membership membership = log.getLatestMembership();
     return new LogStatus(

@@ -34,6 +34,7 @@ final class MemberHost implements ReplicatedLog {
   private volatile boolean caughtUp;
   private volatile LogStatus status;
   private volatile MemberHealth health = MemberHealth.NO_QUORUM;
+  private volatile long quorumWallClockMillis;
 
   /** The watchdog loop's ticks since the Raft loop's last one. That loop never uses the disk. */
   private final AtomicLong missedTickCount = new AtomicLong();
@@ -112,6 +113,11 @@ final class MemberHost implements ReplicatedLog {
   }
 
   @Override
+  public long getQuorumWallClockMillis() {
+    return quorumWallClockMillis;
+  }
+
+  @Override
   public CompletableFuture<Void> replaceMember(String oldMember, String newMember) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     return submitRequest(result, current -> current.replaceMember(oldMember, newMember, result));
@@ -174,6 +180,7 @@ final class MemberHost implements ReplicatedLog {
       }
       runOnMember(Member::runTick);
       health = member == null ? MemberHealth.NO_QUORUM : member.getHealth();
+      quorumWallClockMillis = member == null ? 0 : member.computeQuorumWallClockMillis();
       missedTickCount.set(0);
       context.raftLoop().schedule(context.getHeartbeatMillis(), this::runTick);
     }

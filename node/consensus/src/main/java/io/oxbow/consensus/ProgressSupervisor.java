@@ -42,6 +42,19 @@ final class ProgressSupervisor {
     return monitor.getHealth();
   }
 
+  /** See {@link ReplicatedLog#getQuorumWallClockMillis}. */
+  long computeQuorumWallClockMillis() {
+    return Quorums.getQuorumValue(log.getLatestMembership(), this::getWallClockMillis);
+  }
+
+  private long getWallClockMillis(String voter) {
+    if (voter.equals(context.name())) {
+      return context.environment().getClock().getWallClockMillis();
+    }
+    Report report = reports.findRecentReport(voter);
+    return report == null ? 0 : report.getWallClockMillis();
+  }
+
   void setForwardingDelayed(boolean isDelayed) {
     forwarding.setOwnForwardingDelayed(isDelayed);
   }
@@ -92,6 +105,7 @@ final class ProgressSupervisor {
   void addToReport(Report.Builder report) {
     report
         .setAppliedIndex(context.listener().getAppliedIndex())
+        .setWallClockMillis(context.environment().getClock().getWallClockMillis())
         .setCanLead(canLead)
         .setDelayedTerm(slowLeader.getDelayedTerm())
         .setIsForwardingDelayed(forwarding.isOwnForwardingDelayed())

@@ -61,6 +61,13 @@ public interface ReplicatedLog {
   MemberHealth getHealth();
 
   /**
+   * Returns the latest time that the wall clocks of a majority of the voters had reached at the
+   * last heartbeat, or 0 without their recent reports. A minority of wrong clocks cannot advance
+   * it.
+   */
+  long getQuorumWallClockMillis();
+
+  /**
    * On the leader, adds {@code newMember}, waits until it has caught up, makes it a voter and
    * removes {@code oldMember}. Calling it again resumes a replacement that failed midway. It fails
    * if {@code newMember} is silent for ten leader timeouts.

@@ -1,10 +1,8 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
-import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
-import io.oxbow.service.NodeService;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RequestContext;
@@ -17,16 +15,14 @@ import io.oxbow.testkit.SimulatedProcess;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Reserves single units that expire, and picks some of them at about that time, through any node of
- * the site. Every hold that is due by the leader's clock must end, a pick that was acknowledged as
- * applied must keep its unit, and an expiry must return its unit exactly once.
+ * the site. Every hold must end, a pick that was acknowledged as applied must keep its unit, and an
+ * expiry must return its unit exactly once.
  */
 final class ExpiringHolds implements Participant {
   private static final String PARTITION = OwnedWriter.POOL_PARTITION;
@@ -53,8 +49,7 @@ final class ExpiringHolds implements Participant {
 
   private final RunContext run;
   private final List<Hold> holds = new ArrayList<>();
-  private final Set<String> openKeys = new HashSet<>();
-  private int dueHoldCount = Integer.MAX_VALUE;
+  private int openHoldCount = Integer.MAX_VALUE;
   private boolean isStopped;
 
   ExpiringHolds(RunContext run) {
@@ -70,7 +65,7 @@ final class ExpiringHolds implements Participant {
 
   @Override
   public boolean isFinished() {
-    return dueHoldCount == 0;
+    return openHoldCount == 0;
   }
 
   @Override
@@ -80,7 +75,7 @@ final class ExpiringHolds implements Participant {
 
   @Override
   public String toString() {
-    return dueHoldCount + " holds that have not expired";
+    return openHoldCount + " holds that have not expired";
   }
 
   private void addHold() {
@@ -145,39 +140,9 @@ final class ExpiringHolds implements Participant {
     scanRecords(
         "reservation/",
         page -> {
-          recordOpenHolds(page);
+          openHoldCount = page.records().size();
           run.scheduleTask(MAX_PAUSE_MILLIS / 4, this::countOpenHolds);
         });
-  }
-
-  /** A clock jump is permanent, so the leader may be an hour behind. */
-  private void recordOpenHolds(RecordPage page) {
-    Instant now = Instant.ofEpochMilli(getLeaderClockMillis());
-    openKeys.clear();
-    dueHoldCount = 0;
-    for (HistoryEvent.ReadRecord record : Recorder.toReadRecords(page.records())) {
-      openKeys.add(record.key());
-      Instant expiry = Instant.parse(String.valueOf(record.value().get("expires_at")));
-      if (record.value().containsKey("expiring") || !expiry.isAfter(now)) {
-        dueHoldCount++;
-      }
-    }
-  }
-
-  /** Returns {@link Long#MAX_VALUE} while no member leads. */
-  private long getLeaderClockMillis() {
-    for (String name : run.cluster().getMemberNames()) {
-      NodeService member = run.cluster().findService(name);
-      if (member != null && member.getStatus().leader()) {
-        return run.cluster()
-            .getSimulation()
-            .getNode(name)
-            .getEnvironment()
-            .getClock()
-            .getWallClockMillis();
-      }
-    }
-    return Long.MAX_VALUE;
   }
 
   private void scanRecords(String kind, Consumer<RecordPage> onPage) {
@@ -212,9 +177,7 @@ final class ExpiringHolds implements Participant {
             Check.ACKNOWLEDGED_WRITE_SURVIVES, hold, "expired after its pick was applied");
       } else if (available == 1) {
         run.recorder().incrementCount("expired_holds");
-      } else if (!hold.isPickSent
-          && !openKeys.contains("reservation/" + hold.name)
-          && lostDiskCount < hold.reservationCopyCount) {
+      } else if (!hold.isPickSent && lostDiskCount < hold.reservationCopyCount) {
         reportViolation(
             Check.ACKNOWLEDGED_WRITE_SURVIVES, hold, "ended without returning its unit");
       }

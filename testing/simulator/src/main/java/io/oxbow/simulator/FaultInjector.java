@@ -177,7 +177,14 @@ final class FaultInjector implements Participant {
       case DAMAGED_FILE -> diskFaults.damageFile(node, run.drawElement(List.of(Damage.values())));
       case SYNC_ERROR -> diskFaults.failNextSync(node);
       case FULL_DISK -> diskFaults.fillDisk(node);
-      case CLOCK_JUMP -> node.jumpWallClock(random.nextLong(-HOUR_MILLIS, HOUR_MILLIS));
+      case CLOCK_JUMP -> {
+        long errorMillis = random.nextLong(-HOUR_MILLIS, HOUR_MILLIS);
+        node.jumpWallClock(errorMillis);
+        // Every scheduled call must become due after the faults. A site node's clock stays wrong.
+        if (FaultActions.isMember(node)) {
+          actions.addFinalRepair(() -> node.jumpWallClock(-errorMillis));
+        }
+      }
       case WRONG_LEADER_CLOCK -> {
         long errorMillis =
             (random.nextBoolean() ? 24 : -24) * HOUR_MILLIS * random.nextInt(91, 400);

@@ -1,5 +1,6 @@
 package io.oxbow.simulator;
 
+import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
@@ -13,12 +14,15 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedProcess;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScheduledCallTest extends FreightFleetTestBase {
   private static final String RESERVATION = "'partition':'global','reservation_id':'r'";
@@ -118,6 +122,42 @@ class ScheduledCallTest extends FreightFleetTestBase {
     assertThat(readRecord("global", "reservation/r")).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void holdExpiresOnTimeWhileTheLeadersClockIsWrong(long errorMillis) {
+    SimulatedCluster.COMMIT_NODES.stream()
+        .filter(member -> fleet.getStatus(member).leader())
+        .forEach(leader -> fleet.simulation.getNode(leader).jumpWallClock(errorMillis));
+    reserveStock(20_000);
+    runFor(15_000);
+    assertThat(readRecord("global", "reservation/r")).isNotNull().doesNotContainKey("expiring");
+    runFor(15_000);
+    assertThat(readAvailableStock()).isEqualTo(10);
+  }
+
+  @Test
+  void nodeWithAnOldDiskLearnsOfTheExpiryFromAPeer() {
+    restoreDiskFromBeforeExpiry();
+    fleet.cutSite(SITE);
+    fleet.startNodes(List.of(NODE_A));
+    assertThat(getCode(submitCall(NODE_A, "pick_stock", RESERVATION)))
+        .isEqualTo("unknown_reservation");
+  }
+
+  @Test
+  void isolatedNodeWithAnOldDiskAcknowledgesNoPickThatTheExpiryRejects() {
+    restoreDiskFromBeforeExpiry();
+    fleet.simulation.getNetwork().isolate(List.of(NODE_A));
+    fleet.startNodes(List.of(NODE_A));
+    WriteStatus pick = submitCall(NODE_A, "pick_stock", RESERVATION);
+    assertThat(pick.singleDisk()).isTrue();
+    healSite();
+    long available = readAvailableStock();
+    expectFailure(
+        "expiry-after-disk-rollback",
+        () -> assertThat(available).isEqualTo(pick.outcome() == Outcome.APPLIED ? 7 : 10));
+  }
+
   @Test
   void clientsCannotCallWhatOnlyTheSchedulerMay() {
     assertRefused(
@@ -147,6 +187,18 @@ class ScheduledCallTest extends FreightFleetTestBase {
     runFor(5000);
     assertThat(readAvailableStock()).isEqualTo(8);
     assertThat(listExceptionCodes()).containsExactly("scheduled_call_rejected");
+  }
+
+  /** Leaves the node stopped. */
+  private void restoreDiskFromBeforeExpiry() {
+    reserveStock(5000);
+    runFor(2000);
+    SimulatedDisk copy = fleet.getDisk(NODE_A).copy();
+    runFor(15_000);
+    assertThat(readAvailableStock()).isEqualTo(10);
+    fleet.killNodes(List.of(NODE_A));
+    fleet.getDisk(NODE_A).restoreFrom(copy);
+    fleet.cluster.getCsnMonitor().recordDiskLoss(NODE_A);
   }
 
   private void reserveStock(long holdMillis) {

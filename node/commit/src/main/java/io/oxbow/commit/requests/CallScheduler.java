@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class CallScheduler {
    * What the scheduler uses of its member.
    *
    * @param isEnabled whether the member leads, and no recovered write is about to run
+   * @param quorumClockMillis the time that a majority of the members' wall clocks have reached
    * @param endedRoundCounts for a replica set, at most the round of its seal; called on a reader
    */
   public record Components(
@@ -54,6 +56,7 @@ public final class CallScheduler {
       Executor readers,
       WriteForwarder forwarder,
       BooleanSupplier isEnabled,
+      LongSupplier quorumClockMillis,
       ToLongFunction<String> endedRoundCounts) {}
 
   /** The due calls that a step found, and where the next one resumes; null at the start. */
@@ -90,7 +93,7 @@ public final class CallScheduler {
       scheduleStep(null);
       return;
     }
-    long nowMillis = environment.getClock().getWallClockMillis();
+    long nowMillis = components.quorumClockMillis().getAsLong();
     components
         .readers()
         .execute(

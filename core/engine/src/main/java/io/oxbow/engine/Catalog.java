@@ -240,13 +240,12 @@ public final class Catalog {
     return maintainedIndexes;
   }
 
-  /** Returns whether a write changes the same index entries under {@code other}. */
-  public boolean hasSameIndexes(Catalog other) {
-    return equals(other) || listMaintainedIndexIds().equals(other.listMaintainedIndexIds());
-  }
-
-  private List<Long> listMaintainedIndexIds() {
-    return maintainedIndexes.stream().map(IndexRecord::id).toList();
+  /** Returns whether {@code other}, a catalog of the same history, has the same records. */
+  public boolean hasSameRecords(Catalog other) {
+    return equals(other)
+        || (records.recordVersions.equals(other.records.recordVersions)
+            && records.revokedCredentials.equals(other.records.revokedCredentials)
+            && records.revokedPrincipals.equals(other.records.revokedPrincipals));
   }
 
   TopologyRecord getTopology() {

@@ -105,7 +105,8 @@ abstract class AbstractView implements TentativeView {
   @Override
   public final Execution predict(Write write) {
     long startCostSteps = runner.getTotalCostSteps();
-    predictedExecution = runWrite(write, openPublishedReader(), false);
+    executionCount++;
+    predictedExecution = runner.predict(write, openPublishedReader());
     predictionCostSteps = runner.getTotalCostSteps() - startCostSteps;
     return predictedExecution;
   }

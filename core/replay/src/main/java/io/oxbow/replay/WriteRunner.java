@@ -20,6 +20,11 @@ public interface WriteRunner {
    */
   Execution run(Write write, RecordReader reader);
 
+  /** Like {@link #run}, but on the published view, which a running rebase has not changed yet. */
+  default Execution predict(Write write, RecordReader reader) {
+    return run(write, reader);
+  }
+
   /** Returns the evaluator steps of all runs so far, or 0 if they are not counted. */
   default long getTotalCostSteps() {
     return 0;

@@ -54,10 +54,6 @@ final class ViewOracle {
    */
   @Nullable TentativeView checkView(String node, ViewInputs published) {
     recorder.incrementCount("oracle_views");
-    if (published.isChangingCatalog()) {
-      recorder.incrementCount("oracle_views_skipped_for_catalog");
-      return null;
-    }
     Sighting sighting = new Sighting(node, published.state().getPosition().getCsn());
     TentativeView expected =
         new TextbookView(published.runner(), published.base(), (_, _, _) -> {});

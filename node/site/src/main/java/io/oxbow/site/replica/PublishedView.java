@@ -1,6 +1,5 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.IndexRecord;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
@@ -103,16 +102,6 @@ public final class PublishedView {
   /** Returns how many writes have run again since the start, in a running rebase too. */
   public long getReplayCount() {
     return replica.getView().getCounters().replayCount();
-  }
-
-  /** Returns whether a running rebase drops the index, so that new writes no longer maintain it. */
-  public boolean isDroppingIndex(String name) {
-    IndexRecord current = getPrefix().getCatalog().getIndex(name);
-    IndexRecord next = getTargetPrefix().getCatalog().getIndex(name);
-    return current != null
-        && (next == null
-            || next.id() != current.id()
-            || next.state() == IndexRecord.State.DROPPING);
   }
 
   /** Returns the committed prefix that follows the running rebase. Two disks hold it. */

@@ -138,7 +138,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return prefix;
   }
 
-  /** Returns the prefix of the running rebase, if any. New writes already run with its catalog. */
+  /** Returns the prefix of the running rebase, if any. */
   CommittedPrefix getTargetPrefix() {
     FrameApplier.Batch batch = pass == null ? null : pass.batch();
     return batch == null ? prefix : batch.prefix();
@@ -178,7 +178,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   public boolean hasSiteScope(Write write) {
     Catalog catalog = prefix.getCatalog();
     return !ConflictScopes.getOwnedPartitions(catalog, write).isEmpty()
-        && runner.hasSameScopeRules(catalog)
+        && ConflictScopes.haveSameRules(catalog, getTargetPrefix().getCatalog())
         && view.get(VirtualRecords.createSiteScopeKey(write.getSessionKey(), write.getSequence()))
             != null;
   }
@@ -220,15 +220,13 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       }
       cursor = cursor.advance(entry.originId(), entry.timestamp());
     }
-    boolean isChangingCatalog = !getTargetPrefix().getCatalog().equals(prefix.getCatalog());
     return new ViewInputs(
         prefix.getState(),
         prefix,
         entries,
         new TentativeRunner(prefix.getCatalog()),
         view,
-        write -> getSession(write.getSessionKey()).isDecidedInRebase(write.getSequence()),
-        isChangingCatalog);
+        write -> getSession(write.getSessionKey()).isDecidedInRebase(write.getSequence()));
   }
 
   /** Returns whether the published view includes every write that {@code vector} covers. */
@@ -271,8 +269,10 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     long timestamp = Math.max(tail.getLastTimestamp(), lastCommittedTimestamp) + 1;
     lastStamp = new Stamp(timestamp, originId, openWrites.size());
     Write accepted = write.getBindingReason() == null ? write.withPrediction(execution) : write;
-    // As at the peers, a copy of a write that looks decided is only logged.
-    if (write.getSequence() > session.getVerdictSequence()
+    // As at the peers, a copy of a write that is in the view or looks decided is only logged.
+    if (session.findStamp(write.getSequence()) != null) {
+      session.markOtherCopy(write.getSequence());
+    } else if (write.getSequence() > session.getVerdictSequence()
         && !session.isDecidedInRebase(write.getSequence())) {
       if (followsInsertion) {
         view.appendUnexecuted(lastStamp, accepted);
@@ -435,9 +435,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     boolean isFullReplay =
         // Another lineage may hold other partitions, which decides what is deferred.
         !isSameLineage(prefix.getPosition(), target.getPosition())
-            // No read set shows that a write depends on the indexes that it maintains.
-            || !prefix.getCatalog().hasSameIndexes(target.getCatalog())
-            || !runner.hasSameScopeRules(prefix.getCatalog());
+            // No read set shows which versions, rules, rights and indexes a write depends on.
+            || !prefix.getCatalog().hasSameRecords(target.getCatalog());
     boolean defersInsertions =
         batch != null && (isFullReplay || tail.getWriteCount() > maxInsertionCount);
     VersionVector insertedVector =

@@ -37,28 +37,30 @@ public final class TentativeRunner implements WriteRunner {
   private final NavigableSet<Long> awaitedCsns = new TreeSet<>();
 
   private long highestAwaitedCsn;
-  private Catalog catalog;
+  private Catalog publishedCatalog;
+
+  /** That of the running rebase, and otherwise the published one. */
+  private Catalog targetCatalog;
 
   // The target and the known changes of the running rebase.
   private long targetCsn;
   private @Nullable ChangeList targetChanges;
 
   public TentativeRunner(Catalog catalog) {
-    this.catalog = catalog;
+    publishedCatalog = catalog;
+    targetCatalog = catalog;
   }
 
-  /**
-   * Switches to the catalog of {@code target}, which serves both views since procedure versions are
-   * immutable. Adds the awaited CSNs that it reaches to {@code changes}, if those are known.
-   */
+  /** Adds the awaited CSNs that {@code target} reaches to {@code changes}, if those are known. */
   void beginRebase(CommittedPrefix target, @Nullable ChangeList changes) {
-    catalog = target.getCatalog();
+    targetCatalog = target.getCatalog();
     targetCsn = target.getCsn();
     targetChanges = changes;
     awaitedCsns.headSet(targetCsn, true).forEach(this::watchCsn);
   }
 
   void finishRebase() {
+    publishedCatalog = targetCatalog;
     targetChanges = null;
     awaitedCsns.headSet(targetCsn, true).clear();
   }
@@ -89,23 +91,27 @@ public final class TentativeRunner implements WriteRunner {
 
   @Override
   public Execution run(Write write, RecordReader reader) {
+    return runWithScope(targetCatalog, write, reader);
+  }
+
+  @Override
+  public Execution predict(Write write, RecordReader reader) {
+    return runWithScope(publishedCatalog, write, reader);
+  }
+
+  private Execution runWithScope(Catalog catalog, Write write, RecordReader reader) {
     PartitionSet owned = ConflictScopes.getOwnedPartitions(catalog, write);
     if (owned.isEmpty()) {
-      return runInSession(write, reader);
+      return runInSession(catalog, write, reader);
     }
     // The write may not reach the executor, which then has an earlier write's keys.
     var _ = executor.takeUsedKeys();
-    Execution execution = runInSession(write, reader);
+    Execution execution = runInSession(catalog, write, reader);
     return new ConflictScopes(catalog, write, reader, owned)
         .addEffects(execution, executor.takeUsedKeys());
   }
 
-  /** Returns whether a view on {@code published} has the scopes that this runner computes. */
-  boolean hasSameScopeRules(Catalog published) {
-    return ConflictScopes.haveSameRules(published, catalog);
-  }
-
-  private Execution runInSession(Write write, RecordReader reader) {
+  private Execution runInSession(Catalog catalog, Write write, RecordReader reader) {
     long awaitedCsn = write.getAwaitedCsn();
     Execution execution;
     if (awaitedCsn != 0 && reader.read(VirtualRecords.createCsnKey(awaitedCsn)) == null) {
@@ -122,7 +128,7 @@ public final class TentativeRunner implements WriteRunner {
     } else if (followsAwaitingWrite(write, reader)) {
       execution = DeferredObservations.observeView(executor, catalog, write, reader);
     } else {
-      execution = extendWait(write, recordOutcome(write, execute(write, reader)), reader);
+      execution = extendWait(write, recordOutcome(write, execute(catalog, write, reader)), reader);
     }
     WriteLink link = write.getLink();
     WriteId previous = link == null ? null : link.previous();
@@ -166,7 +172,7 @@ public final class TentativeRunner implements WriteRunner {
         : execution.withEffectIfAbsent(key, VirtualRecords.extendWait(wait, write.getSequence()));
   }
 
-  private Execution execute(Write write, RecordReader reader) {
+  private Execution execute(Catalog catalog, Write write, RecordReader reader) {
     // Its client was told that it has no local effect, and every node of the site agrees.
     if (write.getPredictedOutcome() == Outcome.DEFERRED && write.getAwaitedCsn() == 0) {
       return Execution.DEFERRED;

@@ -18,8 +18,6 @@ import java.util.function.Predicate;
  *     for those of its writes that are duplicates.
  * @param isDecidedInRebase whether only the commits of a running rebase have a write, so that
  *     {@code view} omits the tail's copy too
- * @param isChangingCatalog whether a running rebase brings another catalog, which new writes use
- *     already
  */
 public record ViewInputs(
     StateView state,
@@ -27,5 +25,4 @@ public record ViewInputs(
     List<Entry> entries,
     WriteRunner runner,
     TentativeView view,
-    Predicate<Write> isDecidedInRebase,
-    boolean isChangingCatalog) {}
+    Predicate<Write> isDecidedInRebase) {}

@@ -182,10 +182,7 @@ public final class RecordReads {
   }
 
   private @Nullable Refusal checkScan(ScanRequest request) {
-    String index = request.index();
-    return index != null && published.isDroppingIndex(index)
-        ? Refusal.createIndexNotFound(index)
-        : CommittedReads.checkScan(published.getPrefix().getState(), request);
+    return CommittedReads.checkScan(published.getPrefix().getState(), request);
   }
 
   RecordResult readRecord(RecordKey key, ReadView view) {

@@ -12,11 +12,12 @@ import java.util.TreeMap;
  * its own tentative copy of one.
  *
  * <p>A <em>mark</em> is a hidden record in an ordinary partition: the last sequence of a session
- * that changed the partition. It thus arrives atomically with those changes, by frame or snapshot.
- * Its key is 0xff and the session key. That byte never occurs in UTF-8, so clients cannot name a
- * mark, and marks follow all of a partition's other records.
+ * that used the partition, rejected writes included. It thus arrives atomically with any changes,
+ * by frame or snapshot. Its key is 0xff and the session key. That byte never occurs in UTF-8, so
+ * clients cannot name a mark, and marks follow all of a partition's other records.
  *
- * <p>An instance says which changes need a mark under one catalog, and is immutable.
+ * <p>An instance says which partitions are shared under one catalog, and is immutable. Commands of
+ * version 2 marked only those.
  */
 public final class SessionMarks {
   private static final byte KEY_PREFIX = (byte) 0xff;

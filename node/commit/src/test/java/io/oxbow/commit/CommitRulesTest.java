@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionMarks;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
@@ -201,7 +202,8 @@ final class CommitRulesTest {
     assertThat(site.listVerdicts("s"))
         .extracting(CommitRulesTest::getReasonCode)
         .containsExactly("forbidden");
-    assertThat(site.listRecords(RecordKey.of("global", ""))).isEmpty();
+    assertThat(site.listRecords(RecordKey.of("global", "")))
+        .allMatch(record -> SessionMarks.isMark(record.key()));
   }
 
   static Write createReceipt(ScriptedSite at, long sequence, long quantity) {

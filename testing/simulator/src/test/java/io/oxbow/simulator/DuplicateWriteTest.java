@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.service.ChangePage;
@@ -14,6 +15,7 @@ import io.oxbow.service.RecordResult;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.site.node.SiteNode;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** One write id reaches the commit group through two sites. */
@@ -50,6 +52,62 @@ final class DuplicateWriteTest extends SessionTestBase {
 
     assertThat(cluster.findService(NODE_A).getStatus().tentativeCount()).isEqualTo(1);
     assertThat(SITE_NODES).map(this::readStock).containsOnly(5L);
+  }
+
+  @Test
+  void copyIsHiddenIfTheWriteWasRejectedThroughAnotherSite() {
+    startCluster(CommitSettings.DEFAULTS);
+    WriteRequest reservation = createReservation("s", 1, 5);
+    isolateNodes(SITE_NODES);
+    scanner.logWrite(NODE_A, reservation);
+    assertThat(new ScriptedScanner(cluster).decideWrite(OTHER_SITE_NODE, reservation).isRejected())
+        .isTrue();
+    commitAtHeadquarters(
+        "receive_stock", Map.of("partition", PARTITION, "sku", "A", "quantity", 5));
+
+    blockUploads();
+    healNetwork();
+
+    assertThat(cluster.findService(NODE_A).getStatus().tentativeCount()).isEqualTo(1);
+    assertThat(SITE_NODES).map(this::readStock).containsOnly(5L);
+  }
+
+  /** The rejected write reads no record, and is the only one of its session. */
+  @Test
+  void copyIsHiddenIfItsDependencyWasRejectedThroughAnotherSite() {
+    startCluster(CommitSettings.DEFAULTS);
+    WriteRequest reservation = createReservation("first", 1, 5);
+    WriteRequest dependent =
+        createReceipt("s", 2, 100)
+            .withLink(WriteLink.FIRST)
+            .withRequiredIds(List.of(reservation.getId()));
+    isolateNodes(SITE_NODES);
+    scanner.submitWrites(NODE_A, 0, reservation, dependent);
+    new ScriptedScanner(cluster).submitWrites(OTHER_SITE_NODE, 10_000, reservation, dependent);
+    commitAtHeadquarters(
+        "receive_stock", Map.of("partition", PARTITION, "sku", "A", "quantity", 5));
+
+    blockUploads();
+    healNetwork();
+
+    assertThat(SITE_NODES).map(this::readStock).containsOnly(5L);
+  }
+
+  @Test
+  void retryIsHiddenAtASiteThatGotThePartitionAfterTheCommit() {
+    startCluster(CommitSettings.DEFAULTS);
+    String partition = "site-002";
+    WriteRequest ownReceipt =
+        WriteRequest.createCall(
+            "s", 1, "receive_stock", Map.of("partition", partition, "sku", "A", "quantity", 5));
+    new ScriptedScanner(cluster).decideWrite(OTHER_SITE_NODE, ownReceipt);
+    commitAtHeadquarters("put_site", cluster.describeSite("site-001", false, List.of(partition)));
+    isolateNodes(SITE_NODES);
+
+    scanner.logWrite(NODE_A, ownReceipt);
+
+    assertThat(new ScriptedScanner(cluster).readRecord(NODE_A, partition, "stock/A"))
+        .containsEntry("available", 5L);
   }
 
   @Test

@@ -2,12 +2,15 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.ArgumentPartitions;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.SessionMarks;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.replication.Dependencies;
@@ -17,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,14 +31,14 @@ final class CommandSessions {
   private final CommitState state;
   private final WorkingSet records;
 
-  /** A command of release 0.1.0 must store what it did at the members that have flushed it. */
-  private final boolean writesMarks;
+  /** An older command must store what it did at the members that have flushed it. */
+  private final int commandVersion;
 
   private final Map<SessionKey, SessionProgress> sessions = new HashMap<>();
   private final List<SessionProgress> readSessions = new ArrayList<>();
 
   CommandSessions(CommitState state, WorkingSet records, int commandVersion) {
-    this.writesMarks = commandVersion > 1;
+    this.commandVersion = commandVersion;
     this.state = state;
     this.records = records;
   }
@@ -141,34 +145,48 @@ final class CommandSessions {
     write.session.lastCsn = csn;
   }
 
-  /** Like the other {@link #markPartitions}, for the effects of a hinted write. */
-  void markPartitions(HintedWrite write, String replicaSet) {
-    SessionMarks marks = state.getSessionMarks(write.block.catalog);
-    for (int index = write.firstEffectIndex; index < write.endEffectIndex; index++) {
-      RecordKey key = write.block.getEffectKey(index);
-      if (marks.needsMark(key, replicaSet)) {
-        write.session.addChangedPartition(key);
+  /**
+   * Notes the partitions in which a copy of {@code write} could have effects at any site, also at
+   * one that gets them later.
+   *
+   * @param used the partitions that the write has used; null or empty if it has not run
+   */
+  void markPartitions(CommandWrite write, @Nullable List<String> used, Catalog catalog) {
+    if (commandVersion >= 3) {
+      List<String> partitions =
+          used == null || used.isEmpty() ? listPossiblePartitions(write.getWrite(), catalog) : used;
+      for (int index = 0; index < partitions.size(); index++) {
+        write.session.addPartitionToMark(partitions.get(index));
       }
     }
   }
 
-  /**
-   * Notes the partitions in which other replica sets will see the effects of {@code execution}, and
-   * returns whether there are any.
-   */
-  boolean markPartitions(
-      SessionProgress session, Execution execution, Catalog catalog, String replicaSet) {
-    SessionMarks marks = state.getSessionMarks(catalog);
-    boolean isMarked = false;
-    for (int index = 0; index < execution.getEffectCount(); index++) {
-      RecordKey key = execution.getEffectKey(index);
-      boolean isRepeated = index > 0 && key.hasSamePartition(execution.getEffectKey(index - 1));
-      if (!isRepeated && marks.needsMark(key, replicaSet)) {
-        session.addChangedPartition(key);
-        isMarked = true;
+  /** A command of version 2 marks only a changed partition that another replica set uses. */
+  void markSharedPartitions(
+      SessionProgress session,
+      int startIndex,
+      int endIndex,
+      IntFunction<RecordKey> getEffectKey,
+      Catalog catalog,
+      String replicaSet) {
+    for (int index = startIndex; commandVersion == 2 && index < endIndex; index++) {
+      RecordKey key = getEffectKey.apply(index);
+      if (state.getSessionMarks(catalog).needsMark(key, replicaSet)) {
+        session.addPartitionToMark(key.getPartition());
       }
     }
-    return isMarked;
+  }
+
+  private static List<String> listPossiblePartitions(Write write, Catalog catalog) {
+    if (!write.mayChangeRecords()) {
+      return List.of();
+    }
+    List<String> named = ArgumentPartitions.listPartitions(catalog, write);
+    if (named != null) {
+      return named.stream().filter(catalog::hasPartition).toList();
+    }
+    SiteRecord site = catalog.getAcceptingSite(write);
+    return site == null ? List.of() : site.writablePartitions().getNames();
   }
 
   /** Deletes a session's marks if the expired run with {@code runKey} had its last verdict. */
@@ -197,7 +215,7 @@ final class CommandSessions {
     for (SessionProgress session : readSessions) {
       session.record = null;
       session.lastCsn = 0;
-      session.changedPartitionKeys.clear();
+      session.partitionsToMark.clear();
     }
     readSessions.clear();
   }
@@ -216,11 +234,7 @@ final class CommandSessions {
   }
 
   private void writeSession(SessionProgress session, SessionRecord record) {
-    if (!writesMarks) {
-      session.changedPartitionKeys.clear();
-    }
-    for (RecordKey changedKey : session.changedPartitionKeys) {
-      String partition = changedKey.getPartition();
+    for (String partition : session.partitionsToMark) {
       record.addMarkedPartition(partition);
       Slot mark = records.getTable().getRuleSlot(SessionMarks.createKey(partition, session.key));
       session.derivedSlots.add(mark);

@@ -128,9 +128,15 @@ final class DecisionRecorder {
       sessions.recordOutcome(write, write.shape.outcome(), csn);
     }
     if (verdicts != null) {
-      if (write.shape.hasFlag(HintFormat.WRITE_NEEDS_MARKS)) {
-        sessions.markPartitions(write, source.replicaSet());
-      }
+      HintedBlock block = write.block;
+      sessions.markPartitions(write, write.shape.partitions(), block.catalog);
+      sessions.markSharedPartitions(
+          write.session,
+          write.firstEffectIndex,
+          write.endEffectIndex,
+          block::getEffectKey,
+          block.catalog,
+          source.replicaSet());
       verdicts.addHintedVerdict(source, write, record, csn);
     }
   }
@@ -155,8 +161,16 @@ final class DecisionRecorder {
       long csn) {
     boolean isLate = pending.sequence <= record.getHighWaterMark();
     Execution execution = rejection != null ? rejection : Objects.requireNonNull(pending.execution);
-    if (rejection == null && !execution.equals(pending.ordinaryExecution)) {
-      updateMarksAndCatalog(source, pending, execution, csn);
+    sessions.markPartitions(pending, rejection == null ? pending.partitions : null, catalog);
+    sessions.markSharedPartitions(
+        pending.session,
+        0,
+        execution.getEffectCount(),
+        execution::getEffectKey,
+        catalog,
+        source.replicaSet());
+    if (rejection == null) {
+      updateCatalog(pending, execution, csn);
     }
     sessions.recordVerdict(pending, execution, csn);
     if (verdicts == null) {
@@ -179,17 +193,12 @@ final class DecisionRecorder {
     return verdict;
   }
 
-  private void updateMarksAndCatalog(
-      Source source, PendingWrite pending, Execution execution, long csn) {
-    boolean isMarked =
-        sessions.markPartitions(pending.session, execution, catalog, source.replicaSet());
+  private void updateCatalog(PendingWrite pending, Execution execution, long csn) {
     Catalog previousCatalog = catalog;
     catalog = catalog.withEffects(execution, csn);
     pending.changesCatalog = !catalog.equals(previousCatalog);
     if (pending.changesCatalog) {
       requireFinalPass();
-    } else if (!isMarked) {
-      pending.ordinaryExecution = execution;
     }
   }
 }

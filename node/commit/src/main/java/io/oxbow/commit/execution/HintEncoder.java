@@ -160,8 +160,7 @@ final class HintEncoder {
     boolean isPredicted = pending.isPredictedSuccess(execution.getOutcome(), execution.getDetail());
     int flags =
         (isPredicted ? HintFormat.WRITE_IS_PREDICTED_SUCCESS : 0)
-            | (pending.mispredicted ? HintFormat.WRITE_IS_MISPREDICTED : 0)
-            | (execution.equals(pending.ordinaryExecution) ? 0 : HintFormat.WRITE_NEEDS_MARKS);
+            | (pending.mispredicted ? HintFormat.WRITE_IS_MISPREDICTED : 0);
     return new HintedWrite.Shape(execution.getOutcome(), flags, pending.partitions);
   }
 

@@ -45,9 +45,6 @@ final class HintFormat {
   /** The write is an exception for its supervisor. */
   static final int WRITE_IS_MISPREDICTED = 2;
 
-  /** The write changes a shared partition. */
-  static final int WRITE_NEEDS_MARKS = 4;
-
   /** Bounds a message. A block with a larger hint is left to each member. */
   static final int MAX_BODY_BYTES = 8 << 20;
 

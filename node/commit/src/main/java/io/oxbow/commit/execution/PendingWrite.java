@@ -42,11 +42,6 @@ final class PendingWrite extends CommandWrite {
   /** See {@link StepBudget}. */
   long excessSteps;
 
-  /**
-   * The execution that was last found to need no session mark, and to leave the catalog as it is.
-   */
-  @Nullable Execution ordinaryExecution;
-
   /** The catalog under which the write's site was last found to be in no other replica set. */
   @Nullable Catalog siteCatalog;
 

@@ -1,7 +1,6 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.state.SessionRecord;
-import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.replication.VerdictRun;
 import java.util.ArrayList;
@@ -19,8 +18,8 @@ final class SessionProgress {
   /** The CSN of the session's last executed write in the current pass; 0 without one. */
   long lastCsn;
 
-  /** One changed key of each partition that needs a mark after the current pass. */
-  final List<RecordKey> changedPartitionKeys = new ArrayList<>();
+  /** The partitions that need a mark after the current pass. */
+  final List<String> partitionsToMark = new ArrayList<>();
 
   /** What the session's verdicts take if they equal their predictions or hints. */
   long expectedVerdictBytes;
@@ -54,12 +53,9 @@ final class SessionProgress {
     storedRun = null;
   }
 
-  void addChangedPartition(RecordKey changedKey) {
-    for (RecordKey known : changedPartitionKeys) {
-      if (known.hasSamePartition(changedKey)) {
-        return;
-      }
+  void addPartitionToMark(String partition) {
+    if (!partitionsToMark.contains(partition)) {
+      partitionsToMark.add(partition);
     }
-    changedPartitionKeys.add(changedKey);
   }
 }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** After an upgrade, some members replay commands that others have flushed as release 0.1.0. */
 final class CommandVersionTest {
   @ParameterizedTest
-  @CsvSource({"1, 0", "2, 1"})
+  @CsvSource({"1, 0", "2, 1", "3, 1"})
   void onlyNewCommandsWriteSessionMarks(int commandVersion, int expectedMarkCount) {
     Queue<Runnable> tasks = new ArrayDeque<>();
     TestMember member =

@@ -218,7 +218,10 @@ export class OxbowClient {
 
   /** Returns what `call` would do on the node's view, and writes nothing. */
   async dryRunWrite<Result = Json>(call: ProcedureCall<Result>): Promise<DryRunReply<Result>> {
-    return this.#fetchReply(formatTarget(["writes", "dry-run"]), { body: formatJson(call) });
+    return this.#fetchReply(formatTarget(["writes", "dry-run"]), {
+      body: formatJson(call),
+      hasNoEffect: true,
+    });
   }
 
   /** Returns a page of the write log. The client's nodes must be commit nodes. */
@@ -313,7 +316,12 @@ export class OxbowClient {
 
   /** Sends a rejected write again as the caller's. If it succeeds, its exception is resolved. */
   async retryException(csn: number, note = "", waitMillis = 0): Promise<WriteReply> {
-    return this.#postExceptionAction([csn, "retry"], { note }, { waitMillis });
+    return this.#postExceptionAction(
+      [csn, "retry"],
+      { note },
+      { waitMillis },
+      { isNotIdempotent: true },
+    );
   }
 
   /** Returns the `sub` claim of the bearer token, or of the last one that had any. */
@@ -370,9 +378,11 @@ export class OxbowClient {
     segments: (string | number)[],
     body: object,
     { waitMillis = 0, ...filter }: Omit<ExceptionChangeOptions, "csns">,
+    options?: Partial<NodeRequest>,
   ): Promise<Reply> {
     const target = formatTarget(["exceptions", ...segments], { ...filter, wait_ms: waitMillis });
     return this.#fetchReply(target, {
+      ...options,
       body: JSON.stringify(body),
       serviceTimeMillis: EXCEPTION_SCAN_MILLIS + waitMillis,
     });

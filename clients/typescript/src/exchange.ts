@@ -1,10 +1,16 @@
 import { readAnswer, type Answer } from "./answer.js";
 import { Backoff, Notifier } from "./concurrency.js";
 import { RefusedError, UnavailableError } from "./errors.js";
-import type { Authorization, NodePool, OpenAttempt } from "./node-pool.js";
+import { createHeaders, type Authorization, type NodePool, type OpenAttempt } from "./node-pool.js";
 import type { Problem } from "./protocol.js";
-import { formatTarget, type NodeRequest } from "./request.js";
-import { SESSION_TOKEN_HEADER } from "./session-tokens.js";
+import {
+  VALIDATION_SCOPE_HEADER,
+  VALIDATION_SCOPE_PARAMETER,
+  formatTarget,
+  type Destination,
+  type NodeRequest,
+} from "./request.js";
+import { SESSION_TOKEN_HEADER, selectHeaderTokens } from "./session-tokens.js";
 
 /**
  * A node that refuses with one of these codes is not asked again. Its peers are: `unauthorized` may
@@ -24,13 +30,18 @@ const MAX_LATE_BODY_LENGTH = 4096;
  *
  * On a slow link a hedged copy only takes bandwidth from the first. So a request is not hedged, and
  * does not time out, during its `serviceTimeMillis` or while its response is arriving.
+ *
+ * A refusal of a request with an effect does not count while another attempt may have been accepted.
+ * Only an outbox takes such a refusal, because it tracks those attempts for each write.
  */
 export class Exchange {
   readonly #openAttempts = new Map<number, OpenAttempt>();
   /** For each open attempt whose response is arriving, when its next chunk is overdue. */
   readonly #responseDeadlines = new Map<number, number>();
   readonly #exhaustedNodes = new Set<number>();
-  readonly #unansweredNodes = new Set<number>();
+  /** By node, the open attempts that have sent the request itself. */
+  readonly #openDestinations = new Map<number, Destination>();
+  readonly #unanswered: Destination[] = [];
   readonly #completions = new Notifier();
   readonly #backoff = new Backoff();
   readonly #firstIndex: number;
@@ -39,7 +50,9 @@ export class Exchange {
   #isProbing = false;
   #nextAttemptMillis = 0;
   #deadlineMillis = 0;
-  #answer: (Answer & { nodeIndex: number }) | undefined;
+  #answer: (Answer & { destination: Destination; isFirst: boolean }) | undefined;
+  #hasEnded = false;
+  #ignoredRefusal = "";
   #lastProblem: Problem | undefined;
   #lastFailure = "timeout";
 
@@ -50,26 +63,72 @@ export class Exchange {
     this.#firstIndex = request.firstNodeIndex ?? pool.currentIndex;
   }
 
-  /** The node whose answer `fetchReply` returned or threw, or -1. */
-  get answeringNodeIndex(): number {
-    return this.#answer?.nodeIndex ?? -1;
+  /** The destination of the answer, unless the node's validation scope was another. */
+  get answeringDestination(): Destination | undefined {
+    const scope = this.#answer?.response.headers.get(VALIDATION_SCOPE_HEADER);
+    const destination = this.#answer?.destination;
+    // A size is refused before the caller's role is known, and also by a proxy.
+    const isInScope = scope ? scope === destination?.scope : this.#answer?.response.status === 413;
+    return isInScope ? destination : undefined;
+  }
+
+  /** Whether the answering attempt was sent as the first, and no other can have been accepted. */
+  get isOnlyCopy(): boolean {
+    return this.#answer?.isFirst === true && this.#unanswered.length === 0;
   }
 
   async fetchReply<Reply>(): Promise<Reply> {
     this.pool.probePreferredNodes();
     const authorization = await this.pool.authorizeRequest(this.request);
-    await this.#runAttempts(authorization.headers);
-    const mayContinue = this.#answer && (this.request.body?.length ?? 0) <= MAX_LATE_BODY_LENGTH;
-    for (const attempt of this.#openAttempts.values()) {
-      this.#unansweredNodes.add(attempt.nodeIndex);
-      this.pool.addLateAttempt(attempt, mayContinue ? this.#deadlineMillis - performance.now() : 0);
-    }
-    return (await this.#acceptAnswer(authorization)) as Reply;
+    const { bearerToken } = authorization;
+    const answer = await this.#fetchAnswer(bearerToken, await this.#mergeTokens(authorization));
+    return (await this.#acceptAnswer(answer, authorization)) as Reply;
   }
 
-  /** Returns the nodes that may have accepted the request without `fetchReply` saying so. */
-  listUnansweredNodes(): number[] {
-    return [...this.#unansweredNodes];
+  /** Returns where the request may have been accepted without `fetchReply` saying so. */
+  listUnanswered(): Destination[] {
+    return [...this.#unanswered];
+  }
+
+  get #hasEffect(): boolean {
+    return this.request.body !== undefined && !this.request.hasNoEffect;
+  }
+
+  /** While the tokens exceed a header, lets a node merge as many as fit one. */
+  async #mergeTokens({ bearerToken, sent: { tokens } }: Authorization): Promise<string[]> {
+    const { dropsReadGuarantees, signal } = this.request;
+    const target = formatTarget(["status"], { drop_read_guarantees: dropsReadGuarantees });
+    for (let part; (part = selectHeaderTokens(tokens)).length < tokens.length;) {
+      const exchange = new Exchange(this.pool, { target, signal });
+      const { response, problem } = await exchange.#fetchAnswer(bearerToken, part);
+      const merged = response.headers.get(SESSION_TOKEN_HEADER);
+      if (problem || !merged) {
+        throw new UnavailableError(`no node merged the session tokens: ${problem?.detail}`);
+      }
+      tokens = [merged, ...tokens.slice(part.length)];
+    }
+    return tokens;
+  }
+
+  async #fetchAnswer(bearerToken: string, tokens: string[]): Promise<Answer> {
+    await this.#runAttempts(createHeaders(bearerToken, tokens));
+    this.#hasEnded = true;
+    this.#unanswered.push(...this.#openDestinations.values());
+    const mayContinue = this.#answer && (this.request.body?.length ?? 0) <= MAX_LATE_BODY_LENGTH;
+    for (const attempt of this.#openAttempts.values()) {
+      this.pool.addLateAttempt(attempt, mayContinue ? this.#deadlineMillis - performance.now() : 0);
+    }
+    if (this.#answer) {
+      this.pool.switchNode(this.#firstIndex, this.#answer.destination.nodeIndex);
+      return this.#answer;
+    }
+    if (this.#lastProblem && (!this.#hasEffect || this.#unanswered.length === 0)) {
+      throw new RefusedError(this.#lastProblem);
+    }
+    const summary = this.#ignoredRefusal ? "one attempt got no answer" : "no node answered";
+    throw new UnavailableError(
+      `${summary}; last failure: ${this.#lastFailure}${this.#ignoredRefusal}`,
+    );
   }
 
   async #runAttempts(headers: Record<string, string>): Promise<void> {
@@ -78,6 +137,7 @@ export class Exchange {
     this.#deadlineMillis = nowMillis + this.pool.requestTimeoutMillis + serviceTimeMillis;
     while (
       !this.#answer &&
+      !(this.request.isNotIdempotent && this.#unanswered.length > 0) &&
       this.#exhaustedNodes.size < this.pool.origins.length &&
       nowMillis < this.#getDeadlineMillis() &&
       !signal?.aborted
@@ -117,6 +177,9 @@ export class Exchange {
   }
 
   #startAttempt(headers: Record<string, string>): void {
+    if (this.request.isNotIdempotent && this.#openAttempts.size > 0) {
+      return;
+    }
     const nodeCount = this.pool.origins.length;
     for (let skippedCount = 0; skippedCount < nodeCount; skippedCount++) {
       const nodeIndex = (this.#firstIndex + this.#attemptCount++) % nodeCount;
@@ -134,29 +197,103 @@ export class Exchange {
     headers: Record<string, string>,
     signal: AbortSignal,
   ): Promise<void> {
-    const startMillis = performance.now();
     try {
-      const response = await this.pool.sendRequest(nodeIndex, this.request, headers, signal);
-      const answer = await readAnswer(response, () => this.#recordProgress(nodeIndex));
-      if (isNodeFailure(answer)) {
-        this.#recordNodeFailure(nodeIndex, answer);
-      } else if (this.#answer) {
-        this.#unansweredNodes.add(nodeIndex);
-      } else {
-        this.#answer = { ...answer, nodeIndex };
-        this.#recordLatency(startMillis);
+      const failure = await this.#fetchScope(nodeIndex, headers.Authorization!, signal);
+      if (failure) {
+        this.#recordNodeFailure(nodeIndex, failure);
+      } else if (!this.#answer && !this.#hasEnded) {
+        await this.#sendAttempt(nodeIndex, headers, signal);
       }
     } catch (error) {
       // A browser gives no cause, so there a refused connection counts as unanswered too.
       const code = (error as { cause?: { code?: string } }).cause?.code;
       if (code !== "ECONNREFUSED") {
-        this.#unansweredNodes.add(nodeIndex);
+        this.#markUnanswered(nodeIndex);
       }
       this.#scheduleRetry(nodeIndex, code ?? String(error), 0);
     }
     this.#openAttempts.delete(nodeIndex);
+    this.#openDestinations.delete(nodeIndex);
     this.#responseDeadlines.delete(nodeIndex);
     this.#completions.notify();
+  }
+
+  /** Asks for the node's validation scope if that is needed. Returns the answer of a failed node. */
+  async #fetchScope(
+    nodeIndex: number,
+    Authorization: string,
+    signal: AbortSignal,
+  ): Promise<Answer | undefined> {
+    if (!this.request.namesValidationScope || this.pool.validationScopes.has(nodeIndex)) {
+      return undefined;
+    }
+    const request = { target: formatTarget(["status"]) };
+    const response = await this.pool.sendRequest(nodeIndex, request, { Authorization }, signal);
+    const answer = await readAnswer(response, () => {});
+    if (isFailureStatus(response.status)) {
+      return answer;
+    }
+    this.pool.validationScopes.set(nodeIndex, getScope(response));
+    return undefined;
+  }
+
+  async #sendAttempt(
+    nodeIndex: number,
+    headers: Record<string, string>,
+    signal: AbortSignal,
+  ): Promise<void> {
+    const { namesValidationScope, formatLaterBody } = this.request;
+    const scope = namesValidationScope ? this.pool.validationScopes.get(nodeIndex) : undefined;
+    const destination = { nodeIndex, scope };
+    const isFirst = this.#unanswered.length + this.#openDestinations.size === 0;
+    const request = {
+      target:
+        this.request.target +
+        (scope ? `?${VALIDATION_SCOPE_PARAMETER}=${encodeURIComponent(scope)}` : ""),
+      body: isFirst || !formatLaterBody ? this.request.body : formatLaterBody(),
+    };
+    this.#openDestinations.set(nodeIndex, destination);
+    const startMillis = performance.now();
+    const response = await this.pool.sendRequest(nodeIndex, request, headers, signal);
+    const answer = await readAnswer(response, () => this.#recordProgress(nodeIndex));
+    this.#recordScope(destination, answer);
+    const { problem } = answer;
+    if (problem ? isFailureStatus(response.status) : answer.reply === undefined) {
+      this.#recordNodeFailure(nodeIndex, answer);
+    } else if (this.#answer) {
+      this.#markUnanswered(nodeIndex);
+    } else if (
+      problem &&
+      this.#hasEffect &&
+      !namesValidationScope &&
+      this.#unanswered.length + this.#openDestinations.size > 1
+    ) {
+      this.#exhaustedNodes.add(nodeIndex);
+      const { message } = new RefusedError(problem);
+      this.#ignoredRefusal = `; ${this.pool.origins[nodeIndex]} refused it with ${message}`;
+    } else {
+      this.#answer = { ...answer, destination, isFirst };
+      this.#recordLatency(startMillis);
+    }
+  }
+
+  #recordScope({ nodeIndex, scope }: Destination, { response, problem }: Answer): void {
+    const newScope = getScope(response);
+    // A node of release 0.2.0 has no scope, and refuses the parameter.
+    if (newScope || (scope && response.ok) || problem?.field === VALIDATION_SCOPE_PARAMETER) {
+      this.pool.validationScopes.set(nodeIndex, newScope);
+    }
+    // A browser silently repeats a request whose connection breaks, also after a journey.
+    if (scope && newScope && scope.split(":")[0] !== newScope.split(":")[0]) {
+      this.#markUnanswered(nodeIndex);
+    }
+  }
+
+  #markUnanswered(nodeIndex: number): void {
+    const destination = this.#openDestinations.get(nodeIndex);
+    if (destination) {
+      this.#unanswered.push(destination);
+    }
   }
 
   #recordProgress(nodeIndex: number): void {
@@ -181,18 +318,10 @@ export class Exchange {
     }
   }
 
-  async #acceptAnswer({ principal, sessionTokens, sent }: Authorization): Promise<unknown> {
-    if (!this.#answer) {
-      if (
-        this.#lastProblem &&
-        (this.request.body === undefined || this.#unansweredNodes.size === 0)
-      ) {
-        throw new RefusedError(this.#lastProblem);
-      }
-      throw new UnavailableError(`no node answered; last failure: ${this.#lastFailure}`);
-    }
-    const { nodeIndex, response, problem, reply } = this.#answer;
-    this.pool.switchNode(this.#firstIndex, nodeIndex);
+  async #acceptAnswer(
+    { response, problem, reply }: Answer,
+    { principal, sessionTokens, sent }: Authorization,
+  ): Promise<unknown> {
     const token = response.headers.get(SESSION_TOKEN_HEADER);
     // An absent record is a read too.
     if (token && (response.ok || response.status === 404)) {
@@ -215,7 +344,7 @@ export class Exchange {
 
   #recordNodeFailure(nodeIndex: number, { response, problem }: Answer): void {
     if (!problem || problem.code === "outcome_unknown") {
-      this.#unansweredNodes.add(nodeIndex);
+      this.#markUnanswered(nodeIndex);
     } else {
       // A node that accepted the token has given the more useful refusal.
       if (problem.code !== "unauthorized" || !this.#lastProblem) {
@@ -251,6 +380,10 @@ export function dropReadGuarantees(pool: NodePool, principal: string | undefined
 }
 
 /** Returns whether another node may serve the same request. */
-function isNodeFailure({ response: { status }, problem, reply }: Answer): boolean {
-  return problem ? status >= 500 || status === 429 || status === 401 : reply === undefined;
+function isFailureStatus(status: number): boolean {
+  return status >= 500 || status === 429 || status === 401;
+}
+
+function getScope(response: Response): string | undefined {
+  return response.headers.get(VALIDATION_SCOPE_HEADER) ?? undefined;
 }

@@ -1,3 +1,4 @@
+import { Semaphore } from "./concurrency.js";
 import { CredentialSource, type BearerTokenSource } from "./credential.js";
 import { UnavailableError } from "./errors.js";
 import { FailoverTimeout } from "./failover-timeout.js";
@@ -6,6 +7,8 @@ import { SESSION_TOKEN_HEADER, SessionTokens, type TokenSnapshot } from "./sessi
 
 const PROBE_INTERVAL_MILLIS = 5000;
 const MAX_LATE_ATTEMPTS_PER_NODE = 2;
+/** Bounds the session tokens that the responses to many outboxes leave unmerged. */
+const MAX_CONCURRENT_SESSION_REQUESTS = 32;
 
 export interface ClientOptions {
   /** Give all clients of a site the same order: they prefer the first node. */
@@ -24,9 +27,16 @@ export interface ClientOptions {
 /** The credentials and session tokens of one request. */
 export interface Authorization {
   principal: string | undefined;
-  headers: Record<string, string>;
+  bearerToken: string;
   sessionTokens: SessionTokens;
   sent: TokenSnapshot;
+}
+
+export function createHeaders(bearerToken: string, tokens: string[]): Record<string, string> {
+  return {
+    Authorization: `Bearer ${bearerToken}`,
+    ...(tokens.length > 0 && { [SESSION_TOKEN_HEADER]: tokens.join(",") }),
+  };
 }
 
 export interface OpenAttempt {
@@ -47,6 +57,9 @@ export class NodePool {
   readonly credentials: CredentialSource;
   /** Called when `currentIndex` has changed. */
   readonly switchListeners = new Set<() => void>();
+  /** By index, the validation scope that each node last named, or undefined if it names none. */
+  readonly validationScopes = new Map<number, string | undefined>();
+  readonly sessionPermits = new Semaphore(MAX_CONCURRENT_SESSION_REQUESTS);
   readonly #sessionTokens = new Map<string | undefined, SessionTokens>();
   readonly #lateAttempts = new Set<OpenAttempt>();
   #currentIndex = 0;
@@ -91,12 +104,7 @@ export class NodePool {
     if (!request.dropsReadGuarantees) {
       await sessionTokens.pendingDrop?.catch(() => {});
     }
-    const sent = sessionTokens.takeSnapshot();
-    const headers = {
-      Authorization: `Bearer ${bearerToken}`,
-      ...(sent.tokens.length > 0 && { [SESSION_TOKEN_HEADER]: sent.tokens.join(",") }),
-    };
-    return { principal, headers, sessionTokens, sent };
+    return { principal, bearerToken, sessionTokens, sent: sessionTokens.takeSnapshot() };
   }
 
   async sendRequest(

@@ -1,10 +1,11 @@
 // The stored form of an outbox, apart from its writes.
 import type { Problem, WriteId } from "./protocol.js";
 
-export const FORMAT_VERSION = 2;
+export const FORMAT_VERSION = 3;
 
 export interface OutboxState {
-  version: typeof FORMAT_VERSION;
+  /** Version 3 only adds optional fields. */
+  version: 2 | typeof FORMAT_VERSION;
   /** The store's key for the next write of any principal. */
   nextKey: number;
   queues: QueueState[];
@@ -21,6 +22,8 @@ export interface QueueState {
   refusals: Record<number, Refusal>;
   /** Writes that format version 1 began to replace by a `noop`, although a node may hold them. */
   noopRefusals?: Record<number, Problem>;
+  /** Writes whose conflict the application may have been told is final. */
+  bindingConflicts?: Record<number, true>;
   sessionTokens: string[];
 }
 

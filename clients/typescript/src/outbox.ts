@@ -163,7 +163,7 @@ export class Outbox {
       stored.version === 1
         ? migrateState(stored, this.name, initialWrites.length, this.pool.credentials.principal)
         : stored;
-    if (state.version !== FORMAT_VERSION) {
+    if (state.version !== 2 && state.version !== FORMAT_VERSION) {
       throw new OxbowError(
         `outbox ${this.name} has format version ${stored.version}, expected at most ${FORMAT_VERSION}`,
       );

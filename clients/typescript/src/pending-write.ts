@@ -3,6 +3,7 @@ import { OutcomeUnknownError, RefusedError } from "./errors.js";
 import { formatJson, parseJson, type Json } from "./json.js";
 import type { Refusal } from "./outbox-state.js";
 import type { Problem, WriteBody, WriteReply } from "./protocol.js";
+import { isSameDestination, type Destination } from "./request.js";
 
 /**
  * A write that is in the outbox. Both promises reject with `RefusedError` if it is refused, with
@@ -37,10 +38,10 @@ export class PendingWrite {
   possiblyAccepted = false;
   /** Whether a node has answered that the id has a verdict, which that node cannot fetch. */
   decided = false;
-  /** The indexes of the nodes that got the write and did not answer. */
-  unansweredNodes: readonly number[] = [];
-  /** When the first of those attempts ended. */
-  firstUnansweredMillis: number | undefined;
+  /** Where the write was sent without an answer, each with a validation scope. */
+  unanswered: readonly Destination[] = [];
+  /** Whether the write was read from the outbox, so that a copy of that may have sent it. */
+  isResumed = false;
   prediction: WriteReply | undefined;
   /** The verdict of this id. It becomes the outcome once the id is known to be this write's. */
   verdict: WriteReply | undefined;
@@ -83,7 +84,25 @@ export class PendingWrite {
 
   /** Returns whether the write may take effect even if this outbox never sends it again. */
   mayBeHeld(): boolean {
-    return this.possiblyAccepted || this.unansweredNodes.length > 0 || this.verdict !== undefined;
+    return this.possiblyAccepted || this.unanswered.length > 0 || this.verdict !== undefined;
+  }
+
+  addUnanswered(destination: Destination): void {
+    if (destination.scope === undefined) {
+      this.possiblyAccepted = true;
+    } else if (!this.unanswered.some((other) => isSameDestination(other, destination))) {
+      this.unanswered = [...this.unanswered, destination];
+    }
+  }
+
+  /** Validation is deterministic, so a refusal answers for all attempts with its destination. */
+  recordRefusal(destination: Destination | undefined): void {
+    this.unanswered = this.unanswered.filter((other) => !isSameDestination(other, destination));
+  }
+
+  /** Returns whether it asks for a binding conflict, and no copy of it can exist yet. */
+  mayBindConflict(): boolean {
+    return this.body.on_predicted_conflict === "reject" && !this.isResumed && !this.mayBeHeld();
   }
 
   /** The first outcome counts. */

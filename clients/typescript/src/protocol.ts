@@ -19,8 +19,8 @@ export interface ProcedureCall<Result = Json> {
   readonly resultType?: Result;
 }
 
-/** The fields that order a write. They are outside its content, and may differ between sends. */
-export const ORDERING_FIELDS = ["first", "previous", "skip", "acknowledged_sequence"];
+/** The fields that order a write or describe its attempt. They are outside its content, and may differ between sends. */
+export const ORDERING_FIELDS = ["first", "previous", "skip", "acknowledged_sequence", "attempt"];
 
 export interface WriteId {
   /** The server session: the outbox's name, a dot and a random suffix. */

@@ -1,8 +1,16 @@
-/** An idempotent HTTP request that any node can serve. It is a POST if it has a `body`. */
+/** An HTTP request that any node can serve. It is a POST if it has a `body`. */
 export interface NodeRequest {
   /** The encoded path and query. */
   target: string;
   body?: string;
+  /** Returns the body of an attempt that is sent while another may have been accepted. */
+  formatLaterBody?: () => string;
+  /** Whether the request must not be sent again while an attempt may have been accepted. */
+  isNotIdempotent?: boolean;
+  /** Whether a POST changes nothing. */
+  hasNoEffect?: boolean;
+  /** Whether each attempt names its node's validation scope. The caller then judges refusals. */
+  namesValidationScope?: boolean;
   /** If set, the request is sent only with a bearer token of this principal. */
   principal?: string;
   /** The node to ask first. Default: the current one. */
@@ -14,6 +22,23 @@ export interface NodeRequest {
   /** Whether the node may be silent for long, while the reply crosses its uplink. */
   mayAwaitUplink?: boolean;
   signal?: AbortSignal;
+}
+
+export const VALIDATION_SCOPE_HEADER = "Oxbow-Validation-Scope";
+export const VALIDATION_SCOPE_PARAMETER = "validation_scope";
+
+/**
+ * Where an attempt can have been accepted. The index alone does not say: after a journey, its URL
+ * may belong to another site.
+ */
+export interface Destination {
+  nodeIndex: number;
+  /** The only validation scope in which a node accepts the attempt. Undefined stands for any. */
+  scope: string | undefined;
+}
+
+export function isSameDestination(first: Destination, second: Destination | undefined): boolean {
+  return first.nodeIndex === second?.nodeIndex && first.scope === second.scope;
 }
 
 /** `fetch` removes such a segment from a path, even if it is percent-encoded. */

@@ -1,12 +1,27 @@
 export const SESSION_TOKEN_HEADER = "Oxbow-Session-Token";
 
+/** A node takes 64 tokens in a request. */
+const MAX_HEADER_TOKENS = 48;
+/** Proxies commonly limit a header to 8 KiB. */
+const MAX_HEADER_LENGTH = 6 << 10;
+
+/** Returns the leading tokens that fit one request. Merging needs at least two. */
+export function selectHeaderTokens(tokens: string[]): string[] {
+  let length = 0;
+  const endIndex = tokens.findIndex((token, index) => {
+    length += token.length + 1;
+    return index === MAX_HEADER_TOKENS || (index >= 2 && length > MAX_HEADER_LENGTH);
+  });
+  return endIndex < 0 ? tokens : tokens.slice(0, endIndex);
+}
+
 /** The tokens sent with one request. */
 export interface TokenSnapshot {
   tokens: string[];
   generation: number;
 }
 
-/** The tokens that no later response has merged yet: at most one per concurrent request. */
+/** The tokens that no later response has merged yet. Each request, stream and outbox can add one. */
 export class SessionTokens {
   readonly #tokens = new Set<string>();
   #generation = 0;

@@ -5,10 +5,11 @@ import { hasErrorCode } from "./errors.js";
 import { EventStreamParser } from "./event-stream.js";
 import { Exchange } from "./exchange.js";
 import { parseJson } from "./json.js";
-import type { NodePool } from "./node-pool.js";
+import { createHeaders, type NodePool } from "./node-pool.js";
 import type { PendingWrite } from "./pending-write.js";
 import type { SessionReply, WriteReply } from "./protocol.js";
 import { formatTarget } from "./request.js";
+import { selectHeaderTokens } from "./session-tokens.js";
 import { runWithStreamPermit } from "./stream-permit.js";
 import type { WriteWindow } from "./write-window.js";
 
@@ -110,8 +111,10 @@ export class VerdictFollower {
       target: formatVerdictsTarget(firstWrite),
       principal: this.window.queue.principal,
     };
-    let { headers, sessionTokens, sent } = await this.pool.authorizeRequest(request);
-    headers = { ...headers, Accept: "text/event-stream" };
+    let { bearerToken, sessionTokens, sent } = await this.pool.authorizeRequest(request);
+    // A verdict is final at any node, so a stream needs no guarantee of the other tokens.
+    sent = { ...sent, tokens: selectHeaderTokens(sent.tokens) };
+    const headers = { ...createHeaders(bearerToken, sent.tokens), Accept: "text/event-stream" };
     const startIdleTimer = () => setTimeout(() => stream.abort(), STREAM_IDLE_TIMEOUT_MILLIS);
     let idleTimer = startIdleTimer();
     try {
@@ -211,7 +214,7 @@ export class VerdictFollower {
 
   #fetchReply<Reply>(target: string): Promise<Reply> {
     const request = { target, principal: this.window.queue.principal, signal: this.signal };
-    return new Exchange(this.pool, request).fetchReply();
+    return this.pool.sessionPermits.runTask(() => new Exchange(this.pool, request).fetchReply());
   }
 }
 

@@ -104,6 +104,7 @@ export class WriteQueue {
     ) {
       return false;
     }
+    write.isResumed = true;
     write.possiblyAccepted = write.sequence <= chain.attemptedSequence;
     this.writes.set(write.sequence, write);
     write.applyRefusal(this.state.refusals[write.sequence]);
@@ -156,6 +157,18 @@ export class WriteQueue {
     return this.#changeState((next) => Object.assign(findChain(next, sequence) ?? {}, fields));
   }
 
+  /** Makes it durable that every later copy of `writes` must be rejected. */
+  addBindingConflicts(writes: readonly PendingWrite[]): Promise<void> {
+    return this.#changeState((next) => {
+      const conflicts = (next.bindingConflicts ??= {});
+      writes.forEach(({ sequence }) => (conflicts[sequence] = true));
+    });
+  }
+
+  hasBindingConflict({ sequence }: PendingWrite): boolean {
+    return this.state.bindingConflicts?.[sequence] === true;
+  }
+
   /** Also refuses the writes that require `write`. Does nothing if it has an outcome. */
   addRefusal(write: PendingWrite, refusal: Required<Refusal>): Promise<void> {
     return this.#changeState((next) => {
@@ -173,6 +186,7 @@ export class WriteQueue {
       sequences.forEach((sequence) => {
         delete next.refusals[sequence]?.problem;
         delete next.noopRefusals?.[sequence];
+        delete next.bindingConflicts?.[sequence];
       });
       for (const chain of next.chains) {
         for (

@@ -4,12 +4,15 @@ import { Backoff, sleep } from "./concurrency.js";
 import { RefusedError, UnavailableError } from "./errors.js";
 import { Exchange } from "./exchange.js";
 import type { NodePool } from "./node-pool.js";
-import type { PendingWrite } from "./pending-write.js";
+import { joinObjects, type PendingWrite } from "./pending-write.js";
 import type { BatchResult } from "./protocol.js";
+import { VALIDATION_SCOPE_PARAMETER } from "./request.js";
 import { SESSION_TOKEN_HEADER } from "./session-tokens.js";
 import { isAboutContent, type BatchFailure, type WriteWindow } from "./write-window.js";
 
 const BLOCKED_RESEND_MILLIS = 5000;
+/** Bounds the rate of requests if one URL leads to nodes whose catalogs differ. */
+const SCOPE_RESEND_MILLIS = 25;
 /** The `field` of a 413 that concerns the request line or the headers, not the body. */
 const HEADERS_FIELD = "headers";
 
@@ -43,7 +46,7 @@ export class WriteSender {
         continue;
       }
       try {
-        await this.#sendBatch([...batch.keys()], [...batch.values()].join(","));
+        await this.#sendBatch([...batch.keys()], [...batch.values()]);
         backoff = new Backoff();
       } catch (error) {
         this.window.resendFrom(firstWrite.sequence);
@@ -55,23 +58,33 @@ export class WriteSender {
     }
   }
 
-  async #sendBatch(batch: PendingWrite[], text: string): Promise<void> {
+  async #sendBatch(batch: PendingWrite[], texts: string[]): Promise<void> {
     await this.window.recordAttempt(batch.at(-1)!);
+    // Only the client knows that no other copy exists, without which a node binds no conflict.
+    const text = batch
+      .map((write, index) =>
+        write.mayBindConflict() ? joinObjects('{"attempt":"first"}', texts[index]!) : texts[index],
+      )
+      .join(",");
     const exchange = new Exchange(this.pool, {
       target: "/v1/writes/batch",
       body: `{"writes":[${text}]}`,
+      formatLaterBody: () => `{"writes":[${texts.join(",")}]}`,
+      namesValidationScope: true,
       principal: this.window.queue.principal,
       firstNodeIndex: this.#confirmingNodes.at(-1),
       serviceTimeMillis: this.#budget.getTransferMillis(text.length),
       signal: this.signal,
     });
-    const results = await this.#fetchResults(exchange, batch, text.length);
+    const results = await this.pool.sessionPermits.runTask(() =>
+      this.#fetchResults(exchange, batch, text.length),
+    );
     if (!results) {
       this.#budget.recordBatchRefusal(text.length);
       this.window.resendFrom(batch[0]!.sequence);
       return;
     }
-    const failure = await this.window.applyResults(batch, results, exchange.answeringNodeIndex);
+    const failure = await this.window.applyResults(batch, results, exchange);
     if (failure?.action !== "unconfirmed_refusal") {
       this.#confirmingNodes = [];
     }
@@ -82,6 +95,9 @@ export class WriteSender {
   }
 
   async #handleFailure({ write, problem, action }: BatchFailure): Promise<void> {
+    if (problem.code === "scope_changed") {
+      await sleep(this.signal, SCOPE_RESEND_MILLIS);
+    }
     if (action === "retry") {
       if (problem.retry_safe) {
         // Inside a batch, a node's own failure is a result, which the exchange does not see.
@@ -91,7 +107,7 @@ export class WriteSender {
       throw new RefusedError(problem);
     }
     if (action === "unconfirmed_refusal") {
-      const [nodeIndex] = write.possiblyAccepted ? [] : write.unansweredNodes;
+      const nodeIndex = write.possiblyAccepted ? undefined : write.unanswered[0]?.nodeIndex;
       if (nodeIndex !== undefined && this.#confirmingNodes.length < 2 * this.pool.origins.length) {
         this.#confirmingNodes.push(nodeIndex);
       } else {
@@ -128,6 +144,7 @@ export class WriteSender {
         !isAboutContent(problem) ||
         problem.status === 403 ||
         problem.field === SESSION_TOKEN_HEADER ||
+        problem.field === VALIDATION_SCOPE_PARAMETER ||
         problem.field === HEADERS_FIELD
       ) {
         throw error;
@@ -135,10 +152,8 @@ export class WriteSender {
       // One write can make the whole request too large or too deep. Halving isolates it.
       return batch.length === 1 ? [{ error: problem }] : undefined;
     } finally {
-      const nodes = exchange.listUnansweredNodes();
-      for (const write of nodes.length > 0 ? batch : []) {
-        write.firstUnansweredMillis ??= performance.now();
-        write.unansweredNodes = [...new Set([...write.unansweredNodes, ...nodes])];
+      for (const destination of exchange.listUnanswered()) {
+        batch.forEach((write) => write.addUnanswered(destination));
       }
     }
   }

@@ -11,11 +11,10 @@ import {
   type WriteId,
   type WriteReply,
 } from "./protocol.js";
+import type { Destination } from "./request.js";
 import type { WriteQueue } from "./write-queue.js";
 
 const MAX_BATCH_WRITES = 1000;
-/** After this long, a URL that answers 403 may belong to another site than it did before. */
-const SAME_SITE_MILLIS = 60_000;
 const MAX_SKIPPED_IDS = 1024;
 
 /** Why the rest of a batch was not accepted. */
@@ -27,6 +26,12 @@ export interface BatchFailure {
    * the node refuses a write that another may hold.
    */
   action: "resend" | "retry" | "unconfirmed_refusal";
+}
+
+/** What the attempts of a batch say about its answer. */
+export interface BatchDelivery {
+  answeringDestination: Destination | undefined;
+  isOnlyCopy: boolean;
 }
 
 /** Returns whether sending the same write to the same node again cannot succeed. */
@@ -137,16 +142,29 @@ export class WriteWindow {
     this.sendable.notify();
   }
 
-  /** Takes the results of `batch` from the node at `nodeIndex`, up to the first error. */
+  /** Takes the results of `batch`, up to the first error. */
   async applyResults(
     batch: PendingWrite[],
     results: BatchResult[],
-    nodeIndex: number,
+    { answeringDestination, isOnlyCopy }: BatchDelivery,
   ): Promise<BatchFailure | undefined> {
+    const conflicts = batch.filter(
+      (write, index) =>
+        isOnlyCopy && write.mayBindConflict() && isPredictedConflict(results[index]!),
+    );
+    for (const [index, result] of results.entries()) {
+      batch[index]!.possiblyAccepted ||=
+        !("error" in result) || result.error.code === "outcome_unknown";
+    }
+    if (conflicts.length > 0) {
+      // After a failure, the application is told that the writes are deferred.
+      await this.queue
+        .addBindingConflicts(conflicts)
+        .catch((error) => this.callbacks.reportError(error));
+    }
     let failure: [PendingWrite, Problem] | undefined;
     for (const [index, result] of results.entries()) {
       const write = batch[index]!;
-      write.possiblyAccepted ||= !("error" in result) || result.error.code === "outcome_unknown";
       if ("error" in result && result.error.code === "expired") {
         this.setOutcome(write, { kind: "unknown", problem: result.error });
       } else if ("error" in result && isVerdictUnreachable(result.error)) {
@@ -168,7 +186,9 @@ export class WriteWindow {
     }
     const [write, problem] = failure;
     this.resendFrom(write.sequence);
-    const action = write.outcome ? "resend" : await this.#applyProblem(write, problem, nodeIndex);
+    const action = write.outcome
+      ? "resend"
+      : await this.#applyProblem(write, problem, answeringDestination);
     return { write, problem, action };
   }
 
@@ -200,7 +220,7 @@ export class WriteWindow {
     }
     if (status.status === "tentative") {
       if (write.acknowledged) {
-        this.#updatePrediction(write, status);
+        this.#updatePrediction(write, this.#withholdUnboundConflict(write, status));
       }
       return write.acknowledged;
     }
@@ -273,6 +293,7 @@ export class WriteWindow {
       previous: isImplied ? undefined : previous,
       skip: skip.length > 0 ? skip : undefined,
       acknowledged_sequence: finishedSequence || undefined,
+      attempt: this.queue.hasBindingConflict(write) ? "after_conflict" : undefined,
     };
     write.sentAsNoop = write.verdict !== undefined && this.#findNoopRefusal(write) !== undefined;
     const text = write.sentAsNoop
@@ -295,7 +316,7 @@ export class WriteWindow {
 
   #applyAcknowledgement(write: PendingWrite, reply: WriteReply): void {
     write.acknowledged = true;
-    write.acknowledgementResult.resolve(reply);
+    write.acknowledgementResult.resolve(this.#withholdUnboundConflict(write, reply));
     this.applyStatus(reply);
     if (write.verdict) {
       this.applyStatus(write.verdict);
@@ -306,8 +327,12 @@ export class WriteWindow {
   async #applyProblem(
     write: PendingWrite,
     problem: Problem,
-    nodeIndex: number,
+    destination: Destination | undefined,
   ): Promise<BatchFailure["action"]> {
+    if (problem.code === "scope_changed") {
+      // The pool has taken the new scope from the response.
+      return "resend";
+    }
     if (problem.code === "predecessor_refused") {
       // As a batch's first failure, this follows a write whose verdict has expired.
       return "resend";
@@ -332,10 +357,7 @@ export class WriteWindow {
     } else if (!isAboutContent(problem)) {
       return "retry";
     } else {
-      const ageMillis = performance.now() - (write.firstUnansweredMillis ?? 0);
-      if (problem.status !== 403 || ageMillis < SAME_SITE_MILLIS) {
-        write.unansweredNodes = write.unansweredNodes.filter((index) => index !== nodeIndex);
-      }
+      write.recordRefusal(destination);
       if (write.mayBeHeld() && !followsFromBytes(write, problem)) {
         return "unconfirmed_refusal";
       }
@@ -344,7 +366,23 @@ export class WriteWindow {
     return "resend";
   }
 
+  /** The application takes such a write's conflict as final, but another copy may still commit. */
+  #withholdUnboundConflict(write: PendingWrite, reply: WriteReply): WriteReply {
+    if (
+      write.body.on_predicted_conflict !== "reject" ||
+      !isPredictedConflict(reply) ||
+      this.queue.hasBindingConflict(write)
+    ) {
+      return reply;
+    }
+    const { reason: _, ...fields } = reply;
+    return { ...fields, outcome: "deferred", conflict_scope: "fleet" };
+  }
+
   #updatePrediction(write: PendingWrite, prediction: WriteReply): void {
+    if (this.queue.hasBindingConflict(write) && !isPredictedConflict(prediction)) {
+      return;
+    }
     const previous = write.prediction;
     write.prediction = prediction;
     // A node writes equal values as equal text.
@@ -357,6 +395,10 @@ export class WriteWindow {
   }
 }
 
+function isPredictedConflict(result: BatchResult): boolean {
+  return !("error" in result) && result.status === "tentative" && result.outcome === "conflict";
+}
+
 function isVerdictUnreachable({ code, expected_sequence }: Problem): boolean {
   return code === "outcome_unknown" && expected_sequence !== undefined;
 }
@@ -364,6 +406,7 @@ function isVerdictUnreachable({ code, expected_sequence }: Problem): boolean {
 /** Returns whether every node refuses `write` at all times, whatever its catalog and settings. */
 function followsFromBytes(write: PendingWrite, { code, field = "" }: Problem): boolean {
   return code === "invalid"
-    ? !field.startsWith("args") || "version" in write.body
+    ? field !== "" &&
+        ((!field.startsWith("args") && field !== "procedure") || "version" in write.body)
     : code === "too_large" && field === "args";
 }

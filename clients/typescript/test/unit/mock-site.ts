@@ -14,7 +14,12 @@ import {
 
 export const CALL = new Freight("p").receiveStock({ sku: "a", quantity: 1 });
 
-export type SentWrite = WriteBody & { first?: true; previous?: WriteId; skip?: WriteId[] };
+export type SentWrite = WriteBody & {
+  attempt?: string;
+  first?: true;
+  previous?: WriteId;
+  skip?: WriteId[];
+};
 
 export interface MockRequest {
   url: URL;
@@ -87,6 +92,7 @@ export class MockSite {
   readonly batches: MockRequest[] = [];
   readonly sentWrites: SentWrite[] = [];
   token = createToken("ana");
+  validationScope = "site-001:1";
   answerBatch = (writes: SentWrite[], _: MockRequest): Response | Promise<Response> =>
     answerWrites(writes);
   /** Streams deliver these verdicts, and then end. */
@@ -96,14 +102,24 @@ export class MockSite {
     context.mock.method(globalThis, "fetch", async (url: string, options: MockRequest) => {
       const request = { ...options, url: new URL(url) };
       await setTimeout(0);
-      if (request.body === undefined) {
-        return this.answerRead(request);
-      }
-      const { writes } = JSON.parse(request.body) as { writes: SentWrite[] };
-      this.batches.push(request);
-      this.sentWrites.push(...writes);
-      return this.answerBatch(writes, request);
+      const response = await this.#answerRequest(request);
+      response.headers.set("Oxbow-Validation-Scope", this.validationScope);
+      return response;
     });
+  }
+
+  #answerRequest(request: MockRequest): Response | Promise<Response> {
+    if (request.body === undefined) {
+      return this.answerRead(request);
+    }
+    const { writes = [] } = JSON.parse(request.body) as { writes?: SentWrite[] };
+    const scope = request.url.searchParams.get("validation_scope");
+    if (scope !== null && scope !== this.validationScope) {
+      return answerWrites(writes, () => ({ error: createProblem(409, "scope_changed") }));
+    }
+    this.batches.push(request);
+    this.sentWrites.push(...writes);
+    return this.answerBatch(writes, request);
   }
 
   answerRead = ({ url }: MockRequest): Response | Promise<Response> => {

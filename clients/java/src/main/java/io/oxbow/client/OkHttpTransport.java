@@ -49,6 +49,10 @@ final class OkHttpTransport implements Transport {
   /** What one request has transferred so far. */
   private static final class Transfer {
     volatile boolean wasSent;
+
+    /** Whether OkHttp has repeated the request, because its first connection broke. */
+    volatile boolean wasRepeated;
+
     private volatile @Nullable Long progressNanos;
 
     void recordProgress() {
@@ -159,13 +163,21 @@ final class OkHttpTransport implements Transport {
   /** Runs once the request has a connection. */
   private static okhttp3.Response interceptRequest(Interceptor.Chain chain) throws IOException {
     Objects.requireNonNull(chain.connection()).socket().setTcpNoDelay(true);
-    Objects.requireNonNull(chain.request().tag(Transfer.class)).wasSent = true;
+    Transfer transfer = Objects.requireNonNull(chain.request().tag(Transfer.class));
+    transfer.wasRepeated = transfer.wasSent;
+    transfer.wasSent = true;
     return chain.proceed(chain.request());
   }
 
   private static <T> Response<T> fetchResponse(OpenCall open, Class<T> replyType) {
     try (okhttp3.Response response = open.call().execute()) {
-      return readResponse(response, replyType, open.transfer());
+      // A node that has restarted may refuse the repetition without looking for the first copy.
+      return open.transfer().wasRepeated
+              && (response.code() == 429 || response.code() >= 500)
+              && open.call().request().body() != null
+          ? Response.ofFailure(
+              Response.Kind.UNANSWERED, "HTTP " + response.code() + " after a broken connection")
+          : readResponse(response, replyType, open.transfer());
     } catch (IOException | RuntimeException e) {
       String description = e instanceof ConnectException ? "cannot connect" : e.toString();
       if (open.transfer().wasSent) {

@@ -25,7 +25,8 @@ import java.util.zip.CRC32;
  * <p>Appends avoid {@link FileChannel}, which an interrupt of the caller's thread would close.
  */
 final class OutboxFile implements Closeable {
-  private static final byte[] HEADER = "oxbow-outbox 2\n".getBytes(US_ASCII);
+  private static final byte[] HEADER = "oxbow-outbox 3\n".getBytes(US_ASCII);
+  private static final byte[] VERSION_2_HEADER = "oxbow-outbox 2\n".getBytes(US_ASCII);
   private static final byte[] VERSION_1_HEADER = "oxbow-outbox 1\n".getBytes(US_ASCII);
   private static final int PREFIX_BYTES = 9;
 
@@ -79,8 +80,9 @@ final class OutboxFile implements Closeable {
     byte[] content = Files.readAllBytes(path);
     byte[] header = Arrays.copyOf(content, HEADER.length);
     boolean isVersion1 = Arrays.equals(header, VERSION_1_HEADER);
-    if (!isVersion1 && !Arrays.equals(header, HEADER)) {
-      throw new IOException(path + " is not an outbox of format version 1 or 2");
+    boolean isVersion2 = Arrays.equals(header, VERSION_2_HEADER);
+    if (!isVersion1 && !isVersion2 && !Arrays.equals(header, HEADER)) {
+      throw new IOException(path + " is not an outbox of format version 1, 2 or 3");
     }
     int start = HEADER.length;
     int lineNumber = 2;
@@ -107,6 +109,13 @@ final class OutboxFile implements Closeable {
       start = end + 1;
     }
     sizeBytes = start;
+    if (isVersion2) {
+      // Version 3 only adds optional fields. One byte changes, so this is atomic.
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+        file.write(HEADER);
+        file.getFD().sync();
+      }
+    }
     return new Content(isVersion1, payloads);
   }
 

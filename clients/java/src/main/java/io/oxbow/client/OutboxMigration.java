@@ -104,7 +104,9 @@ final class OutboxMigration {
   private static List<String> readSessionKeys(String token) {
     ByteBuffer input = ByteBuffer.wrap(Base64.getUrlDecoder().decode(token));
     List<String> keys = new ArrayList<>();
-    if (input.get() != 1) {
+    // A client of release 0.1.0 may have saved the token of a newer node.
+    byte version = input.get();
+    if (version != 1 && version != 2) {
       return keys;
     }
     readVarint(input);

@@ -2,10 +2,11 @@ package io.oxbow.client;
 
 import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A write has left the outbox without a known outcome, because its verdict has expired or the
- * application abandoned it. It may have taken effect.
+ * A write has no known outcome, because its verdict has expired or the application abandoned it. It
+ * may have taken effect.
  */
 public final class OutcomeUnknownException extends OxbowException {
   private static final long serialVersionUID = 1;
@@ -13,7 +14,11 @@ public final class OutcomeUnknownException extends OxbowException {
   private final transient Problem problem;
 
   OutcomeUnknownException(WriteBody write, Problem problem) {
-    super("the outcome of sequence " + write.sequence() + " is unknown: " + problem.detail());
+    this(write.sequence(), problem);
+  }
+
+  OutcomeUnknownException(@Nullable Long sequence, Problem problem) {
+    super("the outcome of sequence " + sequence + " is unknown: " + problem.detail());
     this.problem = problem;
   }
 

@@ -68,6 +68,7 @@ public final class OxbowClient {
 
   private final CoreLock lock = new CoreLock();
   private final NodePool pool;
+  private final DirectWrites directWrites;
 
   /** The latest opening of each name, oldest first, for look-ups by name and sequence. */
   private final Map<String, Session> sessions = new LinkedHashMap<>();
@@ -82,6 +83,7 @@ public final class OxbowClient {
             new BearerTokens(options.getBearerToken()),
             options.getFailoverTimeout(),
             options.getRequestTimeout());
+    directWrites = new DirectWrites(pool, lock);
   }
 
   /**
@@ -250,17 +252,22 @@ public final class OxbowClient {
 
   /** Sends {@code call} in a session of its own, without an outbox. */
   public WriteReply sendWrite(ProcedureCall call, Duration verdictWait) {
-    return sendWrite(call.toBody(UUID.randomUUID().toString(), 1, 0), verdictWait);
+    JsonNode body = ApiJson.MAPPER.valueToTree(call.toBody(UUID.randomUUID().toString(), 1, 0));
+    return directWrites.sendWrite(body, /* isNewId= */ true, verdictWait);
   }
 
-  /** Sends a write whose sequence the caller manages, without an outbox. */
+  /**
+   * Sends a write whose sequence the caller manages, without an outbox. A refusal covers the
+   * attempts of this call, and not those of an earlier call with the same id.
+   */
   public WriteReply sendWrite(WriteBody body, Duration verdictWait) {
-    return sendBody(body, body.session() != null, verdictWait);
+    JsonNode json = ApiJson.MAPPER.valueToTree(body);
+    return sendWrite(json, verdictWait);
   }
 
   /** Sends any body of {@code POST /v1/writes}, such as an admin's inline write. */
   public WriteReply sendWrite(JsonNode body, Duration verdictWait) {
-    return sendBody(body, body.has("session"), verdictWait);
+    return directWrites.sendWrite(body, /* isNewId= */ !body.has("session"), verdictWait);
   }
 
   /** Returns what {@code call} would do on the node's view, and writes nothing. */
@@ -279,14 +286,7 @@ public final class OxbowClient {
 
   /** Sends up to 1,000 writes whose sequences the caller manages, without an outbox. */
   public BatchReply sendBatch(List<WriteBody> bodies, Duration verdictWait) {
-    HttpCall<BatchReply> request =
-        HttpCodec.createBatchCall()
-            .withBody(Json.encodeValue(Map.of("writes", bodies)))
-            .withServiceTime(
-                Duration.ofNanos(bodies.size() * Request.SubmitWrites.SERVICE_NANOS_PER_WRITE))
-            .withWait(verdictWait);
-    boolean idempotent = bodies.stream().allMatch(body -> body.session() != null);
-    return fetchReply(idempotent ? request : request.withoutRetries());
+    return directWrites.sendBatch(bodies, verdictWait);
   }
 
   /**
@@ -426,14 +426,6 @@ public final class OxbowClient {
       Session session = sessions.get(name);
       return session == null ? name : session.resolveSession(sequence);
     }
-  }
-
-  private WriteReply sendBody(Object body, boolean idempotent, Duration verdictWait) {
-    HttpCall<WriteReply> request =
-        HttpCall.create(WriteReply.class, "POST", "/v1/writes")
-            .withBody(Json.encodeValue(body))
-            .withWait(verdictWait);
-    return fetchReply(idempotent ? request : request.withoutRetries());
   }
 
   private <T> T fetchReply(Request<T> request) {

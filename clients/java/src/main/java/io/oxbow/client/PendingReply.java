@@ -23,12 +23,17 @@ final class PendingReply<T> {
 
   /** Blocks until the request ends. Throws {@link OxbowException} if it has failed. */
   T awaitReply() {
+    return Objects.requireNonNull(awaitSuccess().value());
+  }
+
+  /** Like {@link #awaitReply}, with what is known about the other attempts. */
+  Result<T> awaitSuccess() {
     try {
       Result<T> result = results.take();
       if (result.failure() != null) {
         throw OxbowException.fromFailure(result.failure());
       }
-      return Objects.requireNonNull(result.value());
+      return result;
     } catch (InterruptedException e) {
       cancel();
       throw UnavailableException.fromInterrupt();

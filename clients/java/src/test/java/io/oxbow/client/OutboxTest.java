@@ -121,7 +121,7 @@ class OutboxTest {
           .extracting(entry -> entry.principal() + " " + entry.write().sequence())
           .containsExactly("ana 2", "ana 3", "ana 4", "ana 5");
     }
-    assertThat(Files.readString(file)).startsWith("oxbow-outbox 2\n");
+    assertThat(Files.readString(file)).startsWith("oxbow-outbox 3\n");
 
     try (Session session = openSession("ana")) {
       assertThat(session.awaitVerdicts(TIMEOUT)).isTrue();

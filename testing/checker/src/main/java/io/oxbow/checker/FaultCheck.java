@@ -30,6 +30,7 @@ final class FaultCheck {
           "disk_full",
           "outcome_unknown",
           "sequence_gap",
+          "scope_changed",
           "predecessor_refused");
 
   private final CheckResult result;

@@ -1,18 +1,21 @@
 package io.oxbow.simulator;
 
 import io.oxbow.client.core.BearerCredential;
+import io.oxbow.client.core.BindingConflicts;
 import io.oxbow.client.core.Cancellable;
+import io.oxbow.client.core.OutgoingWrite;
 import io.oxbow.client.core.Request;
 import io.oxbow.client.core.Response;
 import io.oxbow.client.core.Scheduler;
 import io.oxbow.client.core.Transport;
 import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionStatus;
+import io.oxbow.service.ValidationScope;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
 import io.oxbow.simulator.SimulatedCluster.Answer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -78,10 +81,10 @@ final class SimulatedTransport implements Transport, Scheduler {
     RequestContext context = createContext(credential, sessionTokens);
     Handle handle = new Handle();
     Consumer<Response<?>> deliver =
-        response ->
-            run.scheduleTask(
-                1,
-                () -> handle.runUnlessCancelled(() -> onResponse.accept((Response<T>) response)));
+        response -> {
+          Response<T> sent = addValidationScope(node, context, (Response<T>) response);
+          run.scheduleTask(1, () -> handle.runUnlessCancelled(() -> onResponse.accept(sent)));
+        };
     if (run.cluster().findService(node) == null) {
       deliver.accept(Response.ofFailure(Response.Kind.NOT_SENT, "connection refused"));
     } else if (random.nextInt(100) < failurePercent) {
@@ -110,21 +113,32 @@ final class SimulatedTransport implements Transport, Scheduler {
     return stream;
   }
 
+  private <T> Response<T> addValidationScope(
+      String node, RequestContext context, Response<T> response) {
+    NodeService service = run.cluster().findService(node);
+    if (service == null || response.kind() != Response.Kind.ANSWERED) {
+      return response;
+    }
+    String site = run.cluster().getSimulation().getNode(node).getSite();
+    return response.withValidationScope(
+        ValidationScope.format(service.getCatalog(), site, context.caller()));
+  }
+
   private void sendToNode(
       String node, RequestContext context, Request<?> request, Consumer<Response<?>> deliver) {
     switch (request) {
       case Request.SubmitWrites submission -> {
-        List<WriteRequest> writes =
-            submission.writes().stream()
-                .map(write -> ApiConversions.toRequest(write.toBody()))
-                .toList();
+        List<WriteSubmission> writes =
+            submission.writes().stream().map(SimulatedTransport::toSubmission).toList();
+        RequestContext scoped =
+            new RequestContext(context.caller(), context.token(), submission.validationScope());
         run.api()
-            .submitWrites(
-                node, context, writes, 0, convertAnswer(ApiConversions::toBatchReply, deliver));
+            .sendSubmissions(
+                node, scoped, writes, 0, convertAnswer(ApiConversions::toBatchReply, deliver));
         if (random.nextInt(SUBMISSIONS_PER_DUPLICATE) == 0) {
           scheduleTask(
               random.nextLong(TimeUnit.SECONDS.toNanos(6)),
-              () -> run.api().submitWrites(node, context, writes, 0, _ -> {}));
+              () -> run.api().sendSubmissions(node, scoped, writes, 0, _ -> {}));
         }
       }
       case Request.GetWrite(String session, long sequence) ->
@@ -141,6 +155,13 @@ final class SimulatedTransport implements Transport, Scheduler {
               context,
               (service, _, responder) -> service.getSession(context, session, responder),
               convertAnswer(status -> ApiConversions.toSessionReply(session, status), deliver));
+      case Request.GetStatus _ ->
+          this.<Boolean>sendRead(
+              node,
+              context,
+              (service, _, responder) ->
+                  responder.respond(true, service.compactToken(context.token())),
+              convertAnswer(value -> value, deliver));
       case Request.CheckReady _ ->
           deliver.accept(
               run.cluster().isReady(node)
@@ -149,6 +170,16 @@ final class SimulatedTransport implements Transport, Scheduler {
       case Read<?> read -> sendRead(node, context, read, convertAnswer(value -> value, deliver));
       default -> throw new IllegalArgumentException("the simulation has no request " + request);
     }
+  }
+
+  private static WriteSubmission toSubmission(OutgoingWrite write) {
+    // The checker's model cannot explain the reason conflict_reported of an after_conflict copy.
+    boolean isFirst = BindingConflicts.FIRST_ATTEMPT.equals(write.attempt());
+    return new WriteSubmission(
+        ApiConversions.toRequest(write.toBody()),
+        1,
+        false,
+        isFirst ? WriteSubmission.Attempt.FIRST : WriteSubmission.Attempt.UNKNOWN);
   }
 
   private <T> void sendRead(

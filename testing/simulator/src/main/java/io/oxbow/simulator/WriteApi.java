@@ -41,12 +41,21 @@ final class WriteApi {
       List<WriteRequest> requests,
       long waitMillis,
       Consumer<Answer<List<WriteResult>>> onAnswer) {
+    List<WriteSubmission> submissions = requests.stream().map(WriteSubmission::new).toList();
+    sendSubmissions(node, context, submissions, waitMillis, onAnswer);
+  }
+
+  void sendSubmissions(
+      String node,
+      RequestContext context,
+      List<WriteSubmission> submissions,
+      long waitMillis,
+      Consumer<Answer<List<WriteResult>>> onAnswer) {
     List<SentWrite> writes =
-        requests.stream()
-            .map(request -> ledger.recordSubmission(context.caller(), request))
+        submissions.stream()
+            .map(submission -> ledger.recordSubmission(context.caller(), submission.request()))
             .toList();
     openSubmissionCount++;
-    List<WriteSubmission> submissions = requests.stream().map(WriteSubmission::new).toList();
     cluster.<List<WriteResult>>sendRequest(
         node,
         TIMEOUT_MILLIS,

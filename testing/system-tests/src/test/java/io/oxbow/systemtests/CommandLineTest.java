@@ -56,7 +56,7 @@ class CommandLineTest {
     runForJson("fault cut site-001 --dir %s", directory);
     JsonNode write =
         runForJson(
-            "write receive_stock partition=region-01 sku=A100 quantity=5 --session cli --site site-001 --dir %s",
+            "write receive_stock partition=region-01 sku=A100 quantity=5 --session cli --sequence 1 --site site-001 --dir %s",
             directory);
     assertThat(write.path("status").asText()).isEqualTo("tentative");
     assertThat(runCommand("get region-01 stock/A100 --site site-001 --dir %s", directory).output())
@@ -72,9 +72,17 @@ class CommandLineTest {
   }
 
   @Test
+  void writeNeverTakesItsSequenceFromANode() {
+    var result = runCommand("write noop --session guessed --site site-001 --dir %s", directory);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(runForError("verdict guessed 1 --site site-001 --dir %s", directory)).isNotEmpty();
+  }
+
+  @Test
   void indexFollowsAMoveAtACutSite() {
     String lookup = "lookup region-01 by_location %s --site site-001 --view %s --dir %s";
-    String write = "write --site site-001 --session indexed --dir %s ";
+    String write = "write --site site-001 --dir %s ";
     for (String id : List.of("I1", "I2")) {
       runForJson(
           write

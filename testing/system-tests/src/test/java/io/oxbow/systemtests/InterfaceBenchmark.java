@@ -91,7 +91,8 @@ class InterfaceBenchmark {
     String write = "write receive_stock partition=site-001 sku=A quantity=1 --site site-001";
     measureCommand("--version", COMMAND_COUNT, "--version");
     measureCommand("write", COMMAND_COUNT, write);
-    measureCommand("write --wait", COMMAND_COUNT, write + " --session cli --wait 60s");
+    measureCommand("write --wait", COMMAND_COUNT, write + " --wait 60s");
+    measureCommand("write, repeated", COMMAND_COUNT, write + " --session cli --sequence 1");
     measureCommand("verdict", COMMAND_COUNT, "verdict cli 1 --site site-001");
     measureCommand("get", COMMAND_COUNT, "get site-001 stock/A --site site-001");
     measureCommand("scan of 1", COMMAND_COUNT, "scan site-001 --site site-001");

@@ -4,11 +4,13 @@ import io.oxbow.api.BatchReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.Protocol;
+import io.oxbow.api.WriteReply;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a chain's writes in order, one batch at a time, and decides what each refusal means.
@@ -148,7 +150,7 @@ final class BatchSender {
     List<OutgoingWrite> writes = new ArrayList<>(batch.writes().size());
     long acknowledgedSequence = chain.getOldestSequence() - 1;
     for (ChainedWrite write : batch.writes()) {
-      writes.add(new OutgoingWrite(write.stored, acknowledgedSequence));
+      writes.add(new OutgoingWrite(write.stored, acknowledgedSequence, write.findAttemptKind()));
     }
     int unansweredNode =
         batch.getFirst().refusalCount == 0 ? -1 : batch.getFirst().findUnansweredNode();
@@ -164,12 +166,8 @@ final class BatchSender {
   }
 
   private void handleResult(Batch batch, Result<BatchReply> result) {
-    if (!result.unansweredNodes().isEmpty()) {
-      batch
-          .writes()
-          .forEach(
-              write ->
-                  write.addUnansweredNodes(result.unansweredNodes(), pool.scheduler.getNanos()));
+    if (!result.unanswered().isEmpty()) {
+      batch.writes().forEach(write -> write.addUnanswered(result.unanswered()));
       queue.markHeld(batch.getLastSequence());
     }
     try {
@@ -180,7 +178,7 @@ final class BatchSender {
         handleMalformedReply(batch, result.nodeIndex());
       } else {
         budget.recordAnswer(batch.bytes(), result.latencyNanos());
-        handleReply(batch, result.value().results(), result.nodeIndex());
+        handleReply(batch, result.value().results(), result);
       }
     } catch (IOException e) {
       retryLater(Failure.ofCause(e));
@@ -197,7 +195,7 @@ final class BatchSender {
     rewindTo(batch.getFirst().sequence);
     Problem problem = result.findProblem();
     if (problem == null || !Refusals.isAboutBody(problem)) {
-      if (!result.unansweredNodes().isEmpty()) {
+      if (!result.unanswered().isEmpty()) {
         budget.recordTimeout(batch.bytes());
       }
       retryLater(Objects.requireNonNull(result.failure()));
@@ -205,7 +203,7 @@ final class BatchSender {
       // One write can make the whole request too large or too deep. Halving isolates it.
       budget.recordRefusedBatch(batch.bytes());
     } else if (chain.findUnresolvedWrite(batch.getFirst().sequence) != null) {
-      handleProblem(batch.getFirst(), problem, result.nodeIndex());
+      handleProblem(batch.getFirst(), problem, result);
     }
   }
 
@@ -220,7 +218,7 @@ final class BatchSender {
     retryLater(new Failure(message, null, null));
   }
 
-  private void handleReply(Batch batch, List<BatchReply.Result> results, int nodeIndex)
+  private void handleReply(Batch batch, List<BatchReply.Result> results, Result<BatchReply> result)
       throws IOException {
     int firstErrorIndex = -1;
     for (int index = 0; index < batch.writes().size(); index++) {
@@ -233,7 +231,13 @@ final class BatchSender {
         continue;
       }
       if (problem == null) {
-        chain.applyAcknowledgement(write, Objects.requireNonNull(results.get(index).write()));
+        WriteReply reply = Objects.requireNonNull(results.get(index).write());
+        if (BindingConflicts.isPredictedConflict(reply)
+            && result.isOnlyCopy()
+            && BindingConflicts.FIRST_ATTEMPT.equals(write.findAttemptKind())) {
+          queue.storeBindingConflict(write);
+        }
+        chain.applyAcknowledgement(write, reply);
       } else if (problem.hasCode(ErrorCode.EXPIRED)) {
         chain.applyExpiry(write, problem);
       } else if (problem.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
@@ -253,7 +257,7 @@ final class BatchSender {
     rewindTo(write.sequence);
     budget.recordRefusedWrite();
     if (chain.findUnresolvedWrite(write.sequence) != null) {
-      handleProblem(write, Objects.requireNonNull(results.get(firstErrorIndex).error()), nodeIndex);
+      handleProblem(write, Objects.requireNonNull(results.get(firstErrorIndex).error()), result);
     }
   }
 
@@ -280,23 +284,26 @@ final class BatchSender {
     }
   }
 
-  private void handleProblem(ChainedWrite write, Problem problem, int nodeIndex)
+  private void handleProblem(ChainedWrite write, Problem problem, Result<BatchReply> result)
       throws IOException {
     if (Refusals.isAboutWrite(problem)) {
-      handleRefusal(write, problem, nodeIndex);
+      handleRefusal(write, problem, result.answering());
+    } else if (problem.hasCode(ErrorCode.SCOPE_CHANGED)) {
+      // The pool has taken the new scope from the response.
+      startBackoff(MAX_BACKOFF_NANOS);
     } else if (problem.hasCode(ErrorCode.SEQUENCE_REUSED)) {
       handleReusedId(write, problem);
     } else if (!problem.hasCode(ErrorCode.SEQUENCE_GAP) || !rewindToGap(write, problem)) {
       // Inside a batch, a node's own failure is a result, which the exchange does not see.
-      pool.switchToNextNode(nodeIndex);
+      pool.switchToNextNode(result.nodeIndex());
       retryLater(Failure.ofProblem(problem));
     }
   }
 
-  private void handleRefusal(ChainedWrite write, Problem problem, int nodeIndex)
+  private void handleRefusal(ChainedWrite write, Problem problem, @Nullable Destination answering)
       throws IOException {
     budget.recordRefusedWrite();
-    write.recordRefusal(nodeIndex, problem, pool.scheduler.getNanos());
+    write.recordRefusal(answering);
     if (Refusals.followsFromBytes(problem) || !write.mayBeHeld()) {
       queue.dropWrite(write.stored, problem, /* isSkipped= */ true);
       return;

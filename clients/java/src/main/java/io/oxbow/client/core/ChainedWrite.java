@@ -2,16 +2,14 @@ package io.oxbow.client.core;
 
 import io.oxbow.api.Problem;
 import io.oxbow.api.WriteReply;
-import java.util.BitSet;
-import java.util.concurrent.TimeUnit;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The volatile state of a write in a {@link WriteChain}. */
 final class ChainedWrite {
-  /** A device cannot reach another site, which may use the same URLs, in less than this. */
-  private static final long SAME_SITE_NANOS = TimeUnit.SECONDS.toNanos(60);
-
   final long sequence;
+  final boolean rejectsOnConflict;
   StoredWrite stored;
 
   /** Whether a node has confirmed, during this opening, that it holds the write. */
@@ -39,10 +37,14 @@ final class ChainedWrite {
   /** Whether the write may be at a node that this client cannot ask. */
   private boolean mayBeAnywhere;
 
-  private @Nullable BitSet unansweredNodes;
-  private long firstUnansweredNanos;
+  /** Whether the write was read from the outbox, so that a copy of that may have sent it. */
+  private final boolean isResumed;
 
-  ChainedWrite(StoredWrite stored, boolean wasAttempted) {
+  private Set<Destination> unanswered = Set.of();
+
+  ChainedWrite(StoredWrite stored, boolean isResumed, boolean wasAttempted) {
+    this.rejectsOnConflict = stored.rejectsOnConflict();
+    this.isResumed = isResumed;
     this.sequence = stored.sequence();
     this.stored = stored;
     this.mayBeAnywhere = wasAttempted;
@@ -67,29 +69,35 @@ final class ChainedWrite {
     mayBeAnywhere = true;
   }
 
-  void addUnansweredNodes(BitSet nodes, long nowNanos) {
-    if (unansweredNodes == null) {
-      unansweredNodes = new BitSet();
-      firstUnansweredNanos = nowNanos;
+  /** Returns the field {@code attempt} of its next send; see {@link BindingConflicts}. */
+  @Nullable String findAttemptKind() {
+    if (stored.hasBindingConflict()) {
+      return BindingConflicts.AFTER_CONFLICT;
     }
-    unansweredNodes.or(nodes);
+    return rejectsOnConflict && !isResumed && !mayBeHeld() ? BindingConflicts.FIRST_ATTEMPT : null;
   }
 
-  /**
-   * A node that held the write would have acknowledged it, so its refusal answers for earlier
-   * attempts.
-   */
-  void recordRefusal(int nodeIndex, Problem problem, long nowNanos) {
+  void addUnanswered(Set<Destination> destinations) {
+    unanswered = new LinkedHashSet<>(unanswered);
+    for (Destination destination : destinations) {
+      if (destination.validationScope() == null) {
+        mayBeAnywhere = true;
+      } else {
+        unanswered.add(destination);
+      }
+    }
+  }
+
+  /** Validation is deterministic, so a refusal answers for all attempts with its destination. */
+  void recordRefusal(@Nullable Destination destination) {
     refusalCount++;
-    boolean mayBeOtherSite =
-        problem.status() == 403 && nowNanos - firstUnansweredNanos > SAME_SITE_NANOS;
-    if (unansweredNodes != null && !mayBeOtherSite) {
-      unansweredNodes.clear(nodeIndex);
+    if (destination != null && unanswered.contains(destination)) {
+      unanswered.remove(destination);
     }
   }
 
   /** Returns a node that may have received the write without answering, or -1. */
   int findUnansweredNode() {
-    return unansweredNodes == null ? -1 : unansweredNodes.nextSetBit(0);
+    return unanswered.isEmpty() ? -1 : unanswered.iterator().next().nodeIndex();
   }
 }

@@ -19,7 +19,7 @@ public final class NodePool {
   public static final Duration DEFAULT_FAILOVER_TIMEOUT = Duration.ofMillis(200);
   public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Bounds the unmerged session tokens, of which a request may carry 64. */
+  /** Bounds the connections, and the session tokens that concurrent responses leave unmerged. */
   private static final int MAX_CONCURRENT_REQUESTS = 32;
 
   private static final int MAX_LATE_ATTEMPTS_PER_NODE = 2;
@@ -39,6 +39,10 @@ public final class NodePool {
   private final Map<@Nullable String, SessionTokens> tokensByPrincipal = new HashMap<>();
   private final Queue<RequestAttempts<?>> waitingExchanges = new ArrayDeque<>();
   private final int[] lateAttemptCounts;
+
+  /** The validation scope that each node last named, or null for a node that names none. */
+  private final Map<Integer, @Nullable String> scopes = new HashMap<>();
+
   private @Nullable String lastPrincipal;
   private int runningCount;
   private int currentIndex;
@@ -120,6 +124,18 @@ public final class NodePool {
 
   SessionTokens getTokens(@Nullable String principal) {
     return tokensByPrincipal.computeIfAbsent(principal, key -> new SessionTokens());
+  }
+
+  boolean hasAskedForScope(int nodeIndex) {
+    return scopes.containsKey(nodeIndex);
+  }
+
+  @Nullable String findScope(int nodeIndex) {
+    return scopes.get(nodeIndex);
+  }
+
+  void setScope(int nodeIndex, @Nullable String scope) {
+    scopes.put(nodeIndex, scope);
   }
 
   void switchNode(int failedIndex, int answeringIndex) {

@@ -4,17 +4,33 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stored write with the ordering fields of one send, which are outside its content hash.
  *
  * @param acknowledgedSequence every write of the chain through this one has left the outbox
+ * @param attempt see {@link BindingConflicts}
  */
-public record OutgoingWrite(StoredWrite write, long acknowledgedSequence) {
+public record OutgoingWrite(
+    StoredWrite write, long acknowledgedSequence, @Nullable String attempt) {
+  public OutgoingWrite(StoredWrite write, long acknowledgedSequence) {
+    this(write, acknowledgedSequence, null);
+  }
+
+  OutgoingWrite toLaterAttempt() {
+    return BindingConflicts.FIRST_ATTEMPT.equals(attempt)
+        ? new OutgoingWrite(write, acknowledgedSequence)
+        : this;
+  }
+
   public void appendJson(StringBuilder json) {
     json.append(write.body()).setLength(json.length() - 1);
     if (acknowledgedSequence > 0) {
       json.append(",\"acknowledged_sequence\":").append(acknowledgedSequence);
+    }
+    if (attempt != null) {
+      json.append(",\"attempt\":\"").append(attempt).append('"');
     }
     ChainPosition link = write.link();
     WriteReference previous = link.previous();

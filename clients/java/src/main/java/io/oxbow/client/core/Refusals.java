@@ -1,5 +1,6 @@
 package io.oxbow.client.core;
 
+import io.oxbow.api.BatchReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.Protocol;
@@ -10,7 +11,7 @@ import java.util.List;
 final class Refusals {
   /** Fields that this client adds. A node that refuses one is of an older release. */
   private static final List<String> CLIENT_FIELDS =
-      Arrays.asList("session", "first", "previous", "skip");
+      Arrays.asList("session", "first", "previous", "skip", BindingConflicts.ATTEMPT_FIELD);
 
   private Refusals() {}
 
@@ -38,16 +39,32 @@ final class Refusals {
   static boolean isAboutBody(Problem problem) {
     return (problem.status() == 400 || problem.status() == 413)
         && !Protocol.SESSION_TOKEN_HEADER.equals(problem.field())
+        && !Protocol.VALIDATION_SCOPE_PARAMETER.equals(problem.field())
         && !Protocol.HEADERS_FIELD.equals(problem.field());
   }
 
   /**
-   * Returns whether every node refuses the write at any time. The validity of arguments depends on
-   * the procedure's version, and the limit on a request on the node or proxy.
+   * Returns whether every node refuses the write at any time. The validity of a procedure and its
+   * arguments depends on the catalog, and a request as a whole on the node or proxy.
    */
   static boolean followsFromBytes(Problem problem) {
-    boolean isAboutArguments = problem.field() != null && problem.field().startsWith("args");
-    return problem.hasCode(isAboutArguments ? ErrorCode.TOO_LARGE : ErrorCode.INVALID);
+    String field = problem.field();
+    return field != null
+        && !field.equals("procedure")
+        && problem.hasCode(field.startsWith("args") ? ErrorCode.TOO_LARGE : ErrorCode.INVALID);
+  }
+
+  /** Returns whether a response denies that a request, or one of its writes, has had an effect. */
+  static boolean deniesEffect(Response<?> response) {
+    Problem problem = response.problem();
+    if (problem != null) {
+      return !followsFromBytes(problem);
+    }
+    return response.value() instanceof BatchReply batch
+        && batch.results() != null
+        && batch.results().stream()
+            .map(BatchReply.Result::error)
+            .anyMatch(error -> error != null && !error.retrySafe() && !followsFromBytes(error));
   }
 
   static boolean isTokenForked(Problem problem) {

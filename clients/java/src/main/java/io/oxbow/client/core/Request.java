@@ -4,6 +4,8 @@ import io.oxbow.api.BatchReply;
 import io.oxbow.api.SessionReply;
 import io.oxbow.api.WriteReply;
 import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request that any node can answer with a {@code T}. The core sends the nested types, and a host
@@ -25,6 +27,20 @@ public interface Request<T> {
     return Effect.NONE;
   }
 
+  /** Returns whether each attempt must name the validation scope of its node. */
+  default boolean namesValidationScope() {
+    return false;
+  }
+
+  /**
+   * Returns the request as one attempt sends it.
+   *
+   * @param isFirst whether no other attempt of this request can have been accepted
+   */
+  default Request<T> prepareAttempt(@Nullable String validationScope, boolean isFirst) {
+    return this;
+  }
+
   /** What a request does to the store. */
   enum Effect {
     NONE,
@@ -34,9 +50,29 @@ public interface Request<T> {
   }
 
   /** Submits writes in order. {@code transferNanos} is the time allowed for their size. */
-  record SubmitWrites(List<OutgoingWrite> writes, long transferNanos)
+  record SubmitWrites(
+      List<OutgoingWrite> writes, long transferNanos, @Nullable String validationScope)
       implements Request<BatchReply> {
     public static final long SERVICE_NANOS_PER_WRITE = 100_000;
+
+    public SubmitWrites(List<OutgoingWrite> writes, long transferNanos) {
+      this(writes, transferNanos, null);
+    }
+
+    @Override
+    public boolean namesValidationScope() {
+      return true;
+    }
+
+    @Override
+    public SubmitWrites prepareAttempt(@Nullable String scope, boolean isFirst) {
+      return new SubmitWrites(
+          isFirst
+              ? writes
+              : writes.stream().map(OutgoingWrite::toLaterAttempt).collect(Collectors.toList()),
+          transferNanos,
+          scope);
+    }
 
     @Override
     public long getServiceNanos() {
@@ -57,6 +93,9 @@ public interface Request<T> {
 
   /** Succeeds if the node is ready. */
   record CheckReady() implements Request<Object> {}
+
+  /** Fetches a node's validation scope, or merges the tokens that are sent with it. */
+  record GetStatus(boolean dropsReadGuarantees) implements Request<Object> {}
 
   /** Exchanges the session tokens for one that every view covers. */
   record DropReadGuarantees() implements Request<Object> {}

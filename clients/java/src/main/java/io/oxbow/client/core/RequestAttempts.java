@@ -4,7 +4,10 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that fails is followed by the next at once. A silent one may be paused or merely slow,
  * so its attempt stays open while the next node is asked too, and the first answer counts. An
  * attempt that is still transferring bytes is not silent.
+ *
+ * <p>A refusal of a request with an effect does not count while another attempt may have been
+ * accepted. Only an outbox takes such a refusal, because it tracks those attempts for each write.
  */
 final class RequestAttempts<T> implements Cancellable {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -40,14 +46,18 @@ final class RequestAttempts<T> implements Cancellable {
   private final int firstIndex;
   private final Consumer<Result<T>> onResult;
 
-  private final List<OpenAttempt> openAttempts = new ArrayList<>(1);
-  private final BitSet unansweredNodes = new BitSet(0);
+  private final List<NodeAttempt<T>> openAttempts = new ArrayList<>(1);
+  private final Set<Destination> unanswered = new LinkedHashSet<>();
 
   /** Nodes whose failure a quick retry will not cure. */
   private final BitSet exhaustedNodes = new BitSet(0);
 
   private State state = State.WAITING;
   private SessionTokens.Snapshot sentTokens;
+
+  /** Covers {@link #sentTokens}, and fits a header. */
+  private List<String> headerTokens = List.of();
+
   private Cancellable nextStep = Cancellable.NONE;
   private long deadlineNanos;
   private boolean isProbing;
@@ -55,6 +65,7 @@ final class RequestAttempts<T> implements Cancellable {
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private @Nullable Problem lastProblem;
   private String lastFailure = "timeout";
+  private String ignoredRefusal = "";
 
   RequestAttempts(
       NodePool pool,
@@ -70,8 +81,7 @@ final class RequestAttempts<T> implements Cancellable {
     this.sentTokens = tokens.getSnapshot();
     this.firstIndex = firstIndex;
     this.onResult = onResult;
-    this.deadlineNanos =
-        scheduler.getNanos() + pool.requestTimeoutNanos + request.getServiceNanos();
+    resetDeadline();
   }
 
   /** Takes a permit of the pool. */
@@ -82,12 +92,49 @@ final class RequestAttempts<T> implements Cancellable {
     }
     state = State.RUNNING;
     sentTokens = tokens.getSnapshot();
-    startAttempt();
+    mergeTokensAndSend(sentTokens.tokens());
+  }
+
+  private void resetDeadline() {
+    deadlineNanos = scheduler.getNanos() + pool.requestTimeoutNanos + request.getServiceNanos();
+  }
+
+  /** While the tokens exceed a header, lets a node merge as many as fit one. */
+  private void mergeTokensAndSend(List<String> unmerged) {
+    headerTokens = SessionTokens.selectHeaderTokens(unmerged);
+    if (headerTokens.size() == unmerged.size()) {
+      startAttempt();
+      return;
+    }
+    RequestAttempts<Object> merge =
+        new RequestAttempts<>(
+            pool,
+            new Request.GetStatus(request instanceof Request.DropReadGuarantees),
+            credential,
+            pool.getCurrentIndex(),
+            result -> {
+              if (result.failure() != null || result.sessionToken() == null) {
+                lastProblem = result.findProblem();
+                lastFailure =
+                    result.failure() == null ? "no session token" : result.failure().message();
+                failRequest();
+                return;
+              }
+              List<String> remaining =
+                  new ArrayList<>(unmerged.subList(headerTokens.size(), unmerged.size()));
+              remaining.add(0, result.sessionToken());
+              resetDeadline();
+              mergeTokensAndSend(remaining);
+            });
+    // It runs under this request's permit.
+    merge.headerTokens = headerTokens;
+    nextStep = merge;
+    merge.startAttempt();
   }
 
   @Override
   public void cancel() {
-    openAttempts.forEach(attempt -> attempt.handle.cancel());
+    openAttempts.forEach(attempt -> attempt.cancel());
     openAttempts.clear();
     endExchange();
   }
@@ -98,7 +145,17 @@ final class RequestAttempts<T> implements Cancellable {
       for (int skipped = 0; skipped < nodeCount; skipped++) {
         int nodeIndex = (firstIndex + attemptCount++) % nodeCount;
         if (!exhaustedNodes.get(nodeIndex) && !hasOpenAttempt(nodeIndex)) {
-          openAttempts.add(new OpenAttempt(nodeIndex));
+          NodeAttempt<T> attempt =
+              new NodeAttempt<>(
+                  pool,
+                  nodeIndex,
+                  request,
+                  credential,
+                  headerTokens,
+                  this::hasNoOtherCopy,
+                  this::handleResponse);
+          attempt.start();
+          openAttempts.add(attempt);
           break;
         }
       }
@@ -106,8 +163,13 @@ final class RequestAttempts<T> implements Cancellable {
     scheduleTimer(getHedgeDelayNanos());
   }
 
+  private boolean hasNoOtherCopy() {
+    return unanswered.isEmpty()
+        && openAttempts.stream().allMatch(attempt -> attempt.findDestination() == null);
+  }
+
   private boolean hasOpenAttempt(int nodeIndex) {
-    for (OpenAttempt attempt : openAttempts) {
+    for (NodeAttempt<T> attempt : openAttempts) {
       if (attempt.nodeIndex == nodeIndex) {
         return true;
       }
@@ -130,8 +192,8 @@ final class RequestAttempts<T> implements Cancellable {
 
   private void handleTimer() {
     long idleNanos = Long.MAX_VALUE;
-    for (OpenAttempt attempt : openAttempts) {
-      idleNanos = Math.min(idleNanos, attempt.handle.getIdleNanos());
+    for (NodeAttempt<T> attempt : openAttempts) {
+      idleNanos = Math.min(idleNanos, attempt.getIdleNanos());
     }
     boolean wasProbing = isProbing;
     isProbing = false;
@@ -152,7 +214,7 @@ final class RequestAttempts<T> implements Cancellable {
   }
 
   /** Postpones the hedge and the deadline for as long as the silent node says that it is ready. */
-  private void probeNode(OpenAttempt silent) {
+  private void probeNode(NodeAttempt<T> silent) {
     isProbing = true;
     scheduleTimer(getHedgeDelayNanos());
     Cancellable timer = nextStep;
@@ -165,7 +227,7 @@ final class RequestAttempts<T> implements Cancellable {
             response -> {
               long nowNanos = scheduler.getNanos();
               if (response.value() != null
-                  && nowNanos - silent.startNanos < MAX_UPLINK_WAIT_NANOS) {
+                  && nowNanos - silent.getStartNanos() < MAX_UPLINK_WAIT_NANOS) {
                 isProbing = false;
                 deadlineNanos = nowNanos + PROBE_INTERVAL_NANOS + pool.requestTimeoutNanos;
                 scheduleTimer(PROBE_INTERVAL_NANOS);
@@ -178,17 +240,28 @@ final class RequestAttempts<T> implements Cancellable {
         };
   }
 
-  private void handleResponse(OpenAttempt attempt, Response<T> response) {
+  private void handleResponse(NodeAttempt<T> attempt, Response<T> response) {
     openAttempts.remove(attempt);
     Problem problem = response.problem();
-    if (response.kind() == Response.Kind.ANSWERED
-        && (problem == null || !Refusals.isAboutNode(problem))) {
+    if (response.kind() != Response.Kind.ANSWERED
+        || (problem != null && Refusals.isAboutNode(problem))) {
+      recordFailure(attempt, response);
+    } else if (request.getEffect() != Request.Effect.NONE
+        && !request.namesValidationScope()
+        && !hasNoOtherCopy()
+        && Refusals.deniesEffect(response)) {
+      exhaustedNodes.set(attempt.nodeIndex);
+      ignoredRefusal =
+          "; "
+              + pool.nodeNames.get(attempt.nodeIndex)
+              + " refused "
+              + (problem == null ? "a write" : "it with " + Failure.ofProblem(problem).message());
+    } else {
       acceptAnswer(attempt, response);
       return;
     }
-    recordFailure(attempt.nodeIndex, response);
     if (exhaustedNodes.cardinality() == pool.nodeNames.size()
-        || (request.getEffect() == Request.Effect.NOT_IDEMPOTENT && !unansweredNodes.isEmpty())) {
+        || (request.getEffect() == Request.Effect.NOT_IDEMPOTENT && !unanswered.isEmpty())) {
       failRequest();
     } else if (attemptCount < pool.nodeNames.size()) {
       scheduleTimer(0);
@@ -198,7 +271,8 @@ final class RequestAttempts<T> implements Cancellable {
     }
   }
 
-  private void recordFailure(int nodeIndex, Response<T> response) {
+  private void recordFailure(NodeAttempt<T> attempt, Response<T> response) {
+    int nodeIndex = attempt.nodeIndex;
     Problem problem = response.problem();
     lastFailure =
         pool.nodeNames.get(nodeIndex)
@@ -206,7 +280,7 @@ final class RequestAttempts<T> implements Cancellable {
             + (problem == null ? response.description() : Failure.ofProblem(problem).message());
     if (response.kind() == Response.Kind.UNANSWERED
         || (problem != null && problem.hasCode(ErrorCode.OUTCOME_UNKNOWN))) {
-      unansweredNodes.set(nodeIndex);
+      markUnanswered(attempt);
     } else if (problem == null) {
       exhaustedNodes.set(nodeIndex, response.kind() == Response.Kind.UNUSABLE_NODE);
     } else {
@@ -218,9 +292,9 @@ final class RequestAttempts<T> implements Cancellable {
     }
   }
 
-  private void acceptAnswer(OpenAttempt attempt, Response<T> response) {
+  private void acceptAnswer(NodeAttempt<T> attempt, Response<T> response) {
     long nowNanos = scheduler.getNanos();
-    long latencyNanos = nowNanos - attempt.startNanos;
+    long latencyNanos = nowNanos - attempt.getStartNanos();
     // A read may wait for the commit group, so only a write shows how slow the site is.
     if (request.getEffect() == Request.Effect.IDEMPOTENT) {
       pool.failoverTimeout.recordLatency(latencyNanos - request.getServiceNanos(), nowNanos);
@@ -229,21 +303,37 @@ final class RequestAttempts<T> implements Cancellable {
     Problem problem = response.problem();
     String token = response.sessionToken();
     // An absent record is a read too.
-    if (token != null && (problem == null || problem.hasCode(ErrorCode.NOT_FOUND))) {
+    if (token != null
+        && !(request instanceof Request.GetStatus)
+        && (problem == null || problem.hasCode(ErrorCode.NOT_FOUND))) {
       if (request instanceof Request.DropReadGuarantees) {
         tokens.resetTokens(sentTokens, token);
       } else {
         tokens.replaceTokens(sentTokens, token);
       }
     }
+    Destination destination = Objects.requireNonNull(attempt.findDestination());
+    String scope = response.validationScope();
+    // An HTTP library silently repeats a request whose connection breaks, also after a journey.
+    if (destination.validationScope() != null && scope != null && !destination.hasSiteOf(scope)) {
+      markUnanswered(attempt);
+    }
+    // A size is refused before the caller's role is known, and also by a proxy.
+    boolean isInScope =
+        scope == null
+            ? problem != null && problem.hasCode(ErrorCode.TOO_LARGE)
+            : scope.equals(destination.validationScope());
     endExchange();
     Result<T> result =
         new Result<>(
             response.value(),
             problem == null ? null : Failure.ofProblem(problem),
+            token,
             attempt.nodeIndex,
             latencyNanos,
-            unansweredNodes);
+            unanswered,
+            isInScope ? destination : null,
+            attempt.isFirst() && unanswered.isEmpty());
     if (problem != null && Refusals.isTokenForked(problem) && tokens.isCurrent(sentTokens)) {
       // The caller learns of the restore from this result, and its next request succeeds.
       nextStep =
@@ -259,62 +349,38 @@ final class RequestAttempts<T> implements Cancellable {
 
   private void failRequest() {
     endExchange();
-    boolean hadNoEffect = unansweredNodes.isEmpty() || request.getEffect() == Request.Effect.NONE;
+    boolean hadNoEffect = unanswered.isEmpty() || request.getEffect() == Request.Effect.NONE;
     Failure failure =
         lastProblem != null && hadNoEffect
             ? Failure.ofProblem(lastProblem)
-            : new Failure("no node answered; last failure: " + lastFailure, null, null);
-    onResult.accept(new Result<>(null, failure, firstIndex, 0, unansweredNodes));
+            : new Failure(describeFailure(), null, null);
+    onResult.accept(new Result<>(null, failure, null, firstIndex, 0, unanswered, null, false));
+  }
+
+  private String describeFailure() {
+    return (ignoredRefusal.isEmpty() ? "no node answered" : "one attempt got no answer")
+        + "; last failure: "
+        + lastFailure
+        + ignoredRefusal;
+  }
+
+  private void markUnanswered(NodeAttempt<T> attempt) {
+    Destination destination = attempt.findDestination();
+    if (destination != null) {
+      unanswered.add(destination);
+    }
   }
 
   private void endExchange() {
     nextStep.cancel();
-    for (OpenAttempt attempt : openAttempts) {
-      unansweredNodes.set(attempt.nodeIndex);
-      attempt.detach();
+    for (NodeAttempt<T> attempt : openAttempts) {
+      markUnanswered(attempt);
+      attempt.detach(getRemainingNanos());
     }
     openAttempts.clear();
     if (state == State.RUNNING) {
       pool.releasePermit();
     }
     state = State.ENDED;
-  }
-
-  private final class OpenAttempt {
-    final int nodeIndex;
-    final long startNanos = scheduler.getNanos();
-    final Transport.Attempt handle;
-    private @Nullable Cancellable lateTimer;
-
-    OpenAttempt(int nodeIndex) {
-      this.nodeIndex = nodeIndex;
-      this.handle =
-          pool.transport.sendRequest(
-              nodeIndex, request, credential, sentTokens.tokens(), this::acceptResponse);
-    }
-
-    /** Cancelling closes the connection, and the slow node would pay for a new TLS handshake. */
-    void detach() {
-      if (getRemainingNanos() == 0 || !pool.addLateAttempt(nodeIndex)) {
-        handle.cancel();
-        return;
-      }
-      lateTimer =
-          scheduler.scheduleTask(
-              getRemainingNanos(),
-              () -> {
-                handle.cancel();
-                pool.removeLateAttempt(nodeIndex);
-              });
-    }
-
-    private void acceptResponse(Response<T> response) {
-      if (lateTimer == null) {
-        handleResponse(this, response);
-      } else {
-        lateTimer.cancel();
-        pool.removeLateAttempt(nodeIndex);
-      }
-    }
   }
 }

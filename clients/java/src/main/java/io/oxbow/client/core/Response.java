@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How one attempt at one node ended.
  *
+ * @param validationScope the scope in which the node now validates writes, if it named one
  * @param description why the node gave neither a value nor a problem
  */
 public record Response<T>(
@@ -14,6 +15,7 @@ public record Response<T>(
     @Nullable T value,
     @Nullable Problem problem,
     @Nullable String sessionToken,
+    @Nullable String validationScope,
     long retryAfterNanos,
     String description) {
   /** Whether the node answered, and otherwise whether the request may have reached it. */
@@ -26,18 +28,23 @@ public record Response<T>(
   }
 
   public static <T> Response<T> ofValue(T value, @Nullable String sessionToken) {
-    return new Response<>(Kind.ANSWERED, value, null, sessionToken, 0, "");
+    return new Response<>(Kind.ANSWERED, value, null, sessionToken, null, 0, "");
   }
 
   public static <T> Response<T> ofProblem(Problem problem, @Nullable String sessionToken) {
-    return new Response<>(Kind.ANSWERED, null, problem, sessionToken, 0, "");
+    return new Response<>(Kind.ANSWERED, null, problem, sessionToken, null, 0, "");
   }
 
   public static <T> Response<T> ofFailure(Kind kind, String description) {
-    return new Response<>(kind, null, null, null, 0, description);
+    return new Response<>(kind, null, null, null, null, 0, description);
   }
 
   public Response<T> withRetryAfter(Duration delay) {
-    return new Response<>(kind, value, problem, sessionToken, delay.toNanos(), description);
+    return new Response<>(
+        kind, value, problem, sessionToken, validationScope, delay.toNanos(), description);
+  }
+
+  public Response<T> withValidationScope(@Nullable String scope) {
+    return new Response<>(kind, value, problem, sessionToken, scope, retryAfterNanos, description);
   }
 }

@@ -2,7 +2,7 @@ package io.oxbow.client.core;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
-import java.util.BitSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,14 +10,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeIndex the node that answered, or else the first one asked
  * @param latencyNanos the duration of the attempt that answered
- * @param unansweredNodes the nodes that may have received the request without answering it
+ * @param unanswered where the request may have been accepted without an answer that says so
+ * @param answering the destination of the answer, unless the node's scope was another
+ * @param isOnlyCopy whether the answering attempt was sent as the first, and no other can be held
  */
 public record Result<T>(
     @Nullable T value,
     @Nullable Failure failure,
+    @Nullable String sessionToken,
     int nodeIndex,
     long latencyNanos,
-    BitSet unansweredNodes) {
+    Set<Destination> unanswered,
+    @Nullable Destination answering,
+    boolean isOnlyCopy) {
   public @Nullable Problem findProblem() {
     return failure == null ? null : failure.problem();
   }

@@ -1,17 +1,37 @@
 package io.oxbow.client.core;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
- * One principal's session tokens that no later response has merged yet. There are at most as many
- * as there were concurrent requests.
+ * One principal's session tokens that no later response has merged yet. Each concurrent request,
+ * stream and opened outbox can add one.
  */
 final class SessionTokens {
+  /** A node takes 64 tokens in a request. */
+  private static final int MAX_HEADER_TOKENS = 48;
+
+  /** Proxies commonly limit a header to 8 KiB. */
+  private static final int MAX_HEADER_LENGTH = 6 << 10;
+
   /** The tokens sent with one request. */
   record Snapshot(List<String> tokens, long resetCount) {}
 
   private Snapshot current = new Snapshot(List.of(), 0);
+
+  /** Returns the leading tokens that fit one request. Merging needs at least two. */
+  static List<String> selectHeaderTokens(List<String> tokens) {
+    int length = 0;
+    for (int index = 0; index < tokens.size(); index++) {
+      length += tokens.get(index).length() + 1;
+      if (index == MAX_HEADER_TOKENS || (index >= 2 && length > MAX_HEADER_LENGTH)) {
+        return tokens.subList(0, index);
+      }
+    }
+    return tokens;
+  }
 
   Snapshot getSnapshot() {
     return current;
@@ -28,8 +48,9 @@ final class SessionTokens {
       return;
     }
     List<String> remaining = new ArrayList<>(current.tokens().size() + 1);
+    Set<String> covered = new HashSet<>(sent.tokens());
     for (String token : current.tokens()) {
-      if (!token.equals(received) && !sent.tokens().contains(token)) {
+      if (!token.equals(received) && !covered.contains(token)) {
         remaining.add(token);
       }
     }

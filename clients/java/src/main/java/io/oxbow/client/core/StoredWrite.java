@@ -3,6 +3,7 @@ package io.oxbow.client.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param body the write's JSON, without the fields that {@link OutgoingWrite} adds
  * @param refusal set once the write has left its chain, and only its callback is outstanding
  * @param noopCause why a client of release 0.1.0 may have sent a {@code noop} with the same id
+ * @param hasBindingConflict whether the application may have been told that a conflict is final
  */
 public record StoredWrite(
     String principal,
@@ -27,7 +29,8 @@ public record StoredWrite(
     List<Long> requires,
     String body,
     @Nullable Problem refusal,
-    @Nullable Problem noopCause) {
+    @Nullable Problem noopCause,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasBindingConflict) {
   /** Encodes {@code body}, which must have a session and a sequence. */
   public static StoredWrite create(
       String principal, ChainPosition link, WriteBody body, @Nullable Problem noopCause) {
@@ -45,7 +48,8 @@ public record StoredWrite(
         requires,
         new String(Json.encodeValue(body), UTF_8),
         null,
-        noopCause);
+        noopCause,
+        false);
   }
 
   public WriteReference toReference() {
@@ -63,11 +67,31 @@ public record StoredWrite(
   }
 
   public StoredWrite withRefusal(Problem problem) {
-    return new StoredWrite(principal, session, sequence, link, requires, body, problem, noopCause);
+    return new StoredWrite(
+        principal, session, sequence, link, requires, body, problem, noopCause, hasBindingConflict);
+  }
+
+  /** Returns whether the write asks for a predicted conflict to be binding. */
+  boolean rejectsOnConflict() {
+    return body.contains("\"on_predicted_conflict\"")
+        && BindingConflicts.REJECT.equals(toBody().onPredictedConflict());
+  }
+
+  StoredWrite withBindingConflict() {
+    return new StoredWrite(
+        principal, session, sequence, link, requires, body, refusal, noopCause, true);
   }
 
   StoredWrite withLink(ChainPosition changed) {
     return new StoredWrite(
-        principal, session, sequence, changed, requires, body, refusal, noopCause);
+        principal,
+        session,
+        sequence,
+        changed,
+        requires,
+        body,
+        refusal,
+        noopCause,
+        hasBindingConflict);
   }
 }

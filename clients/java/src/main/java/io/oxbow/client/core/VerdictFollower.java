@@ -194,7 +194,7 @@ final class VerdictFollower {
     final String session;
     final int nodeIndex = pool.getCurrentIndex();
     final Cancellable handle;
-    SessionTokens.Snapshot coveredTokens = queue.tokens.getSnapshot();
+    SessionTokens.Snapshot coveredTokens;
     int silentCheckCount;
     boolean wasChecked;
     boolean hasEnded;
@@ -202,6 +202,11 @@ final class VerdictFollower {
 
     VerdictStream(String session, long afterSequence, BearerCredential credential) {
       this.session = session;
+      // A verdict is final at any node, so a stream needs no guarantee of the other tokens.
+      SessionTokens.Snapshot all = queue.tokens.getSnapshot();
+      coveredTokens =
+          new SessionTokens.Snapshot(
+              SessionTokens.selectHeaderTokens(all.tokens()), all.resetCount());
       this.handle =
           pool.transport.openStream(
               nodeIndex, session, afterSequence, credential, coveredTokens.tokens(), this);

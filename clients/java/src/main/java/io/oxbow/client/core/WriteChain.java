@@ -77,7 +77,8 @@ final class WriteChain {
   }
 
   /** Takes the answer to sending {@code write}, which proves that the id is this write's. */
-  void applyAcknowledgement(ChainedWrite write, WriteReply reply) {
+  void applyAcknowledgement(ChainedWrite write, WriteReply answer) {
+    WriteReply reply = withholdUnboundConflict(write, answer);
     markAcknowledged(write, reply);
     if (reply.hasVerdict()) {
       write.verdict = reply;
@@ -95,7 +96,7 @@ final class WriteChain {
     }
     if (!status.hasVerdict()) {
       if (write.isAcknowledged) {
-        updatePrediction(write, status);
+        updatePrediction(write, withholdUnboundConflict(write, status));
       } else {
         // It overtook the acknowledgement, so it is unknown which of the two is newer.
         follower.markPredictionsStale();
@@ -153,7 +154,17 @@ final class WriteChain {
     reportOutcomes();
   }
 
+  /** The application takes such a write's conflict as final, but another copy may still commit. */
+  private static WriteReply withholdUnboundConflict(ChainedWrite write, WriteReply reply) {
+    return write.rejectsOnConflict && !write.stored.hasBindingConflict()
+        ? BindingConflicts.deferConflict(reply)
+        : reply;
+  }
+
   private void updatePrediction(ChainedWrite write, WriteReply prediction) {
+    if (write.stored.hasBindingConflict() && !BindingConflicts.isPredictedConflict(prediction)) {
+      return;
+    }
     WriteReply previous = write.prediction;
     write.prediction = prediction;
     if (previous != null

@@ -46,7 +46,9 @@ final class WriteQueue {
     state.getSessionTokens().forEach(tokens::addToken);
     for (StoredWrite write : state.getWrites()) {
       if (write.refusal() == null) {
-        getChain(write.link()).addWrite(new ChainedWrite(write, write.sequence() <= heldSequence));
+        getChain(write.link())
+            .addWrite(
+                new ChainedWrite(write, /* isResumed= */ true, write.sequence() <= heldSequence));
       } else {
         core.scheduleTask(0, () -> reportRefusal(write));
       }
@@ -67,7 +69,10 @@ final class WriteQueue {
     // A lone write that is sent at once then needs no second record.
     long sentSequence = writes.size() == 1 && chain.sender.isIdle() ? firstSequence : 0;
     storeChange(firstSequence + writes.size(), link, sentSequence, writes, List.of());
-    writes.forEach(write -> chain.addWrite(new ChainedWrite(write, false)));
+    writes.forEach(
+        write ->
+            chain.addWrite(
+                new ChainedWrite(write, /* isResumed= */ false, /* wasAttempted= */ false)));
     chain.sender.sendNextBatch();
     return writes;
   }
@@ -110,6 +115,18 @@ final class WriteQueue {
   void storeAttempt(long sequence) throws IOException {
     if (sequence > state.getAttemptedSequence()) {
       storeChange(state.getNextSequence(), state.getNextLink(), sequence, List.of(), List.of());
+    }
+  }
+
+  /** Makes it durable that every later copy of {@code write} must be rejected. */
+  void storeBindingConflict(ChainedWrite write) {
+    StoredWrite bound = write.stored.withBindingConflict();
+    try {
+      storeChange(state.getNextSequence(), state.getNextLink(), 0, List.of(bound), List.of());
+      write.stored = bound;
+    } catch (IOException e) {
+      // The application is told that the write is deferred.
+      core.observer.onError(Failure.ofCause(e));
     }
   }
 

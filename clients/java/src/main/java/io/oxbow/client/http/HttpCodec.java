@@ -27,7 +27,10 @@ public final class HttpCodec {
   public static <T> HttpCall<T> encodeRequest(Request<T> request) {
     HttpCall<?> call;
     if (request instanceof Request.SubmitWrites submit) {
-      call = createBatchCall().withBody(encodeWrites(submit.writes()));
+      call =
+          createBatchCall()
+              .withParameter(Protocol.VALIDATION_SCOPE_PARAMETER, submit.validationScope())
+              .withBody(encodeWrites(submit.writes()));
     } else if (request instanceof Request.GetWrite lookup) {
       call =
           HttpCall.create(
@@ -36,14 +39,19 @@ public final class HttpCodec {
       call = HttpCall.create(SessionReply.class, "GET", "/v1/sessions/%s", lookup.session());
     } else if (request instanceof Request.CheckReady) {
       call = HttpCall.create(Object.class, "GET", "/health/ready");
+    } else if (request instanceof Request.GetStatus status) {
+      call = createStatusCall(status.dropsReadGuarantees());
     } else if (request instanceof Request.DropReadGuarantees) {
-      call =
-          HttpCall.create(Object.class, "GET", "/v1/status")
-              .withParameter("drop_read_guarantees", true);
+      call = createStatusCall(/* dropsReadGuarantees= */ true);
     } else {
       call = (HttpCall<T>) request;
     }
     return (HttpCall<T>) call;
+  }
+
+  private static HttpCall<Object> createStatusCall(boolean dropsReadGuarantees) {
+    return HttpCall.create(Object.class, "GET", "/v1/status")
+        .withParameter("drop_read_guarantees", dropsReadGuarantees ? true : null);
   }
 
   public static HttpCall<BatchReply> createBatchCall() {
@@ -58,6 +66,12 @@ public final class HttpCodec {
 
   /** Decodes a complete response, which may be from a proxy in place of the node. */
   public static <T> Response<T> decodeResponse(
+      Class<T> replyType, int status, Function<String, @Nullable String> headers, byte[] body) {
+    return decodeBody(replyType, status, headers, body)
+        .withValidationScope(headers.apply(Protocol.VALIDATION_SCOPE_HEADER));
+  }
+
+  private static <T> Response<T> decodeBody(
       Class<T> replyType, int status, Function<String, @Nullable String> headers, byte[] body) {
     String token = headers.apply(Protocol.SESSION_TOKEN_HEADER);
     try {

@@ -73,6 +73,7 @@ class DeliveryTest {
 
   @Test
   void answerThatArrivesAfterEveryNodeWasAskedCounts() throws IOException {
+    device.learnValidationScopes();
     site.nanosPerByte = 10_000_000;
     device.submitWrite("receive");
     site.runMillis(3000);
@@ -151,6 +152,7 @@ class DeliveryTest {
         write ->
             write.procedure().equals("forbidden") ? createProblem(ErrorCode.FORBIDDEN, null) : null;
     // Node 0 may hold the whole batch, so it has to confirm each refusal of node 1.
+    device.learnValidationScopes();
     site.pausedNodes.add(0);
     device.core.submitWrites(calls);
     site.pausedNodes.clear();

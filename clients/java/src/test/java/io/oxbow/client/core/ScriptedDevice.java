@@ -14,6 +14,7 @@ import java.util.Random;
 final class ScriptedDevice implements SessionObserver {
   final List<String> events = new ArrayList<>();
   final List<String> errors = new ArrayList<>();
+  final List<WriteReply.Outcome> acknowledgedOutcomes = new ArrayList<>();
   MemoryOutbox outbox = new MemoryOutbox();
   String principal = "ana";
   NodePool pool;
@@ -51,6 +52,13 @@ final class ScriptedDevice implements SessionObserver {
         null, null, procedure, arguments, List.of(requires), null, null, null, null);
   }
 
+  /** Makes the next attempt at any node send its writes at once, as after an earlier contact. */
+  void learnValidationScopes() {
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      pool.setScope(nodeIndex, site.validationScope);
+    }
+  }
+
   StoredWrite submitWrite(String procedure, Long... requires) throws IOException {
     StoredWrite write = core.submitWrites(List.of(createCall(procedure, requires))).get(0);
     site.runMillis(10);
@@ -58,7 +66,9 @@ final class ScriptedDevice implements SessionObserver {
   }
 
   @Override
-  public void onAcknowledged(StoredWrite write, WriteReply reply) {}
+  public void onAcknowledged(StoredWrite write, WriteReply reply) {
+    acknowledgedOutcomes.add(reply.outcome());
+  }
 
   @Override
   public void onPredictionChanged(StoredWrite write, WriteReply prediction) {

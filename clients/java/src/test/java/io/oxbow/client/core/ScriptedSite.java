@@ -37,6 +37,18 @@ final class ScriptedSite implements Transport, Scheduler {
   final Set<Integer> pausedNodes = new HashSet<>();
   BiFunction<Integer, Request<?>, Problem> requestRefusals = (node, request) -> null;
   Function<WriteBody, Problem> writeRefusals = write -> null;
+  String validationScope = "site-001:1";
+
+  /** The writes of every attempt that has reached a node. */
+  final List<OutgoingWrite> receivedWrites = new ArrayList<>();
+
+  /** These nodes serve a batch, and then break its connection. */
+  final Set<Integer> replyDroppingNodes = new HashSet<>();
+
+  /** The session tokens of every attempt that has reached a node. */
+  final List<List<String>> receivedTokens = new ArrayList<>();
+
+  WriteReply.Outcome predictedOutcome = WriteReply.Outcome.APPLIED;
   boolean isReachable = true;
   boolean hasExpiredVerdicts;
   boolean isTokenForked;
@@ -121,9 +133,17 @@ final class ScriptedSite implements Transport, Scheduler {
     Cancellable delivery =
         scheduleTask(
             linkFreeNanos - nowNanos + (request.mayAwaitUplink() ? SCAN_NANOS : LATENCY_NANOS),
-            () ->
-                onResponse.accept(
-                    (Response<T>) answerRequest(nodeIndex, request, credential.principal())));
+            () -> {
+              receivedTokens.add(sessionTokens);
+              Response<?> response = answerRequest(nodeIndex, request, credential.principal());
+              if (request instanceof Request.SubmitWrites
+                  && replyDroppingNodes.contains(nodeIndex)) {
+                response = Response.ofFailure(Response.Kind.UNANSWERED, "connection reset");
+              } else if (isReachable) {
+                response = response.withValidationScope(validationScope);
+              }
+              onResponse.accept((Response<T>) response);
+            });
     return new Attempt() {
       @Override
       public void cancel() {
@@ -160,12 +180,13 @@ final class ScriptedSite implements Transport, Scheduler {
     }
     if (request instanceof Request.SubmitWrites submit) {
       List<BatchReply.Result> results = new ArrayList<>();
+      receivedWrites.addAll(submit.writes());
       for (OutgoingWrite write : submit.writes()) {
         results.add(
             results.isEmpty()
                     || results.get(results.size() - 1).error() == null
                     || results.get(results.size() - 1).error().expectedSequence() != null
-                ? acceptWrite(principal, write.toBody())
+                ? acceptWrite(principal, write.toBody(), submit.validationScope())
                 : refuseWrite(ErrorCode.PREDECESSOR_REFUSED));
       }
       return Response.ofValue(new BatchReply(results), "token");
@@ -195,7 +216,7 @@ final class ScriptedSite implements Transport, Scheduler {
         : Response.ofValue("ready", "token");
   }
 
-  private BatchReply.Result acceptWrite(String principal, WriteBody write) {
+  private BatchReply.Result acceptWrite(String principal, WriteBody write, String scope) {
     if (write.sequence() <= unreachableSequence) {
       String code = ErrorCode.OUTCOME_UNKNOWN.getCode();
       return new BatchReply.Result(
@@ -203,6 +224,9 @@ final class ScriptedSite implements Transport, Scheduler {
     }
     List<Object> id = List.of(principal, write.session(), write.sequence());
     if (!log.containsKey(id)) {
+      if (scope != null && !scope.equals(validationScope)) {
+        return refuseWrite(ErrorCode.SCOPE_CHANGED);
+      }
       if (!hasPredecessor(principal, write)) {
         return refuseWrite(ErrorCode.SEQUENCE_GAP);
       }
@@ -245,7 +269,7 @@ final class ScriptedSite implements Transport, Scheduler {
             status,
             null,
             null,
-            WriteReply.Outcome.APPLIED,
+            predictedOutcome,
             null,
             null,
             null),

@@ -176,6 +176,7 @@ class WriteIdentityTest {
 
   @Test
   void refusalIsFinalOnlyOnceTheSilentNodeRefusesToo() throws IOException {
+    device.learnValidationScopes();
     refuseProcedure("refused", FORBIDDEN);
     site.pausedNodes.add(0);
     device.submitWrite("refused");
@@ -190,6 +191,7 @@ class WriteIdentityTest {
 
   @Test
   void refusalThatFollowsFromBytesIsFinalDespiteSilentNode() throws IOException {
+    device.learnValidationScopes();
     refuseProcedure("huge", createProblem(ErrorCode.TOO_LARGE, "args"));
     site.pausedNodes.add(0);
     device.submitWrite("huge");

@@ -161,12 +161,17 @@ final class ScannerTransport implements Transport {
   @SuppressWarnings("unchecked") // The request keeps its type.
   private <T> Request<T> limitAcknowledgedSequence(Request<T> request) {
     long limit = recorder.getAcknowledgeableSequence();
-    if (request instanceof Request.SubmitWrites(List<OutgoingWrite> writes, long transferNanos)
+    if (request
+            instanceof
+            Request.SubmitWrites(List<OutgoingWrite> writes, long transferNanos, String scope)
         && writes.getFirst().acknowledgedSequence() > limit) {
       return (Request<T>)
           new Request.SubmitWrites(
-              writes.stream().map(write -> new OutgoingWrite(write.write(), limit)).toList(),
-              transferNanos);
+              writes.stream()
+                  .map(write -> new OutgoingWrite(write.write(), limit, write.attempt()))
+                  .toList(),
+              transferNanos,
+              scope);
     }
     return request;
   }

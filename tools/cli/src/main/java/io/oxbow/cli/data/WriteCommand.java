@@ -11,6 +11,7 @@ import io.oxbow.cli.Connection;
 import io.oxbow.cli.JsonInput;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.client.RefusedException;
 import io.oxbow.client.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code oxbow write}. */
 @Command(
@@ -51,10 +55,16 @@ public final class WriteCommand implements Callable<Integer> {
       description = "A whole request body, such as an inline write; - for standard input.")
   private @Nullable Path bodyFile;
 
-  @Option(names = "--session", paramLabel = "S", description = "Default: a new session.")
+  @Option(
+      names = "--session",
+      paramLabel = "S",
+      description = "Needs --sequence. Default: a new session.")
   private @Nullable String session;
 
-  @Option(names = "--sequence", paramLabel = "N", description = "Default: the session's next.")
+  @Option(
+      names = "--sequence",
+      paramLabel = "N",
+      description = "From 1. Repeating one retries that write.")
   private @Nullable Long sequence;
 
   @Option(names = "--requires", split = ",", paramLabel = "N", description = "Earlier sequences.")
@@ -66,6 +76,7 @@ public final class WriteCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Shows what the write would do, and writes nothing.")
   private boolean isDryRun;
 
+  @Spec private CommandSpec spec;
   @Mixin private Connection connection;
   @Mixin private Output output;
 
@@ -78,7 +89,7 @@ public final class WriteCommand implements Callable<Integer> {
       WriteText.printDryRun(output, run);
       return run.reason() == null ? ExitCode.OK : ExitCode.SOFTWARE;
     }
-    assignWriteId(body, client);
+    boolean isNewId = assignWriteId(body);
     WriteReply reply;
     try {
       reply = client.sendWrite(body, verdictWait);
@@ -86,6 +97,14 @@ public final class WriteCommand implements Callable<Integer> {
       throw new CommandException(
           "%s; to retry without a duplicate, add --session %s --sequence %s"
               .formatted(e.getMessage(), body.path("session").asText(), body.path("sequence")),
+          e);
+    } catch (RefusedException e) {
+      if (isNewId) {
+        throw e;
+      }
+      throw new CommandException(
+          e.getMessage()
+              + "; an earlier command with this session and sequence may still take effect",
           e);
     }
     WriteText.printReply(output, reply);
@@ -123,23 +142,28 @@ public final class WriteCommand implements Callable<Integer> {
     return arguments;
   }
 
-  /** Every write gets an id, so that failover cannot duplicate it. */
-  private void assignWriteId(ObjectNode body, OxbowClient client) {
+  /** Gives the write an id, so that failover cannot duplicate it. Returns whether that is new. */
+  private boolean assignWriteId(ObjectNode body) {
     if (session != null) {
       body.put("session", session);
     }
     if (sequence != null) {
       body.put("sequence", sequence);
     }
-    if (body.has("sequence")) {
-      return;
+    if (body.has("session") != body.has("sequence")) {
+      // A node that lacks the session's last write would suggest that write's sequence again.
+      throw new ParameterException(
+          spec.commandLine(), "give both --session and --sequence, or neither for a new session");
     }
     if (body.has("session")) {
-      body.put("sequence", client.getSessionState(body.path("session").asText()).nextSequence());
-    } else {
-      String suffix = HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits());
-      body.put("session", "cli-" + suffix).put("sequence", 1);
+      return false;
     }
+    String suffix = HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits());
+    body.put("session", "cli-" + suffix).put("sequence", 1);
+    if (body.path("on_predicted_conflict").asText().equals("reject")) {
+      body.put("attempt", "first");
+    }
+    return true;
   }
 
   private static JsonNode parseValue(String text) {

@@ -1,0 +1,124 @@
+// What the application is told while an earlier attempt may have been accepted.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  CALL,
+  MemoryStore,
+  MockSite,
+  answerWrites,
+  createProblem,
+  createRefusal,
+  createReply,
+  waitUntil,
+  type SentWrite,
+} from "./mock-site.js";
+
+const BINDING_CALL = { ...CALL, on_predicted_conflict: "reject" } as const;
+
+function dropReply(): Promise<Response> {
+  return Promise.reject(new TypeError("Failed to fetch"));
+}
+
+function predictConflicts(writes: SentWrite[]): Response {
+  const reason = { code: "taken", message: "taken" };
+  return answerWrites(writes, (write) => ({
+    ...createReply(write, "tentative"),
+    outcome: "conflict",
+    reason,
+  }));
+}
+
+for (const [cause, scope, error] of [
+  ["another site at the same URL", "site-002:1", createProblem(403, "forbidden")],
+  ["another catalog", "site-001:2", createProblem(400, "invalid", "procedure")],
+] as const) {
+  test(`a refusal by ${cause} does not answer for an earlier attempt`, async (context) => {
+    const site = new MockSite(context);
+    site.answerBatch = () => {
+      site.validationScope = scope;
+      site.answerBatch = (writes) => answerWrites(writes, () => ({ error }));
+      return dropReply();
+    };
+    const { session, events, errors } = await site.openSession();
+    const write = await session.submitWrite(CALL);
+    await waitUntil(() => errors.length + events.length > 0);
+    assert.deepEqual(events, []);
+    site.streamedVerdicts = [createReply(write)];
+    await session.waitForVerdicts();
+    assert.deepEqual(events, ["1 committed"]);
+  });
+}
+
+test("a refusal in the same scope answers for an earlier attempt", async (context) => {
+  const site = new MockSite(context);
+  site.answerBatch = () => {
+    const error = createProblem(403, "forbidden");
+    site.answerBatch = (writes) => answerWrites(writes, () => ({ error }));
+    return dropReply();
+  };
+  const { session, events } = await site.openSession();
+  await session.submitWrite(CALL);
+  await session.waitForVerdicts();
+  assert.deepEqual(events, ["1 forbidden"]);
+});
+
+test("a call with an effect is not refused after an unanswered attempt", async (context) => {
+  const site = new MockSite(context);
+  site.answerBatch = () => {
+    site.answerBatch = () => createRefusal(createProblem(409, "failed_precondition"));
+    return dropReply();
+  };
+  const client = site.createClient();
+  await assert.rejects(client.resolveExceptions({ csns: [1] }), { name: "UnavailableError" });
+  await assert.rejects(client.resolveExceptions({ csns: [1] }), { name: "RefusedError" });
+});
+
+test("the retry of an exception is not repeated after a lost reply", async (context) => {
+  const site = new MockSite(context);
+  site.answerBatch = dropReply;
+  await assert.rejects(site.createClient().retryException(1), { name: "UnavailableError" });
+  assert.equal(site.batches.length, 1);
+});
+
+test("the conflict of the only copy is binding, and every resend says so", async (context) => {
+  const site = new MockSite(context);
+  site.answerBatch = predictConflicts;
+  const store = new MemoryStore();
+  const { session } = await site.openSession({ store });
+  const write = await session.submitWrite(BINDING_CALL);
+  assert.equal((await write.acknowledgement).outcome, "conflict");
+  await site.openSession({ store: store.createCopy() });
+  await waitUntil(() => site.sentWrites.length === 2);
+  assert.deepEqual(
+    site.sentWrites.map((sent) => sent.attempt),
+    ["first", "after_conflict"],
+  );
+});
+
+test("a conflict is deferred after an unanswered attempt", async (context) => {
+  const site = new MockSite(context);
+  site.answerBatch = () => {
+    site.answerBatch = predictConflicts;
+    return dropReply();
+  };
+  const { session } = await site.openSession();
+  const { outcome, reason } = await (await session.submitWrite(BINDING_CALL)).acknowledgement;
+  assert.deepEqual([outcome, reason], ["deferred", undefined]);
+  assert.deepEqual(
+    site.sentWrites.map((sent) => sent.attempt),
+    ["first", undefined],
+  );
+});
+
+test("a conflict that the outbox cannot record is deferred", async (context) => {
+  const site = new MockSite(context);
+  const store = new MemoryStore();
+  site.answerBatch = (writes) => {
+    store.full = true;
+    return predictConflicts(writes);
+  };
+  const { session } = await site.openSession({ store });
+  const { outcome } = await (await session.submitWrite(BINDING_CALL)).acknowledgement;
+  store.full = false;
+  assert.equal(outcome, "deferred");
+});

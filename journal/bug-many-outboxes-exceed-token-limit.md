@@ -1,0 +1,12 @@
+# A few dozen sessions stopped a client for good
+
+- **Found by** an independent tester (a model) of the clients.
+- **Symptom.** After opening 70 outboxes, or 70 concurrent submissions in TypeScript, every request was refused for more than 64 session tokens or for its header size. The outboxes saved those tokens, so a restart did not help.
+- **Cause.** Each outbox, stream and concurrent response adds a token, and only a successful request merged them.
+- **Fix.** A request whose tokens exceed 48 or 6 KiB first folds them with status requests, which a node serves in any state. It folds its own snapshot, so tokens that arrive meanwhile cannot starve it.
+  A site node replaces the marks that its view holds by its vector in that response, or one mark for each session would outgrow the 16 KiB of a merged token. A verdict stream sends only the tokens that fit.
+  The TypeScript client runs at most 32 requests of its sessions at a time, as the Java client does.
+- **Cost.** One status request for each part, only above those limits.
+- **What remains.** A node cannot shorten the marks of writes that it lacks. If the tokens name such writes of some hundred sessions, the merged token is too long until a node has them or `dropReadGuarantees` is called.
+- **Why the checks missed it.** Every test client had one or two sessions.
+- **Test.** `TokenMergeTest` and `token-merge.test.ts`.

@@ -76,6 +76,17 @@ final class HttpLimitsTest extends FleetTestBase {
   }
 
   @Test
+  void refusedWriteKeepsNoShareOfTheRequestLimit() throws Exception {
+    fleet.settings.put("http.max_in_flight_requests", "1");
+    startSiteNode();
+    String write = "{\"procedure\": \"noop\"}";
+
+    assertThat(scanner.post("/v1/writes?wait_ms=120000", write).getStatus()).isEqualTo(400);
+    assertThat(scanner.post("/v1/writes/batch?wait_ms=x", "{}").getStatus()).isEqualTo(400);
+    assertThat(scanner.post("/v1/writes", write).getStatus()).isEqualTo(201);
+  }
+
+  @Test
   void limitsInFlightRequests() throws Exception {
     fleet.settings.put("http.max_in_flight_requests", "1");
     FakeService service = startSiteNode();

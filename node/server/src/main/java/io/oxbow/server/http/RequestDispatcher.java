@@ -120,6 +120,10 @@ final class RequestDispatcher {
       throw createOverloaded(
           "the principal exceeds " + api.settings().principalRequestsPerSecond() + " requests/s");
     }
+    // An invalid wait_ms throws, which must precede the lease.
+    boolean awaitsAcknowledgement =
+        (route == Route.SUBMIT_WRITE || route == Route.SUBMIT_BATCH)
+            && exchange.getQuery().getWaitMillis() == 0;
     // A page that could not be sent is not read.
     if (isPageRequest(exchange, route)
         && !exchange.tryReserveResponse(CommittedReads.MAX_PAGE_BYTES)) {
@@ -130,9 +134,6 @@ final class RequestDispatcher {
     if (!lease.tryGrow(1) && route != Route.GET_STATUS) {
       throw createOverloaded("http.max_in_flight_requests", api.settings().maxInFlightRequests());
     }
-    boolean awaitsAcknowledgement =
-        (route == Route.SUBMIT_WRITE || route == Route.SUBMIT_BATCH)
-            && exchange.getQuery().getWaitMillis() == 0;
     if (!awaitsAcknowledgement) {
       exchange.setOnFinish(lease::release);
       return;

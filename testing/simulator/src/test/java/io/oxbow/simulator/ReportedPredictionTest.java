@@ -32,15 +32,30 @@ final class ReportedPredictionTest extends SessionTestBase {
   }
 
   @Test
-  void retryGetsTheLoggedPredictionOnlyWhileTheViewHasIt() {
+  void overturnedPredictionOfARetryIsListed() {
     blockUploads();
     assertThat(scanner.logWrite(NODE_A, reservation).outcome()).isEqualTo(Outcome.CONFLICT);
     assertThat(scanner.logWrite(NODE_B, reservation).outcome()).isEqualTo(Outcome.CONFLICT);
-
+    assertThat(cluster.findService(NODE_B).getStatus().tentativeCount()).isEqualTo(1);
     receiveStock();
 
-    assertThat(lookUpOutcome(NODE_A, reservation)).isEqualTo(Outcome.APPLIED);
-    assertThat(scanner.logWrite(NODE_A, reservation).outcome()).isEqualTo(Outcome.DEFERRED);
+    assertThat(scanner.logWrite(NODE_A, reservation).outcome()).isEqualTo(Outcome.APPLIED);
+
+    assertThat(readStock(NODE_A)).isEqualTo(0L);
+    reserveStock();
+    unblockUploads();
+    assertRejectedAndListed(reservation, Outcome.APPLIED);
+  }
+
+  @Test
+  void withheldConflictIsListedLikeAnyRejectionOfADeferredWrite() {
+    isolateNodes(SITE_NODES);
+
+    assertThat(scanner.logWrite(NODE_A, binding).outcome()).isEqualTo(Outcome.DEFERRED);
+
+    receiveStock();
+    healNetwork();
+    assertRejectedAndListed(binding, Outcome.DEFERRED);
   }
 
   @Test
@@ -52,9 +67,7 @@ final class ReportedPredictionTest extends SessionTestBase {
     List<WriteStatus> events = new ArrayList<>();
     var _ = cluster.findService(NODE_A).watchPredictions(scanner.getContext(), "s", events::add);
 
-    commitAtHeadquarters(
-        "reserve_stock",
-        Map.of("partition", PARTITION, "sku", "A", "quantity", 5, "reservation_id", "hq"));
+    reserveStock();
 
     assertThat(scanner.logWrite(NODE_A, binding).outcome()).isEqualTo(Outcome.DEFERRED);
     assertThat(lookUpOutcome(NODE_A, binding)).isEqualTo(Outcome.DEFERRED);
@@ -148,6 +161,19 @@ final class ReportedPredictionTest extends SessionTestBase {
   private void receiveStock() {
     commitAtHeadquarters(
         "receive_stock", Map.of("partition", PARTITION, "sku", "A", "quantity", 5));
+  }
+
+  private void reserveStock() {
+    commitAtHeadquarters(
+        "reserve_stock",
+        Map.of("partition", PARTITION, "sku", "A", "quantity", 5, "reservation_id", "hq"));
+  }
+
+  private void assertRejectedAndListed(WriteRequest request, Outcome prediction) {
+    assertThat(scanner.awaitVerdict(NODE_A, request).isRejected()).isTrue();
+    assertThat(scanner.listExceptions(NODE_A))
+        .map(exception -> exception.write().getPredictedOutcome())
+        .containsExactly(prediction);
   }
 
   private Outcome lookUpOutcome(String node, WriteRequest request) {

@@ -155,7 +155,8 @@ public final class SiteNode implements NodeService {
       Responder<List<WriteResult>> responder) {
     if (admitViewRequest(responder) && admitWrites(responder)) {
       WriteReplyCollector reply =
-          new WriteReplyCollector(support, writeCounters, context, waitMillis, responder);
+          new WriteReplyCollector(
+              support, acceptanceQueue, writeCounters, context, waitMillis, responder);
       acceptanceQueue.addRequest(
           new WriteAcceptance(support, validator, context, submissions, acceptanceQueue, reply));
     }

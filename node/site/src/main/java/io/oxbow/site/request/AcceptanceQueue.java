@@ -1,12 +1,16 @@
 package io.oxbow.site.request;
 
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.service.WriteStatus;
 import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.SessionState;
@@ -89,6 +93,30 @@ public final class AcceptanceQueue {
       closeEntry();
     }
     return isFull;
+  }
+
+  /**
+   * Logs a copy of the view's write with the prediction of {@code reply}, unless the logged one
+   * lists it in the same cases. The commit group compares a verdict with the prediction of each
+   * copy, and this one follows the first, so it never runs.
+   */
+  void logPrediction(SessionState session, WriteRequest request, WriteStatus reply) {
+    Stamp stamp = session.findStamp(reply.sequence());
+    Write logged = stamp == null ? null : published.readWrite(stamp);
+    if (logged == null || logged.getContentHash() != Write.computeContentHash(request)) {
+      return;
+    }
+    // A deferred write is listed if it is rejected, as is one that was predicted to succeed.
+    boolean isLogged =
+        reply.outcome() == Outcome.DEFERRED
+            ? logged.getPredictedOutcome() != Outcome.CONFLICT
+            : reply.outcome() == logged.getPredictedOutcome()
+                && !logged.differsFromPrediction(reply.outcome(), reply.detail());
+    if (!isLogged) {
+      Execution prediction =
+          new Execution(reply.outcome(), reply.detail(), new RecordKey[0], new byte[0][]);
+      var _ = appendWrite(session, logged.withPrediction(prediction), prediction, false);
+    }
   }
 
   boolean isCostly(@Nullable String procedure) {

@@ -16,6 +16,7 @@ import io.oxbow.site.peer.Durability;
 import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.SessionState;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a write's verdict or prediction in the published view. Owned by the main loop. */
@@ -40,27 +41,20 @@ public final class WriteLookup {
         : prefix.getSetReader().findRun(session.getKey(), sequence) == null;
   }
 
-  /**
-   * Returns what a retry of the write is answered with. It includes the running rebase. The commit
-   * group compares the verdict only with the logged prediction, so any other becomes deferred.
-   */
+  /** Returns what a retry of the write is answered with. It includes the running rebase. */
   @Nullable WriteResult findFirstCopy(Caller caller, SessionState session, long sequence) {
     CommittedPrefix prefix = findDecidingPrefix(session, sequence);
     if (prefix != null) {
       return findVerdict(prefix, session, sequence);
     }
     Stamp stamp = session.findStamp(sequence);
-    if (stamp == null) {
-      return null;
-    }
-    Write write = published.readWrite(stamp);
-    Prediction prediction = published.findPrediction(stamp);
-    boolean isLogged =
-        prediction != null
-            && prediction.outcome() == write.getPredictedOutcome()
-            && !write.differsFromPrediction(prediction.outcome(), prediction.result());
-    return createStatus(
-        caller, session, stamp, prediction != null && isLogged ? prediction : DEFERRED);
+    return stamp == null
+        ? null
+        : createStatus(
+            caller,
+            session,
+            stamp,
+            Objects.requireNonNullElse(published.findPrediction(stamp), DEFERRED));
   }
 
   /** Returns the write's status, a refusal if its verdict expired, or null if neither is here. */

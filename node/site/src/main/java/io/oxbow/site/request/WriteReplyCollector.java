@@ -49,6 +49,7 @@ public final class WriteReplyCollector {
   private static final long CONFIRMATION_POLL_MILLIS = 5;
 
   private final RequestSupport support;
+  private final AcceptanceQueue queue;
   private final Counters counters;
   private final long startNanos;
   private final long deadlineMillis;
@@ -62,18 +63,26 @@ public final class WriteReplyCollector {
   /** The last sequence that each session was given a status for. */
   private final Map<SessionKey, Long> writtenSequences = new LinkedHashMap<>();
 
+  /** The indexes of the retries, and of the deferred writes whose conflict would be binding. */
+  private final List<Integer> unloggedIndexes = new ArrayList<>();
+
   private Responder<List<WriteResult>> responder;
   private SessionToken token;
   private boolean delaysReadsUntilCommit;
   private boolean hasLocalResponse;
 
+  /** Whether a write of {@link #unloggedIndexes} has got its verdict since its result was added. */
+  private boolean hasNewVerdict;
+
   public WriteReplyCollector(
       RequestSupport support,
+      AcceptanceQueue queue,
       Counters counters,
       RequestContext context,
       long waitMillis,
       Responder<List<WriteResult>> responder) {
     this.support = support;
+    this.queue = queue;
     this.counters = counters;
     this.startNanos = support.tracer().getNowNanos();
     this.deadlineMillis = waitMillis == 0 ? Long.MIN_VALUE : getNowMillis() + waitMillis;
@@ -102,6 +111,16 @@ public final class WriteReplyCollector {
   }
 
   void addResult(SessionKey session, WriteSubmission submission, WriteResult result) {
+    appendResult(session, submission, result, /* isRetry= */ false);
+  }
+
+  private void appendResult(
+      SessionKey session, WriteSubmission submission, WriteResult result, boolean isRetry) {
+    if (result instanceof WriteStatus status
+        && status.isTentative()
+        && (isRetry || mayWithholdConflict(submission, status))) {
+      unloggedIndexes.add(results.size());
+    }
     sessions.add(session);
     submissions.add(submission);
     results.add(result);
@@ -118,10 +137,10 @@ public final class WriteReplyCollector {
     if (known instanceof WriteStatus status && !status.isTentative()) {
       coverVerdict(session, status);
     }
-    addResult(session, submission, checkContent(submission, known));
+    appendResult(session, submission, checkContent(submission, known), /* isRetry= */ true);
   }
 
-  /** Starts the wait for durability. Every write must have its result. */
+  /** Starts the waits that precede the reply. Every write must have its result. */
   void send() {
     if (writtenSequences.isEmpty()) {
       responder.respond(results, token);
@@ -133,6 +152,54 @@ public final class WriteReplyCollector {
     if (delaysReadsUntilCommit) {
       token = support.guarantees().requireCommitOfView(token);
     }
+    confirmConflicts(getNowMillis() + support.settings().siteFailureTimeoutMillis());
+  }
+
+  /**
+   * Waits until {@code endMillis} for each withheld conflict to be confirmed by the site's other
+   * nodes or to get its verdict, unless neither can happen.
+   */
+  private void confirmConflicts(long endMillis) {
+    boolean isWaiting = false;
+    for (int index : unloggedIndexes) {
+      WriteStatus status = (WriteStatus) results.get(index);
+      SessionState session = support.published().getSession(sessions.get(index));
+      long sequence = status.sequence();
+      if (!mayWithholdConflict(submissions.get(index), status)
+          || !support.lookup().hasBindingConflict(session, sequence)) {
+        continue;
+      }
+      WriteStatus current = support.lookup().findPrediction(context.caller(), session, sequence);
+      if (current != null && current.outcome() == Outcome.CONFLICT) {
+        results.set(index, current);
+      } else {
+        isWaiting |=
+            support.queries().isAvailable()
+                || support.bindingConflicts().canBeConfirmed(context.caller(), session, sequence);
+      }
+    }
+    if (isWaiting && getNowMillis() < endMillis) {
+      support
+          .environment()
+          .getMainLoop()
+          .schedule(CONFIRMATION_POLL_MILLIS, () -> confirmConflicts(endMillis));
+    } else {
+      logPredictions();
+      awaitDurability();
+    }
+  }
+
+  private void logPredictions() {
+    for (int index : unloggedIndexes) {
+      WriteStatus status = (WriteStatus) results.get(index);
+      SessionState session = support.published().getSession(sessions.get(index));
+      hasNewVerdict |= status.sequence() <= session.getVerdictSequence();
+      queue.logPrediction(session, submissions.get(index).request(), status);
+    }
+    queue.closeEntry();
+  }
+
+  private void awaitDurability() {
     long acceptedNanos = support.tracer().getNowNanos();
     long timestamp = support.published().getOwnTimestamp();
     support
@@ -163,43 +230,7 @@ public final class WriteReplyCollector {
         results.set(index, status.withSingleDisk(singleDisk));
       }
     }
-    confirmConflicts(getNowMillis() + support.settings().siteFailureTimeoutMillis());
-  }
-
-  /**
-   * Waits until {@code endMillis} for each unreported binding conflict to be confirmed by the
-   * site's other nodes or to get its verdict, unless neither can happen.
-   */
-  private void confirmConflicts(long endMillis) {
-    boolean isWaiting = false;
-    boolean hasVerdict = false;
-    for (int index = 0; index < results.size(); index++) {
-      if (!(results.get(index) instanceof WriteStatus status)
-          || status.outcome() != Outcome.DEFERRED
-          || !submissions.get(index).request().rejectOnPredictedConflict()) {
-        continue;
-      }
-      SessionState session = support.published().getSession(sessions.get(index));
-      long sequence = status.sequence();
-      if (sequence <= session.getVerdictSequence()) {
-        hasVerdict = true;
-      } else if (support.lookup().hasBindingConflict(session, sequence)) {
-        WriteStatus current = support.lookup().findPrediction(context.caller(), session, sequence);
-        if (current != null && current.outcome() == Outcome.CONFLICT) {
-          results.set(index, current);
-        } else {
-          isWaiting |=
-              support.queries().isAvailable()
-                  || support.bindingConflicts().canBeConfirmed(context.caller(), session, sequence);
-        }
-      }
-    }
-    if (isWaiting && getNowMillis() < endMillis) {
-      support
-          .environment()
-          .getMainLoop()
-          .schedule(CONFIRMATION_POLL_MILLIS, () -> confirmConflicts(endMillis));
-    } else if (deadlineMillis == Long.MIN_VALUE && hasVerdict) {
+    if (deadlineMillis == Long.MIN_VALUE && hasNewVerdict) {
       respondWithVerdicts();
     } else if (deadlineMillis == Long.MIN_VALUE) {
       responder.respond(results, token);
@@ -314,6 +345,10 @@ public final class WriteReplyCollector {
    */
   private static boolean isDecided(Refusal refusal) {
     return refusal.code() == ErrorCode.EXPIRED || refusal.code() == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
+  private static boolean mayWithholdConflict(WriteSubmission submission, WriteStatus status) {
+    return status.outcome() == Outcome.DEFERRED && submission.request().rejectOnPredictedConflict();
   }
 
   private static WriteResult checkContent(WriteSubmission submission, WriteResult known) {

@@ -10,8 +10,10 @@
 
 A map from old to new CSNs, which the testers suggested, fails at a second restore of the same backup: the sites then report the CSNs of the second history, while the supervisors' writes name those of the first. The map exists as well, for writes without ids: those of release 0.2.0, and of programs that call the procedures themselves.
 
+An upgrade from 0.2.0 on real processes, followed by a restore, showed one more case. A recovery repeated a stranded lock but not the commit group's removal of it, and so rejected the retry that had followed. A reopening at headquarters can be lost in the same way. A retry that had committed now disregards locks and plain resolutions (`ExceptionRetry.createRecoveryReader`).
+
 **Cost.** Two permanent records at the commit group for each recovered exception, and 33 bytes for each entry in a resolving or reopening write.
 
 **Why the checks missed it.** No test combined a supervisor with a restore.
 
-**Tests.** `ExceptionIdentityTest.recoveryKeepsResolutionsAndRetries`, `secondRecoveryKeepsWhatWasDoneInEitherHistory` and `lateReportOfARetryResolvesTheEntryThatAnotherSiteGot`.
+**Tests.** `ExceptionIdentityTest.recoveryKeepsResolutionsAndRetries`, `recoveryKeepsARetryThatFollowedALostReopening`, `secondRecoveryKeepsWhatWasDoneInEitherHistory` and `lateReportOfARetryResolvesTheEntryThatAnotherSiteGot`.

@@ -69,6 +69,10 @@ public record ExceptionResolution(
     return hasKeyTag(key, RETRY_LOCK_KEY_TAG);
   }
 
+  static boolean isResolutionKey(RecordKey key) {
+    return hasKeyTag(key, RESOLUTION_KEY_TAG);
+  }
+
   private static boolean hasKeyTag(RecordKey key, byte tag) {
     byte[] encoded = key.getEncoded();
     int tagIndex = key.getPartitionLength() + 1;

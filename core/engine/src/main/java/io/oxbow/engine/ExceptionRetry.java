@@ -54,6 +54,35 @@ public record ExceptionRetry(long csn, @Nullable String id, String note) {
         && Boolean.TRUE.equals(details.get(REDUNDANT_FIELD));
   }
 
+  /**
+   * Returns the reader with which a recovery runs {@code write}, which had committed. If that is a
+   * retry or its check, it found the exception open and unlocked. What made it so may be lost: a
+   * reopening at headquarters, or the commit group's removal of a lock. Another retry still counts.
+   */
+  public static RecordReader createRecoveryReader(Write write, RecordReader reader) {
+    if (write.getRetry() == null && !write.getProcedure().equals(ExceptionProcedures.CHECK_OPEN)) {
+      return reader;
+    }
+    return new RecordReader() {
+      @Override
+      public byte @Nullable [] read(RecordKey key) {
+        byte[] value = reader.read(key);
+        return value != null && key.isInternal() && isObsolete(key, value) ? null : value;
+      }
+
+      @Override
+      public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+        return reader.listKeys(start, end, limit);
+      }
+    };
+  }
+
+  private static boolean isObsolete(RecordKey key, byte[] value) {
+    return ExceptionResolution.isRetryLockKey(key)
+        || (ExceptionResolution.isResolutionKey(key)
+            && ExceptionResolution.decode(value).retrySession() == null);
+  }
+
   void writeTo(ByteWriter writer) {
     writer.writeVarint(csn);
     writer.writeString(id == null ? "" : id);

@@ -116,6 +116,8 @@ final class ExceptionIdentityTest {
 
     assertThat(retry.isRejected()).isEqualTo(hasCallCommitted);
     assertThat(runbook.waitForCommonStock()).isEqualTo(40);
+    recoverGroup(600);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(40);
   }
 
   @Test
@@ -173,6 +175,20 @@ final class ExceptionIdentityTest {
 
     assertThat(listStates()).isEqualTo(expected);
     assertThat(runbook.waitForCommonStock()).isEqualTo(40);
+  }
+
+  @Test
+  void recoveryKeepsARetryThatFollowedALostReopening() {
+    List<ListedException> entries = createExceptions(1);
+    commitChange(ExceptionProcedures.RESOLVE, entries, true);
+    Map<String, ?> args = Map.of("replica_set", SITE, "csns", List.of(entries.getFirst().getCsn()));
+    fleet.commitWrite("hq-1", WriteRequest.createCall("hq", 1, ExceptionProcedures.REOPEN, args));
+    runbook.waitForCommonStock();
+    fleet.commitWrite(NODE_A, createRetry(entries.getFirst(), "arrived"));
+
+    recoverGroup(600);
+
+    assertThat(listStates()).containsExactly("retried: arrived");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.DecodedSection.RecoveredWrite;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordReader;
@@ -46,7 +47,8 @@ final class RecoveryRules {
       return;
     }
     pending.rerun =
-        (executor, catalog, reader) -> {
+        (executor, catalog, storeReader) -> {
+          RecordReader reader = ExceptionRetry.createRecoveryReader(pending.write, storeReader);
           Write write = RecoveredExecutor.resolveScheduledCall(pending.write, reader);
           return recovered.report().getArchived()
               ? executor.execute(catalog, write, reader)

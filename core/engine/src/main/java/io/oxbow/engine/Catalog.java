@@ -186,6 +186,15 @@ public final class Catalog {
     return records.retiredSites.get(name);
   }
 
+  /** Returns the replica sets of all sites, retired ones included, in order of their names. */
+  public List<String> listReplicaSets() {
+    return Stream.concat(getSites().stream(), records.retiredSites.values().stream())
+        .map(SiteRecord::replicaSet)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** Returns whether {@code replicaSet} had sites, and all of them were retired. */
   public boolean isReplicaSetRetired(String replicaSet) {
     return getReplicaSetMembers(replicaSet).isEmpty()

@@ -17,6 +17,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.replication.Dependencies;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.Verdict;
+import io.oxbow.server.security.TokenIssuer;
 import io.oxbow.service.SiteChange;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -184,7 +185,7 @@ final class ExceptionApiTest extends FleetTestBase {
 
   @Test
   void causeShowsOnlyItsRecordIfItsWriteUsedAnUnreadablePartition() throws Exception {
-    service.addSite(TestFleet.SITE, List.of("global"));
+    service.addSite("site", TestFleet.SITE, List.of("global"));
     Caller admin = new Caller("root", "id", Role.ADMIN, Catalog.HEADQUARTERS);
     List<byte[]> causes =
         Stream.of("global", "payroll")
@@ -208,6 +209,22 @@ final class ExceptionApiTest extends FleetTestBase {
     assertThat(entry.at("/causes/0/details/key").asText()).isEqualTo("k");
     assertThat(entry.path("code").asText()).isEqualTo("changed");
     assertThat(listCsns(supervisor, "?search=secret")).isEmpty();
+  }
+
+  @Test
+  void fleetListHasTheEntriesOfARetiredSite() throws Exception {
+    FakeService member = fleet.startNode(TestFleet.COMMIT_NODE, null);
+    member.exceptions.addAll(service.exceptions);
+    member.addSite("retired_site", TestFleet.SITE, List.of());
+    String token =
+        fleet
+            .issuer
+            .issueToken("rita", Role.READER, List.of(Caller.ANY_SITE), TokenIssuer.DEFAULT_LIFETIME)
+            .bearerToken();
+
+    TestClient reader = new TestClient(fleet.topology.getNode(TestFleet.COMMIT_NODE), token);
+
+    assertThat(listCsns(reader, "?site=*")).containsExactly(1, 2, 3, 4);
   }
 
   @Test

@@ -85,10 +85,11 @@ final class FakeService implements NodeService {
     catalog = builder.build();
   }
 
-  void addSite(String site, List<String> subscriptions) {
+  /** {@code kind} is {@code site} or {@code retired_site}. */
+  void addSite(String kind, String site, List<String> subscriptions) {
     Catalog.Builder builder = catalog.toBuilder();
     builder.applyRecord(
-        RecordKey.of(Catalog.SYSTEM_PARTITION, "site/" + site),
+        RecordKey.of(Catalog.SYSTEM_PARTITION, kind + "/" + site),
         1,
         Values.fromJava(Map.of("site", site, "subscriptions", subscriptions)));
     catalog = builder.build();
@@ -258,7 +259,9 @@ final class FakeService implements NodeService {
       long csn = exception.verdict().csn();
       records.add(new Effect(set.createExceptionKey(csn), csn, exception.encode()));
     }
-    scan.runStep(new FixedStateView(records), _ -> null, Integer.MAX_VALUE);
+    for (boolean isComplete = false; !isComplete; ) {
+      isComplete = scan.runStep(new FixedStateView(records), _ -> null, Integer.MAX_VALUE);
+    }
     responder.respond(scan, token);
   }
 

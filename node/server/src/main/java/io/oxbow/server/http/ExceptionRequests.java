@@ -53,9 +53,7 @@ final class ExceptionRequests {
     Catalog catalog = api.service().getCatalog();
     boolean isAll = ALL_SITES.equals(name);
     if (isAll && api.self().isCommitNode()) {
-      return Stream.concat(
-              Stream.of(Catalog.HEADQUARTERS),
-              catalog.getSites().stream().map(SiteRecord::replicaSet))
+      return Stream.concat(Stream.of(Catalog.HEADQUARTERS), catalog.listReplicaSets().stream())
           .distinct()
           .toList();
     }

@@ -7,6 +7,7 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
+import io.oxbow.client.ExceptionFilter;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.OxbowException;
 import io.oxbow.client.View;
@@ -78,12 +79,19 @@ final class RetireSiteCommand implements Runnable {
       }
       waitForSeal(client, Objects.requireNonNull(verdict.csn()));
     }
+    ExceptionFilter filter = ExceptionFilter.NONE.withSite(siteName);
+    long openCount =
+        client.getExceptionGroups(filter, ExceptionFilter.State.OPEN, 0, 1).openCount();
     admin.commitCall("remove_site", Map.of("site", siteName));
     output.printResult(
         "Retired "
             + siteName
-            + ". Now remove it and its nodes from the topology file, and apply that.",
-        Map.of("retired", siteName));
+            + ". Now remove it and its nodes from the topology file, and apply that."
+            + (openCount == 0
+                ? ""
+                : "\nOpen exceptions on its list: %d. See `oxbow exceptions groups --fleet=%s`."
+                    .formatted(openCount, siteName)),
+        Map.of("retired", siteName, "open_exceptions", openCount));
   }
 
   private void checkDrained(String nodeName) {

@@ -3,7 +3,9 @@ package io.oxbow.service;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A write and the options that concern only its acceptance. The server has already named a
@@ -11,9 +13,14 @@ import java.util.Map;
  *
  * @param minCopies 2 if a node that is alone must refuse the write
  * @param writesFollowReads whether the write must follow everything that the token has read
+ * @param readTokens the tokens at the write's first submission; covering them suffices for that
  */
 public record WriteSubmission(
-    WriteRequest request, int minCopies, boolean writesFollowReads, Attempt attempt) {
+    WriteRequest request,
+    int minCopies,
+    boolean writesFollowReads,
+    Attempt attempt,
+    @Nullable List<SessionToken> readTokens) {
   /** The reason code of a copy that was sent as {@link Attempt#AFTER_CONFLICT}. */
   public static final String CONFLICT_REPORTED = "conflict_reported";
 
@@ -41,12 +48,17 @@ public record WriteSubmission(
     this(request, minCopies, writesFollowReads, Attempt.UNKNOWN);
   }
 
+  public WriteSubmission(
+      WriteRequest request, int minCopies, boolean writesFollowReads, Attempt attempt) {
+    this(request, minCopies, writesFollowReads, attempt, null);
+  }
+
   public WriteSubmission withRequest(WriteRequest newRequest) {
-    return new WriteSubmission(newRequest, minCopies, writesFollowReads, attempt);
+    return new WriteSubmission(newRequest, minCopies, writesFollowReads, attempt, readTokens);
   }
 
   public WriteSubmission withAttempt(Attempt newAttempt) {
-    return new WriteSubmission(request, minCopies, writesFollowReads, newAttempt);
+    return new WriteSubmission(request, minCopies, writesFollowReads, newAttempt, readTokens);
   }
 
   /** Returns {@code write}, the validated request, with any conflict that already binds it. */

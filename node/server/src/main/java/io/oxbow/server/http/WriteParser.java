@@ -16,10 +16,12 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.Refusal;
+import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.service.WriteSubmission.Attempt;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +66,7 @@ final class WriteParser {
   private int minCopies = 1;
   private long acknowledgedSequence;
   private boolean writesFollowReads;
+  private @Nullable List<SessionToken> readTokens;
 
   /** The fields of a write, named in JSON in lower case. */
   enum Field {
@@ -82,6 +85,7 @@ final class WriteParser {
     MIN_COPIES,
     ACKNOWLEDGED_SEQUENCE,
     WRITES_FOLLOW_READS,
+    READ_TOKEN,
     FIRST,
     PREVIOUS,
     SKIP
@@ -245,6 +249,7 @@ final class WriteParser {
       case ACKNOWLEDGED_SEQUENCE ->
           acknowledgedSequence = readInteger(name, 0, SessionEndpoints.MAX_SEQUENCE);
       case WRITES_FOLLOW_READS -> writesFollowReads = readBoolean(name);
+      case READ_TOKEN -> readTokens = readSessionTokens(name);
     }
   }
 
@@ -292,7 +297,8 @@ final class WriteParser {
             null),
         minCopies,
         writesFollowReads,
-        session == null && attempt == Attempt.UNKNOWN ? Attempt.FIRST : attempt);
+        session == null && attempt == Attempt.UNKNOWN ? Attempt.FIRST : attempt,
+        readTokens);
   }
 
   private @Nullable WriteLink createLink() {
@@ -368,6 +374,13 @@ final class WriteParser {
           name, name + " needs a sequence, and a session of " + SessionKey.SESSION_DESCRIPTION);
     }
     return new WriteReference(namedSession, namedSequence);
+  }
+
+  private List<SessionToken> readSessionTokens(String name) throws IOException {
+    return Arrays.stream(readString(name).split(","))
+        .filter(token -> !token.isBlank())
+        .map(token -> SessionToken.decode(token.strip()))
+        .toList();
   }
 
   private boolean readBoolean(String name) throws IOException {

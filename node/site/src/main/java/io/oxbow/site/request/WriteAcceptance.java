@@ -15,6 +15,7 @@ import io.oxbow.replay.WriteRunner;
 import io.oxbow.runtime.Clock;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
 import io.oxbow.service.ValidationScope;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
@@ -216,8 +217,7 @@ public final class WriteAcceptance {
     if (waited) {
       return Wait.NONE;
     }
-    boolean lacksToken =
-        (submission.writesFollowReads() || hasUncoveredConflict) && !isTokenCovered();
+    boolean lacksToken = lacksReads(submission) || (hasUncoveredConflict && !isTokenCovered());
     boolean lacksPredecessor =
         !order.holdsPredecessor(session, request)
             && (order.isBehindToken() || !context.showsPredecessorVerdict(request));
@@ -226,6 +226,16 @@ public final class WriteAcceptance {
             && request.sequence() > session.getVerdictSequence()
             && request.sequence() <= context.token().getVerdictSequence(session.getKey());
     return lacksToken || lacksPredecessor || lacksVerdict ? Wait.VIEW : Wait.NONE;
+  }
+
+  /** The token of a resend names the write's own first copy, which a disk may have lost. */
+  private boolean lacksReads(WriteSubmission submission) {
+    List<SessionToken> readTokens = submission.readTokens();
+    return submission.writesFollowReads()
+        && !isTokenCovered()
+        && (readTokens == null
+            || !readTokens.stream()
+                .allMatch(token -> support.guarantees().isCovered(token, /* tentative= */ true)));
   }
 
   private boolean isTokenCovered() {
@@ -303,9 +313,7 @@ public final class WriteAcceptance {
           "min_copies",
           0);
     }
-    return submission.writesFollowReads() && !isTokenCovered()
-        ? Refusal.createSessionAhead()
-        : null;
+    return lacksReads(submission) ? Refusal.createSessionAhead() : null;
   }
 
   private void executeWrite(SessionState session, WriteSubmission submission)

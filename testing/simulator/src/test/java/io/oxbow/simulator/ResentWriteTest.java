@@ -1,0 +1,83 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.ValidationScope;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a site node does with the scope and the tokens that the client libraries send. */
+final class ResentWriteTest extends SessionTestBase {
+  private static final WriteRequest RECEIPT = createReceipt("s", 1, 5);
+
+  @BeforeEach
+  void startCluster() {
+    startCluster(CommitSettings.DEFAULTS);
+  }
+
+  @Test
+  void writeThatFollowsReadsIsAcceptedIfTheTokenOfItsSubmissionIsCovered() {
+    SessionToken submissionToken = scanner.token;
+    isolateNodes(List.of(NODE_A));
+    scanner.logWrite(NODE_A, RECEIPT);
+    readStock(NODE_A);
+
+    assertRefused(resendFollowingReads(scanner.token), ErrorCode.SESSION_AHEAD);
+    assertThat(resendFollowingReads(submissionToken)).isInstanceOf(WriteStatus.class);
+  }
+
+  @Test
+  void siteAcceptsNoWriteForAnotherSitesScope() {
+    String scope =
+        ValidationScope.format(
+            cluster.findService(NODE_A).getCatalog(), "site-001", scanner.caller);
+    RequestContext context = new RequestContext(scanner.caller, SessionToken.EMPTY, scope);
+    WriteSubmission submission = new WriteSubmission(RECEIPT);
+
+    assertRefused(submit(OTHER_SITE_NODE, context, submission), ErrorCode.SCOPE_CHANGED);
+    assertThat(submit(NODE_B, context, submission)).isInstanceOf(WriteStatus.class);
+  }
+
+  @Test
+  void mergedTokenOfManySessionsIsCompactedAndStillCoversTheirWrites() {
+    isolateNodes(List.of(NODE_A));
+    SessionToken merged = SessionToken.EMPTY;
+    for (int index = 0; index < 100; index++) {
+      scanner.token = SessionToken.EMPTY;
+      scanner.logWrite(NODE_A, createReceipt("session-" + index, 1, 1));
+      merged = merged.merge(scanner.token);
+    }
+
+    scanner.token = cluster.findService(NODE_A).compactToken(merged);
+
+    assertThat(scanner.token.marks()).hasSize(SessionToken.MAX_MARKS);
+    assertThat(scanner.token.readVector().isEmpty()).isFalse();
+    assertThat(cluster.findService(NODE_B).compactToken(merged).marks()).hasSize(100);
+    assertThat(readStock(NODE_A)).isEqualTo(100L);
+  }
+
+  private WriteResult resendFollowingReads(SessionToken readToken) {
+    return submit(
+        NODE_B,
+        scanner.getContext(),
+        new WriteSubmission(RECEIPT, 1, true, WriteSubmission.Attempt.UNKNOWN, List.of(readToken)));
+  }
+
+  private WriteResult submit(String node, RequestContext context, WriteSubmission submission) {
+    List<WriteResult> results =
+        scanner.requestValue(
+            node,
+            (service, responder) ->
+                service.submitWrites(context, List.of(submission), 0, responder));
+    return results.getFirst();
+  }
+}

@@ -26,9 +26,13 @@ A deferred change stores its id under its site in the record's `deferred_writes`
 | The mark `expiring` | Right | Wrong: see bug-expiry-rejects-deferred-pick.md |
 
 A lagging node has the records, so with `observe_when_deferred` it now observes them. This is an option because such a view can be older than the caller's own writes: a custom
-compare-and-set would start to fail. The pack allows for that by letting a deferred write act on any holding of its own principal. A node that does not hold the partition still sees nothing.
+compare-and-set would start to fail. The pack allows for that by letting a deferred write act on any holding of its own principal.
 
-**Cost.** Such a count must be repeated. A stock record that a deferred write changed has one more field. A lagging node runs each deferred freight write once. Program format 3.
+A node that does not hold the partition sees nothing, which is the usual case of a transfer to another site: the truck arrives, its load is counted, and the cut site's transfer adds it again. A procedure does not know its CSN, so a count
+cannot store one to compare with. It stores its accept time, and a deferred change from before that is listed. The clocks decide only the listing; a truck takes longer than their usual error.
+Such a node's pick acts on whatever holding has the id, as the manual says.
+
+**Cost.** Such a count must be repeated. A stock record that a deferred write changed has one more field, and so has a counted one. A lagging node runs each deferred freight write once. Program format 3.
 
 **Why the checks missed it.** The checker's model takes a count's difference from the verdict, since a history does not say what a site saw.
 

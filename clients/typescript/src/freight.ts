@@ -52,6 +52,7 @@ export interface ForSite {
 export interface Stock {
   available: Integer;
   count_id?: number;
+  count_time_ms?: number;
   deferred_writes?: Record<string, number>;
 }
 
@@ -149,7 +150,7 @@ export class Freight {
   }
 
   /** Needs a supervisor, and this instance's partition to be the shipment's transit partition. */
-  redirectShipment(args: ShipmentRequest & { to_partition: string }) {
+  redirectShipment(args: ShipmentRequest & { to_partition: string; from_partition?: string }) {
     return this.#createCall<GrantedPallet>("redirect_shipment", args);
   }
 

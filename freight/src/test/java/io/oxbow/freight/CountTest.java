@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +45,9 @@ class CountTest {
     cut.assertApplied("receive_stock", "'sku':'A','quantity':2");
     cut.assertApplied("count_stock", "'sku':'A','counted':16");
     headquarters.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':3");
-    assertThat(store.commitWrites(cut)).containsOnly("APPLIED");
+    assertThat(store.commitWrites(cut))
+        .containsExactly(
+            "APPLIED", "APPLIED concurrent_count@site", "APPLIED", "APPLIED concurrent_count@site");
     store.assertRecord("site", "stock/A", "{'available':13}");
   }
 
@@ -70,7 +75,7 @@ class CountTest {
     second.deferCall("receive_stock", "'sku':'A','quantity':4");
     cut.assertApplied("count_stock", "'sku':'A','counted':9");
     store.commitWrites(second);
-    assertThat(store.commitWrites(cut)).containsExactly("APPLIED");
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED concurrent_count@site");
     assertThat(store.getRecord("site", "stock/A")).containsEntry("available", 13L);
   }
 
@@ -83,6 +88,72 @@ class CountTest {
     cut.assertApplied("count_stock", "'sku':'A','counted':14");
     assertThat(store.commitWrites(cut)).containsExactly("APPLIED", "count_unobserved");
     assertThat((Map<?, ?>) store.getRecord("site", "stock/A").get("deferred_writes")).hasSize(1);
+  }
+
+  @Test
+  void countIsListedIfItsNodeMissedAChangeOfItsOwnSite() throws Exception {
+    store.assertApplied("receive_stock", "'sku':'A','quantity':4");
+    cut.assertApplied("count_stock", "'sku':'A','counted':14");
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED concurrent_count@site");
+  }
+
+  @Test
+  void importAtACutSiteKeepsTheReservationsOfOthers() throws Exception {
+    FreightStore admin = cut.connectCaller("site", Role.ADMIN);
+    admin.assertApplied(
+        "put_records", "'records':{'stock/A':{'available':10},'stock/B':{'available':2}}");
+    admin.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':10");
+    headquarters.assertApplied("reserve_stock", "'sku':'A','reservation_id':'s','quantity':10");
+    assertThat(store.commitWrites(admin))
+        .containsExactly("APPLIED concurrent_count@site", "insufficient_stock");
+    store.assertRecord("site", "stock/A", "{'available':0}");
+    store.assertRecord("site", "stock/B", "{'available':2}");
+  }
+
+  @Test
+  void importOfOtherFieldsAndInlineWriteApplyAConcurrentChangeOnce() throws Exception {
+    FreightStore admin = cut.connectCaller("site", Role.ADMIN);
+    admin.assertApplied(
+        "put_records", "'records':{'stock/A':{'bin':'x'}},'keep_other_fields':true");
+    String increment =
+        """
+        {"update": [{"put": {"partition": "'site'", "key": "'stock/A'",
+          "value": {"available": "read('site', 'stock/A').available + 1"}}}]}
+        """;
+    admin.executeRequest(WriteRequest.createInline("inline", 1, Values.fromJson(increment)));
+    headquarters.assertApplied("receive_stock", "'sku':'A','quantity':5");
+    assertThat(store.commitWrites(admin))
+        .containsExactly("APPLIED concurrent_count@site", "APPLIED");
+    store.assertRecord("site", "stock/A", "{'available':16}");
+  }
+
+  @Test
+  void deferredImportIsListedIfItReplacesARecord() throws Exception {
+    FreightStore admin = cut.connectCaller("site", Role.ADMIN);
+    admin.deferCall("put_records", "'records':{'stock/B':{'available':2}}");
+    admin.deferCall("put_records", "'records':{'stock/A':{'available':2}}");
+    assertThat(store.commitWrites(admin))
+        .containsExactly("APPLIED", "APPLIED count_unobserved@site");
+    store.assertRecord("site", "stock/A", "{'available':2}");
+  }
+
+  @Test
+  void importBeyondTheLimitOfObservationsCommits() throws Exception {
+    FreightStore admin = cut.connectCaller("site", Role.ADMIN);
+    Map<String, Object> records = new TreeMap<>();
+    for (int index = 0; index < 36_000; index++) {
+      records.put("stock/" + index, Map.of("available", index));
+    }
+    admin.importRecords("site", records, /* isInline= */ false);
+    assertThat(store.commitWrites(admin)).containsExactly("APPLIED");
+    store.assertRecord("site", "stock/35999", "{'available':35999}");
+  }
+
+  @Test
+  void importRepairsAQuantityThatAnEarlierReleaseStoredAsText() throws Exception {
+    store.putRecord("site", "stock/A", "{'available':'10'}");
+    headquarters.assertApplied("put_records", "'records':{'stock/A':{'available':10}}");
+    store.assertRecord("site", "stock/A", "{'available':10}");
   }
 
   @Test

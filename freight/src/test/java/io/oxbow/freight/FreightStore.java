@@ -234,10 +234,10 @@ final class FreightStore {
     return value == null ? null : Values.toJavaMap(value);
   }
 
-  /** Compares all fields but the hashes of write ids. */
+  /** Compares all fields but the hashes of write ids, and the time of a count. */
   void assertRecord(String partition, String key, String json) {
     Map<String, Object> record = getRecord(partition, key);
-    record.keySet().removeAll(List.of("holding_id", "count_id"));
+    record.keySet().removeAll(List.of("holding_id", "count_id", "count_time_ms"));
     assertThat(record).isEqualTo(parseJson(json));
   }
 

@@ -60,6 +60,29 @@ class HandoverTest {
   }
 
   @Test
+  void oneShipmentIdServesTwoLegsInAnyOrder() throws Exception {
+    assertThat(receivePallet("b", "s")).isEqualTo("APPLIED");
+    assertThat(shipPallet("b", "s", "c")).isEqualTo("APPLIED");
+    assertThat(receivePallet("c", "s")).isEqualTo("APPLIED");
+    assertThat(shipPallet("a", "s", "b")).isEqualTo("APPLIED");
+    assertThat(claimPallet("c")).isEqualTo("APPLIED");
+    assertThat(listKeys("transit")).isEmpty();
+  }
+
+  @Test
+  void redirectionOfAnIdWithTwoLegsNeedsItsSource() throws Exception {
+    receivePallet("b", "s");
+    shipPallet("b", "s", "c");
+    shipPallet("a", "s", "a");
+    String redirection =
+        "'partition':'transit','pallet_id':'P','shipment_id':'s','to_partition':'b'";
+    store.assertVerdict("redirect_shipment", redirection, "ambiguous_shipment");
+    store.assertApplied("redirect_shipment", redirection + ",'from_partition':'a'");
+    receivePallet("c", "s");
+    assertThat(claimPallet("c")).isEqualTo("APPLIED");
+  }
+
+  @Test
   void palletThatCannotBeReceivedCannotBeShipped() {
     store.putRecord("a", "pallet/P ", "{'location':'dock','holder':null}");
     assertThatThrownBy(

@@ -143,6 +143,23 @@ class ImportRuleTest {
   }
 
   @Test
+  void eachImportedHoldingHasItsOwnId() throws Exception {
+    String holdings =
+        BOOKING
+            + ","
+            + DAY
+            + ",'reservation/r':{'sku':'A','quantity':5},'pallet/P':{'location':'A','holder':'x'}";
+    assertImport(holdings, "APPLIED");
+    FreightStore cut = store.cutSite("site");
+    cut.assertApplied("pick_stock", "'reservation_id':'r'");
+    cut.assertApplied("cancel_booking", "'booking_id':'b'");
+    cut.assertApplied("release_pallet", "'pallet_id':'P','holder':'x','alternatives':['Q']");
+    assertImport("'booking/b':null,'reservation/r':null,'pallet/P':{'location':'A'}", "APPLIED");
+    assertImport(holdings, "APPLIED");
+    assertThat(store.commitWrites(cut)).hasSize(3).containsOnly("holding_changed");
+  }
+
+  @Test
   void ruleCannotBeCalled() {
     assertThatThrownBy(() -> store.execute("stock_rule", "'key':'stock/A'"))
         .hasMessageContaining("record rule");

@@ -54,13 +54,13 @@ final class RecordRules implements RecordReader {
     if (execution.getEffectCount() == 0 || execution.getEffectKey(0).isInternal()) {
       return execution;
     }
-    List<Procedure> rules = new ArrayList<>();
+    List<ProcedureRecord> rules = new ArrayList<>();
     for (ProcedureRecord record : catalog.getLatestProcedures()) {
       RuleScope scope = record.procedure().getRule();
       if (scope != null
           && (write.getProcedureVersion() == 0
               || scope.procedures().contains(write.getProcedure()))) {
-        rules.add(record.procedure());
+        rules.add(record);
       }
     }
     return rules.isEmpty()
@@ -68,14 +68,15 @@ final class RecordRules implements RecordReader {
         : new RecordRules(catalog, write, reader).runRules(rules, execution, transaction);
   }
 
-  private Execution runRules(List<Procedure> rules, Execution execution, Transaction transaction) {
+  private Execution runRules(
+      List<ProcedureRecord> rules, Execution execution, Transaction transaction) {
     addEffects(execution);
     long maxCostSteps = transaction.getFrame().getTotalCostSteps() + ExecutionLimits.MAX_RULE_STEPS;
     for (int index = 0; index < execution.getEffectCount(); index++) {
       RecordKey key = execution.getEffectKey(index);
       String keyName = key.getKey();
-      for (Procedure rule : rules) {
-        RuleScope scope = Objects.requireNonNull(rule.getRule());
+      for (ProcedureRecord rule : rules) {
+        RuleScope scope = Objects.requireNonNull(rule.procedure().getRule());
         if (!keyName.startsWith(scope.prefix())) {
           continue;
         }
@@ -95,13 +96,14 @@ final class RecordRules implements RecordReader {
 
   /** Logged writes keep their verdicts, since their rules have a program format below 3. */
   private Execution runRule(
-      Procedure rule, byte[] arguments, RecordKey key, Transaction transaction) {
+      ProcedureRecord record, byte[] arguments, RecordKey key, Transaction transaction) {
+    Procedure rule = record.procedure();
     transaction.restart(this);
     rule.bindArguments(transaction.getFrame(), arguments, 0, arguments.length);
     if (rule.getFormatVersion() < 3) {
       return transaction.runProcedure(rule);
     }
-    transaction.getContext().setMaxScheduledCalls(ExecutionLimits.MAX_RULE_SCHEDULED_CALLS);
+    transaction.getContext().beginRule(record, key);
     try {
       return transaction.runProcedure(rule);
     } catch (EvaluationException e) {

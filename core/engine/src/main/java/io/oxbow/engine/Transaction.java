@@ -62,6 +62,7 @@ final class Transaction implements RecordAccess {
   private int writtenCount;
   private int rangeReadCount;
   private final List<RecordKey> rangePartitions = new ArrayList<>();
+  private final List<RecordKey> observedRangePartitions = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
   private RecordReader reader = _ -> null;
 
@@ -119,6 +120,7 @@ final class Transaction implements RecordAccess {
     writtenCount = 0;
     rangeReadCount = 0;
     rangePartitions.clear();
+    observedRangePartitions.clear();
     writablePartition = NO_PARTITION;
     heldPartition = NO_PARTITION;
   }
@@ -244,9 +246,7 @@ final class Transaction implements RecordAccess {
     if (!reader.holdsPartition(partitionKey)) {
       throw new DeferredException();
     }
-    if (!context.isObserving()) {
-      rangePartitions.add(partitionKey);
-    }
+    (context.isObserving() ? observedRangePartitions : rangePartitions).add(partitionKey);
     // The reader and the index entries show the state before the write.
     for (int index = 0; index < entryCount; index++) {
       if (entries[index].isWritten && frame.areEqual(entries[index].partition, partition)) {
@@ -274,9 +274,14 @@ final class Transaction implements RecordAccess {
   /** See {@link WriteExecutor#takeUsedKeys}. */
   List<RecordKey> takeUsedKeys() {
     List<RecordKey> keys = new ArrayList<>(rangePartitions);
+    boolean hasFailedObservation = context.isObserving();
+    if (hasFailedObservation) {
+      keys.addAll(observedRangePartitions);
+    }
     rangePartitions.clear();
+    observedRangePartitions.clear();
     for (int index = 0; index < entryCount; index++) {
-      if (!entries[index].isOnlyObserved) {
+      if (hasFailedObservation || !entries[index].isOnlyObserved) {
         keys.add(entries[index].recordKey);
       }
     }

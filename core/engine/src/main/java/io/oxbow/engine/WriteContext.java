@@ -8,6 +8,7 @@ import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.expression.WriteAccess;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.Timestamps;
+import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -40,7 +41,10 @@ final class WriteContext implements WriteAccess {
   private Catalog catalog = Catalog.EMPTY;
   private @Nullable Write write;
   private int nextObservation;
-  private int maxScheduledCalls;
+
+  /** Null until a record rule runs. */
+  private @Nullable RuleObservations ruleObservations;
+
   private boolean isObserved;
   private boolean isObserving;
 
@@ -55,7 +59,7 @@ final class WriteContext implements WriteAccess {
     isObserved =
         currentWrite.getPredictedOutcome() != Outcome.DEFERRED
             || !DeferredObservations.isEnabled(currentCatalog, currentWrite);
-    maxScheduledCalls = ExecutionLimits.MAX_SCHEDULED_CALLS;
+    ruleObservations = null;
     isObserving = false;
     newObservations.truncate(0);
     causes.clear();
@@ -69,8 +73,13 @@ final class WriteContext implements WriteAccess {
     nestedCall = call;
   }
 
-  void setMaxScheduledCalls(int count) {
-    maxScheduledCalls = count;
+  /** Precedes the run of {@code rule}, which has program format 3 or later, for one record. */
+  void beginRule(ProcedureRecord rule, RecordKey key) {
+    if (ruleObservations == null) {
+      ruleObservations = new RuleObservations(getWrite());
+    }
+    ruleObservations.beginRule(rule, key);
+    isObserved = true;
   }
 
   boolean isScheduledCall() {
@@ -136,6 +145,9 @@ final class WriteContext implements WriteAccess {
 
   @Override
   public int observe(Frame frame, Expression value) {
+    if (ruleObservations != null) {
+      return observeInRule(frame, value, ruleObservations);
+    }
     Write current = getWrite();
     byte[] buffer = current.getBuffer();
     if (nextObservation == current.observedStart && nextObservation < current.getObservedEnd()) {
@@ -154,7 +166,6 @@ final class WriteContext implements WriteAccess {
     }
     isObserving = true;
     int observed = value.evaluate(frame);
-    isObserving = false;
     int end = frame.getEnd(observed);
     if (newObservations.getLength() + end - observed > ExecutionLimits.MAX_RESULT_BYTES) {
       throw AbortException.createLimitExceeded(
@@ -162,10 +173,47 @@ final class WriteContext implements WriteAccess {
     }
     newObservations.writeRaw(
         Transaction.copyValue(frame, observed, "observation", ExecutionLimits.MAX_RESULT_BYTES));
+    isObserving = false;
     return observed;
   }
 
-  /** Returns whether an observation is being evaluated that later executions will not repeat. */
+  /**
+   * Only {@code put_records} at a site stores a rule's observations. Any other write computes its
+   * changes from the state on which it runs, so its rules observe that state.
+   */
+  private int observeInRule(Frame frame, Expression value, RuleObservations stored) {
+    Write current = getWrite();
+    if (current.isInline() || current.getProcedureVersion() != 0) {
+      return value.evaluate(frame);
+    }
+    long id = stored.takeNextId();
+    Integer offset = stored.findOffset(id);
+    if (offset != null) {
+      return frame.appendEncoded(
+          current.getBuffer(), offset, Encoding.getEnd(current.getBuffer(), offset));
+    }
+    int observed = value.evaluate(frame);
+    if (current.getPredictedOutcome() != null) {
+      isObserved = false;
+    } else if (!current.getSite().equals(Catalog.HEADQUARTERS)) {
+      byte[] idBytes = Values.fromJava(id);
+      byte[] bytes =
+          Transaction.copyValue(frame, observed, "observation", ExecutionLimits.MAX_RESULT_BYTES);
+      isObserved &=
+          newObservations.getLength() + idBytes.length + bytes.length
+              <= ExecutionLimits.MAX_RESULT_BYTES;
+      if (isObserved) {
+        newObservations.writeRaw(idBytes);
+        newObservations.writeRaw(bytes);
+      }
+    }
+    return observed;
+  }
+
+  /**
+   * Returns whether an observation is being evaluated that later executions will not repeat. After
+   * the execution, it returns whether one failed, which they do repeat.
+   */
   boolean isObserving() {
     return isObserving;
   }
@@ -189,6 +237,10 @@ final class WriteContext implements WriteAccess {
   @Override
   public void addScheduledCall(
       Frame frame, String procedure, int args, int condition, boolean awaitsSeal) {
+    int maxScheduledCalls =
+        ruleObservations == null
+            ? ExecutionLimits.MAX_SCHEDULED_CALLS
+            : ExecutionLimits.MAX_RULE_SCHEDULED_CALLS;
     if (scheduledCalls.size() >= maxScheduledCalls) {
       throw AbortException.createLimitExceeded("scheduled call count", maxScheduledCalls);
     }

@@ -46,6 +46,44 @@ class DeferredObservationTest extends FreightFleetTestBase {
   }
 
   @Test
+  void transferToAPartitionThatTheSiteDoesNotHoldIsListedIfACountFollowedIt() {
+    String transfer =
+        STOCK + ",'quantity':4,'to_partition':'" + SimulatedCluster.OPTIONAL_PARTITION + "'";
+    cutSite();
+    WriteRequest counted = deferCall("transfer_stock", transfer);
+    runFor(1000);
+    submitCall(
+        "hq-1",
+        "count_stock",
+        "'partition':'" + SimulatedCluster.OPTIONAL_PARTITION + "','sku':'red','counted':4");
+    runFor(1000);
+    deferCall("transfer_stock", transfer);
+    healSite();
+    assertThat(listExceptionCodes()).containsExactly("concurrent_count");
+    assertThat(scanner.listExceptions(NODE_A).getFirst().write().getSequence())
+        .isEqualTo(counted.sequence());
+  }
+
+  @Test
+  void bindingPickThatIsDeferredAfterItsPredictionKeepsItsObservation() {
+    submitCall(NODE_A, "reserve_stock", RESERVE);
+    cutSite();
+    deferCall(
+        "receive_stock",
+        "'partition':'" + SimulatedCluster.OPTIONAL_PARTITION + "','sku':'red','quantity':1");
+    WriteRequest pick =
+        createScannerCall("pick_stock", RESERVATION + ",'quantity':4")
+            .withRejectOnPredictedConflict(true);
+    assertThat(scanner.logWrite(NODE_A, pick).outcome()).isEqualTo(Outcome.DEFERRED);
+    submitCall(
+        "hq-1",
+        "put_records",
+        "'partition':'global','records':{'reservation/r':{'sku':'blue','quantity':9,'holder_principal':'ben'}}");
+    healSite();
+    assertThat(getCode(scanner.awaitVerdict(NODE_A, pick))).isEqualTo("holding_changed");
+  }
+
+  @Test
   void deferredPickCommitsAfterTheExpiryTime() {
     reserveUntilCut("global");
     commitAtHeadquarters("noop", "");

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnedPartitionTest extends FreightFleetTestBase {
   private static final String OWN = "'partition':'site-001',";
@@ -65,6 +67,19 @@ class OwnedPartitionTest extends FreightFleetTestBase {
                     "put_site",
                     "'site':'second','subscriptions':[],'writable_partitions':['site-001']")))
         .isEqualTo("partition_owned");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"read('global', 'price/red').cents", "scan('global', 'price/', 1)[0].value.cents"})
+  void failedObservationOfASharedRecordGivesFleetScope(String price) {
+    Map<String, ?> definition = Map.of("name", "sell", "observe", Map.of("price", price));
+    submitCall("hq-1", "register_procedure", Map.of("definition", definition));
+    setOwnedPartitions(List.of(SITE));
+    cutSite();
+    WriteStatus sale = submitCall(NODE_A, "sell", "");
+    assertThat(getCode(sale)).isEqualTo("evaluation_error");
+    assertThat(sale.hasSiteScope()).isFalse();
   }
 
   @Test

@@ -371,7 +371,7 @@ class CommandLineTest {
 
   private static String removeCopySpecificFields(Path export) throws Exception {
     return Files.readString(export)
-        .replaceAll("\"(partition|exported_version|count_id)\":[^,}]*", "");
+        .replaceAll("\"(partition|exported_version|count_id|count_time_ms)\":[^,}]*", "");
   }
 
   private static void startDetachedCluster(String options) {

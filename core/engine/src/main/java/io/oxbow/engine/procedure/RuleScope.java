@@ -18,9 +18,6 @@ public record RuleScope(String prefix, List<String> procedures, List<String> par
       return null;
     }
     rule.checkFieldNames("prefix", "procedures");
-    if (definition.hasField("observe")) {
-      throw definition.getField("observe").createError("must be absent in a rule");
-    }
     ValueNode parameters = definition.getField("parameters");
     parameters.checkFieldNames(
         "partition", "key", "id", "previous", "procedure", "observes", "predicted");

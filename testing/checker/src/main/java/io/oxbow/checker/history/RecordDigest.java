@@ -9,9 +9,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A 64-bit digest of a set of records. It ignores the order of records and of JSON fields. */
 public final class RecordDigest {
-  /** A history does not determine these: hashes of write ids, and a roaming client's site. */
+  /**
+   * A history does not determine these: hashes of write ids, a node's clock, and a roaming client's
+   * site.
+   */
   private static final Set<String> OPAQUE_FIELDS =
-      Set.of("count_id", "deferred_writes", "holding_id", "holder_principal", "holder_site");
+      Set.of(
+          "count_id",
+          "count_time_ms",
+          "deferred_writes",
+          "holding_id",
+          "holder_principal",
+          "holder_site");
 
   private long recordCount;
   private long digest;

@@ -35,7 +35,7 @@ final class HandoverModel {
     if (titled == null && !handover.holdsReceipt(receipt)) {
       return rejectProvisional(partition, key, pallet);
     }
-    if (handover.findShipment(arguments.getText("shipment_id")) != null) {
+    if (!handover.listShipments(arguments.getText("shipment_id"), partition).isEmpty()) {
       return handover.reject("already_exists");
     }
     Map<String, Object> shipment = createEntry(arguments);
@@ -132,11 +132,13 @@ final class HandoverModel {
   ModelResult redirectShipment(Fields arguments) {
     Handover handover =
         new Handover(arguments.getText("partition"), arguments.getText("pallet_id"));
-    Map<String, Object> shipment = handover.findShipment(arguments.getText("shipment_id"));
-    if (shipment == null) {
-      return handover.reject("unknown_shipment");
+    List<Map<String, Object>> selected =
+        handover.listShipments(
+            arguments.getText("shipment_id"), arguments.findText("from_partition"));
+    if (selected.size() != 1) {
+      return handover.reject(selected.isEmpty() ? "unknown_shipment" : "ambiguous_shipment");
     }
-    shipment.put("to_partition", arguments.getText("to_partition"));
+    selected.getFirst().put("to_partition", arguments.getText("to_partition"));
     ModelResult rejection = handover.settle();
     if (rejection != null) {
       return rejection;
@@ -215,11 +217,11 @@ final class HandoverModel {
       return receipt != null && receipt.getText("transit_partition").equals(partition);
     }
 
-    @Nullable Map<String, Object> findShipment(String shipmentId) {
+    List<Map<String, Object>> listShipments(String shipmentId, @Nullable String source) {
       return shipments.stream()
           .filter(each -> shipmentId.equals(each.get("shipment_id")))
-          .findFirst()
-          .orElse(null);
+          .filter(each -> source == null || source.equals(each.get("partition")))
+          .toList();
     }
 
     /** Passes the titles on, and returns the rejection if too much remains unmatched. */

@@ -18,8 +18,18 @@ final class SlowFlushSnapshotTest {
 
   @Test
   void senderWaitsForTheFlushOfAnAppliedCsn() {
+    assertSnapshotArrives(FLUSH_MILLIS, 2 * FLUSH_MILLIS);
+  }
+
+  @Test
+  void receiverKeepsItsTargetIfEverySenderGivesUpOnItsFlush() {
+    long flushMillis = 2 * SnapshotSettings.DEFAULTS.idleTimeoutMillis();
+    assertSnapshotArrives(flushMillis, 3 * flushMillis);
+  }
+
+  private void assertSnapshotArrives(long flushMillis, long maxMillis) {
     for (String member : SimulatedCluster.COMMIT_NODES) {
-      fleet.simulation.getNode(member).setLowPriorityDelayMillis(FLUSH_MILLIS);
+      fleet.simulation.getNode(member).setLowPriorityDelayMillis(flushMillis);
     }
     List<String> nodes = SimulatedCluster.getNodeNames(SITE);
     long startMillis = fleet.simulation.getNowMillis();
@@ -29,12 +39,12 @@ final class SlowFlushSnapshotTest {
     while (!nodes.stream().allMatch(fleet.cluster::isReady)) {
       assertThat(fleet.simulation.getNowMillis() - startMillis)
           .as("milliseconds without a snapshot")
-          .isLessThan(2 * FLUSH_MILLIS);
+          .isLessThan(maxMillis);
       fleet.commitWrite("hq-1", createReceipt("hq", ++receiptCount, 1));
       fleet.simulation.runFor(100);
     }
 
-    assertThat(fleet.simulation.getNowMillis() - startMillis).isGreaterThan(FLUSH_MILLIS);
+    assertThat(fleet.simulation.getNowMillis() - startMillis).isGreaterThan(flushMillis);
     fleet.simulation.runFor(2_000);
     assertThat(fleet.readStock(NODE_A, ReadView.COMMITTED)).isEqualTo(receiptCount);
   }

@@ -39,6 +39,8 @@ final class SnapshotDownload {
     /** Every range is durably staged at the CSN of {@code position}. */
     void onStaged(Position position);
 
+    void onSpaceShortage(long neededFreeBytes);
+
     void onRefused(String reason);
   }
 
@@ -197,6 +199,7 @@ final class SnapshotDownload {
           "staging and installing the snapshot needs at least %d free bytes, but the disk has %d"
               .formatted(neededBytes, freeBytes);
       LOG.warn("{}", reason);
+      attempt.onSpaceShortage(neededBytes);
       refuseAttempt(attempt, reason);
       return;
     }

@@ -43,6 +43,9 @@ public final class SnapshotReceiver {
      * is unchanged.
      */
     void onRefused(String reason);
+
+    /** Precedes {@link #onRefused} if the disk lacks space. */
+    default void onSpaceShortage(long neededFreeBytes) {}
   }
 
   private final EventLoop ownerLoop;
@@ -199,6 +202,11 @@ public final class SnapshotReceiver {
     @Override
     public void onStaged(Position position) {
       runIfCurrent(() -> startInstallation(position));
+    }
+
+    @Override
+    public void onSpaceShortage(long neededFreeBytes) {
+      runIfCurrent(() -> listener.onSpaceShortage(neededFreeBytes));
     }
 
     @Override

@@ -181,7 +181,7 @@ final class Components implements AutoCloseable {
             identity.nodeName().hashCode(),
             uplink::isSiteConnected);
     peerReads = new PeerReads(environment, membership.getSitePeers());
-    readiness = new SiteReadiness(clock, membership, catchUp, watchdog);
+    readiness = new SiteReadiness(clock, membership, catchUp, watchdog, handoff);
     demand = new DemandMonitor(readiness, waiters, peerLinks, handoff);
     salvage =
         new TailSalvage(

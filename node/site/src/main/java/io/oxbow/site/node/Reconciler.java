@@ -100,7 +100,8 @@ final class Reconciler implements SnapshotHandoff.Listener {
         new AntiEntropySession.Flags(
             parts.catchUp.isComplete()
                 && !parts.peerLinks.isStalled()
-                && !parts.watchdog.isLogStalled(),
+                && !parts.watchdog.isLogStalled()
+                && !parts.handoff.lacksSpace(),
             parts.uplink.isConnected(),
             parts.uplink.isClaiming(),
             parts.handoff.isReceiving(),

@@ -3,6 +3,7 @@ package io.oxbow.site.node;
 import io.oxbow.runtime.Clock;
 import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.PeerState;
+import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.recovery.CatchUp;
 import io.oxbow.site.recovery.PauseDetector;
 import io.oxbow.site.replica.DiskWatchdog;
@@ -14,13 +15,20 @@ final class SiteReadiness {
   private final Membership membership;
   private final CatchUp catchUp;
   private final DiskWatchdog watchdog;
+  private final SnapshotHandoff handoff;
   private final PauseDetector pauses;
 
-  SiteReadiness(Clock clock, Membership membership, CatchUp catchUp, DiskWatchdog watchdog) {
+  SiteReadiness(
+      Clock clock,
+      Membership membership,
+      CatchUp catchUp,
+      DiskWatchdog watchdog,
+      SnapshotHandoff handoff) {
     this.clock = clock;
     this.membership = membership;
     this.catchUp = catchUp;
     this.watchdog = watchdog;
+    this.handoff = handoff;
     pauses = new PauseDetector(clock.getMonotonicMillis());
   }
 
@@ -40,15 +48,19 @@ final class SiteReadiness {
     if (pauses.isStalled()) {
       return "the process pauses repeatedly for over " + PauseDetector.PAUSE_MILLIS + " ms";
     }
+    if (handoff.lacksSpace() && hasServingPeer()) {
+      return "the disk has no room for the snapshot that the node needs";
+    }
     // With only its store stalled the node can still acknowledge writes, which it does unless a
     // peer can do better.
-    boolean isStalled =
-        watchdog.isLogStalled()
-            || (watchdog.isStalled()
-                && membership.getPeers().stream().anyMatch(PeerState::isServing));
+    boolean isStalled = watchdog.isLogStalled() || (watchdog.isStalled() && hasServingPeer());
     return isStalled
         ? "the disk has completed no operation for " + DiskWatchdog.STALL_TIMEOUT_MILLIS + " ms"
         : null;
+  }
+
+  private boolean hasServingPeer() {
+    return membership.getPeers().stream().anyMatch(PeerState::isServing);
   }
 
   void updateState() {

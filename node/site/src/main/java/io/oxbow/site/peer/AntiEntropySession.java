@@ -120,7 +120,7 @@ public final class AntiEntropySession {
       if (applicable && !replica.getCommitLog().appendFrame(message.getFrame())) {
         link.close();
       }
-    } else {
+    } else if (!message.hasSnapshotRequired() || !peer.isDiskStalled()) {
       handoff.handleMessage(link, message);
     }
   }
@@ -165,6 +165,9 @@ public final class AntiEntropySession {
     if (peer.isUrgent() && !wasUrgent) {
       // Its new clients may come from a failed node, whose last batch it never got.
       sender.markAllOverdue();
+    }
+    if (peer.isDiskStalled()) {
+      handoff.handleStalledPeer(link);
     }
     sender.setConsumedBlockBytes(status.getConsumedBlockBytes());
   }

@@ -50,7 +50,11 @@ public final class PeerState {
 
   /** Returns whether the peer can give this site's clients both acknowledgements and verdicts. */
   public boolean isServing() {
-    return isAcknowledging() && !status.getDiskStalled();
+    return isAcknowledging() && !isDiskStalled();
+  }
+
+  boolean isDiskStalled() {
+    return status.getDiskStalled();
   }
 
   /** Returns whether the peer's replies may be waiting for this node's disk. */

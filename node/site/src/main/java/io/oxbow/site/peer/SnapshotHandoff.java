@@ -88,6 +88,12 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
    */
   private boolean prefetched;
 
+  /** The free space without which the transfer of {@link #target} cannot continue, or 0. */
+  private long neededFreeBytes;
+
+  /** Whether the commit group's last transfer of {@link #target} was refused. */
+  private boolean isTargetUnserved;
+
   private long peerDeadlineMillis;
   private Position target = Position.getDefaultInstance();
 
@@ -138,6 +144,15 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   /** Returns whether a handoff is in progress, during which the node takes no frames. */
   public boolean isReceiving() {
     return state != State.IDLE && state != State.PREFETCHING;
+  }
+
+  /**
+   * Returns whether the node needs a snapshot for which its disk has no room. It takes no offer
+   * then, and leaves the uplink, the acknowledgements and the clients to any peer that can do
+   * better.
+   */
+  public boolean lacksSpace() {
+    return neededFreeBytes > 0 && storage.getFreeBytes() < neededFreeBytes && isAhead(target);
   }
 
   /** Returns whether a transfer is about to start, for which peers need this node's frames. */
@@ -208,6 +223,13 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     }
   }
 
+  /** Leaves the peer of {@code link}, whose disk blocks, if it is the source. */
+  void handleStalledPeer(MessageLink link) {
+    if (isSource(link)) {
+      stopReceiving();
+    }
+  }
+
   RelayOffer getRelayOffer() {
     return relay;
   }
@@ -244,8 +266,14 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   }
 
   @Override
+  public void onSpaceShortage(long neededFreeBytes) {
+    this.neededFreeBytes = neededFreeBytes;
+  }
+
+  @Override
   public void onRefused(String reason) {
     LOG.info("the snapshot transfer stopped: {}", reason);
+    isTargetUnserved = state == State.TRANSFERRING && sourceLink != null && isFeed(sourceLink);
     if (state == State.PREFETCHING && sourceLink != null && !isFeed(sourceLink)) {
       // Acknowledgements need this link, and the peer will offer the whole snapshot later.
       return;
@@ -305,19 +333,30 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   }
 
   private void handleOffer(MessageLink link, Position offered) {
-    if (isReceiving() || !historyGuard.checkOffer(link, offered)) {
+    // An offer may cross a newer state on its way here.
+    if (isReceiving()
+        || !historyGuard.checkOffer(link, offered)
+        || !isAhead(offered)
+        || (lacksSpace() && Replica.isSameLineage(target, offered))) {
       return;
     }
-    Position own = commitLog.getPosition();
-    if (own.getHistoryId() == offered.getHistoryId()
-        && (offered.getSubscriptionVersion() < own.getSubscriptionVersion()
-            || (Replica.isSameLineage(own, offered) && offered.getCsn() <= own.getCsn()))) {
-      // The offer crossed a newer state on its way here.
-      return;
-    }
-    switchSource(link, offered);
+    // Each member offers its latest CSN, which it has yet to flush. The earlier one stays put.
+    boolean keepsTarget =
+        isTargetUnserved
+            && isFeed(link)
+            && isAhead(target)
+            && Replica.isSameLineage(target, offered)
+            && target.getCsn() < offered.getCsn();
+    switchSource(link, keepsTarget ? target : offered);
     state = State.DRAINING;
     peerDeadlineMillis = clock.getMonotonicMillis() + PEER_TIMEOUT_MILLIS;
+  }
+
+  private boolean isAhead(Position offered) {
+    Position own = commitLog.getPosition();
+    return own.getHistoryId() != offered.getHistoryId()
+        || (offered.getSubscriptionVersion() >= own.getSubscriptionVersion()
+            && (!Replica.isSameLineage(own, offered) || offered.getCsn() > own.getCsn()));
   }
 
   private void handlePrefetchOffer(MessageLink link, Position offered) {
@@ -356,6 +395,8 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     }
     sourceLink = link;
     target = offered;
+    neededFreeBytes = 0;
+    isTargetUnserved = false;
   }
 
   private boolean isWaitingForPeer(MessageLink link) {

@@ -30,8 +30,9 @@ import java.util.stream.Stream;
  * progress are limited until the site is connected again, so a node whose links never work blocks
  * nobody.
  *
- * <p>A node that is behind a peer, or whose disk is stalled, does not report its uplink as working.
- * It keeps its links only until a peer has taken over, so the uplink ends up at a current node.
+ * <p>A node that is behind a peer, or whose disk is stalled or too full for a snapshot, does not
+ * report its uplink as working. It keeps its links only until a peer has taken over, so the uplink
+ * ends up at a current node.
  */
 public final class Uplink {
   private static final long REPORT_INTERVAL_MILLIS = 1000;
@@ -108,8 +109,7 @@ public final class Uplink {
   public boolean isConnected() {
     return feed.isConnected()
         && (uploader.isConnected() || handoff.isReceiving() || isChangingHistory())
-        && !watchdog.isStalled()
-        && !isBehindPeer();
+        && canCarryUplink();
   }
 
   /** Returns whether this node's uplink does not work yet, but probably will without a peer's. */
@@ -117,8 +117,7 @@ public final class Uplink {
     return claimedMillis < MAX_CLAIM_MILLIS
         && (feed.getConnection().getOpenLink() != null
             || uploader.getConnection().getOpenLink() != null)
-        && !watchdog.isStalled()
-        && !isBehindPeer()
+        && canCarryUplink()
         && !isConnected();
   }
 
@@ -224,6 +223,10 @@ public final class Uplink {
   private boolean isFeedMessageArriving() {
     MessageLink link = feed.getConnection().getOpenLink();
     return link != null && link.isMessageArriving();
+  }
+
+  private boolean canCarryUplink() {
+    return !watchdog.isStalled() && !handoff.lacksSpace() && !isBehindPeer();
   }
 
   private boolean isBehindPeer() {

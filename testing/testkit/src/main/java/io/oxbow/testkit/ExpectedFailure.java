@@ -15,7 +15,7 @@ public final class ExpectedFailure {
   /**
    * Returns normally only if {@code assertion} throws {@link AssertionError}.
    *
-   * @param bugName the NAME of {@code journal/bug-NAME.md}, to which the README's known issues link
+   * @param bugName names the journal entry {@code bug-NAME.md}, which is a known issue in the README
    */
   public static void expectFailure(String bugName, Assertion assertion) {
     try {

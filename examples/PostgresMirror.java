@@ -73,7 +73,10 @@ public final class PostgresMirror {
       } catch (OxbowException e) {
         System.err.println(e.getMessage());
         if (e instanceof RefusedException refusal && refusal.getProblem().forkCsn() != null) {
-          rewindToFork(database, csn, Math.min(csn, refusal.getProblem().forkCsn()));
+          // Otherwise only this copy's session token is old: another copy has moved the cursor on.
+          if ("after".equals(refusal.getProblem().field())) {
+            rewindToFork(database, csn, Math.min(csn, refusal.getProblem().forkCsn()));
+          }
           client.dropReadGuarantees();
         } else if (e instanceof RefusedException refusal && !refusal.getProblem().retrySafe()) {
           throw e;

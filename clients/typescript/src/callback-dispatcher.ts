@@ -1,4 +1,4 @@
-import { Backoff, Notifier } from "./concurrency.js";
+import { Backoff, Notifier, sleep } from "./concurrency.js";
 import { OutcomeUnknownError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
 import type { Outcome, PendingWrite } from "./pending-write.js";
@@ -66,6 +66,18 @@ export class CallbackDispatcher {
     }
   }
 
+  /** After `signal` has aborted, removes the writes whose callback has returned. */
+  async removeDeliveredWrites(): Promise<void> {
+    // A callback that has just returned is not marked yet. One that still runs may await this.
+    await sleep(undefined, 0);
+    for (const queue of this.outbox.queues.values()) {
+      const delivered = listDeliverableWrites(queue).filter((write) => write.delivered);
+      if (delivered.length > 0) {
+        await queue.removeWrites(delivered);
+      }
+    }
+  }
+
   /** Stops at the first callback that throws. Its write and the later ones stay in the outbox. */
   async #finishWrites(queue: WriteQueue): Promise<void> {
     const delivered: PendingWrite[] = [];
@@ -78,6 +90,9 @@ export class CallbackDispatcher {
         if (!write.delivered) {
           await this.#deliverOutcome(write, write.outcome!);
           write.delivered = true;
+          if (write.outcome!.kind === "verdict") {
+            write.verdictResult.resolve(write.outcome!.verdict);
+          }
         }
         delivered.push(write);
       }
@@ -92,7 +107,6 @@ export class CallbackDispatcher {
     if (outcome.kind === "verdict") {
       write.acknowledgementResult.resolve(outcome.verdict);
       await this.listener.onVerdict(write.body, outcome.verdict);
-      write.verdictResult.resolve(outcome.verdict);
     } else if (outcome.kind === "refusal") {
       await this.listener.onRefusal?.(write.body, outcome.problem);
     } else if (this.listener.onOutcomeUnknown) {

@@ -22,6 +22,8 @@ export interface ClientOptions {
   failoverTimeoutMillis?: number;
   /** How long a call tries all nodes before it fails. Default 10,000. */
   requestTimeoutMillis?: number;
+  /** The principal that submitted the writes of an outbox of release 0.1.0 that does not show it. */
+  legacyOutboxPrincipal?: string;
 }
 
 /** The credentials and session tokens of one request. */
@@ -55,6 +57,7 @@ export class NodePool {
   readonly failoverTimeout: FailoverTimeout;
   readonly requestTimeoutMillis: number;
   readonly credentials: CredentialSource;
+  readonly legacyOutboxPrincipal: string | undefined;
   /** Called when `currentIndex` has changed. */
   readonly switchListeners = new Set<() => void>();
   /** By index, the validation scope that each node last named, or undefined if it names none. */
@@ -72,6 +75,7 @@ export class NodePool {
     this.origins = options.nodeUrls.map(parseOrigin);
     this.failoverTimeout = new FailoverTimeout(getTimeout(options, "failoverTimeoutMillis", 200));
     this.requestTimeoutMillis = getTimeout(options, "requestTimeoutMillis", 10_000);
+    this.legacyOutboxPrincipal = options.legacyOutboxPrincipal;
     this.credentials = new CredentialSource(options.bearerToken);
   }
 

@@ -1,5 +1,7 @@
 // Reads outbox format version 1, which had one server session and recorded no principal.
 import { decodeBase64Url, requirePrincipal } from "./credential.js";
+import { OxbowError } from "./errors.js";
+import type { NodePool } from "./node-pool.js";
 import { FORMAT_VERSION, type OutboxState, type Refusal } from "./outbox-state.js";
 import type { Problem } from "./protocol.js";
 
@@ -13,12 +15,12 @@ export interface OutboxStateVersion1 {
   sessionTokens: string[];
 }
 
-/** The writes stay as they are stored. `openingPrincipal` owns them if no node acknowledged any. */
+/** The writes stay as they are stored. A saved session token names their principal. */
 export function migrateState(
   { finishedSequence, refusals: oldRefusals, sessionTokens }: OutboxStateVersion1,
   session: string,
   writeCount: number,
-  openingPrincipal: string | undefined,
+  { credentials, legacyOutboxPrincipal }: NodePool,
 ): OutboxState {
   const refusals: Record<number, Refusal> = {};
   const noopRefusals: Record<number, Problem> = {};
@@ -40,9 +42,17 @@ export function migrateState(
     previous: finishedSequence > 0 ? { session, sequence: finishedSequence } : undefined,
     attemptedSequence: lastSequence,
   };
-  const principal = requirePrincipal(
-    sessionTokens.map((token) => findPrincipal(token, session)).find(Boolean) ?? openingPrincipal,
-  );
+  const owner =
+    sessionTokens.map((token) => findPrincipal(token, session)).find(Boolean) ??
+    legacyOutboxPrincipal;
+  // A node may hold the writes under their principal, and would run them again for another.
+  if (owner === undefined && writeCount > 0) {
+    throw new OxbowError(
+      `outbox ${session} of release 0.1.0 does not show whose ${writeCount} writes it holds; ` +
+        "name that principal in the option legacyOutboxPrincipal",
+    );
+  }
+  const principal = requirePrincipal(owner ?? credentials.principal);
   return {
     version: FORMAT_VERSION,
     nextKey: lastSequence + 1,

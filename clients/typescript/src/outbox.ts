@@ -11,8 +11,9 @@ import {
   type QueueState,
 } from "./outbox-state.js";
 import type { OutboxStore, StoredOutbox } from "./outbox-store.js";
-import { PendingWrite } from "./pending-write.js";
+import { PendingWrite, joinObjects } from "./pending-write.js";
 import { ORDERING_FIELDS, type ProcedureCall } from "./protocol.js";
+import { selectHeaderTokens } from "./session-tokens.js";
 import { WriteQueue } from "./write-queue.js";
 
 /** Pending writes are also in memory. */
@@ -73,14 +74,28 @@ export class Outbox {
         throw new TypeError(`the call of ${procedure} sets ${field}, which the session assigns`);
       }
       const text = formatJson({ ...options, procedure, args: args ?? {} });
-      return { text, requires: requires && [...requires] };
+      return {
+        text,
+        requires: requires && [...requires],
+        followsReads: options.writes_follow_reads,
+      };
     });
     const principal = this.pool.credentials.refreshPrincipal();
     return this.runExclusively(async () => {
       if (this.#keys.size + copies.length > MAX_PENDING_WRITES) {
         throw new OxbowError(`an outbox holds at most ${MAX_PENDING_WRITES} pending writes`);
       }
-      return this.#getQueue(requirePrincipal(await principal)).appendCalls(copies);
+      const queue = this.#getQueue(requirePrincipal(await principal));
+      // Later tokens name the write itself, so no node covers them once its only copy is lost.
+      const { tokens } = this.pool.getSessionTokens(queue.principal).takeSnapshot();
+      const fitsHeader = selectHeaderTokens(tokens).length === tokens.length;
+      const readToken = formatJson({ read_token: fitsHeader ? tokens.join(",") : undefined });
+      return queue.appendCalls(
+        copies.map(({ text, requires, followsReads }) => ({
+          text: followsReads ? joinObjects(readToken, text) : text,
+          requires,
+        })),
+      );
     });
   }
 
@@ -161,7 +176,7 @@ export class Outbox {
     const stored = parseJson<OutboxState | OutboxStateVersion1>(initialState);
     const state =
       stored.version === 1
-        ? migrateState(stored, this.name, initialWrites.length, this.pool.credentials.principal)
+        ? migrateState(stored, this.name, initialWrites.length, this.pool)
         : stored;
     if (state.version !== 2 && state.version !== FORMAT_VERSION) {
       throw new OxbowError(

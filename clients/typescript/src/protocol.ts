@@ -20,7 +20,14 @@ export interface ProcedureCall<Result = Json> {
 }
 
 /** The fields that order a write or describe its attempt. They are outside its content, and may differ between sends. */
-export const ORDERING_FIELDS = ["first", "previous", "skip", "acknowledged_sequence", "attempt"];
+export const ORDERING_FIELDS = [
+  "first",
+  "previous",
+  "skip",
+  "acknowledged_sequence",
+  "attempt",
+  "read_token",
+];
 
 export interface WriteId {
   /** The server session: the outbox's name, a dot and a random suffix. */

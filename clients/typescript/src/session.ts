@@ -59,6 +59,9 @@ export class Session {
 
   /** Submits separate writes with consecutive sequences, with one sync of the outbox. */
   async submitWrites(calls: readonly ProcedureCall<unknown>[]): Promise<SubmittedWrite<unknown>[]> {
+    if (this.#closing) {
+      throw new UnavailableError(`session ${this.#outbox.name} is closed`);
+    }
     const writes = await this.#outbox.addCalls(calls);
     this.#resumeWork();
     return writes.map((write) => write.handle);
@@ -116,12 +119,15 @@ export class Session {
     this.#lifetime.abort();
     this.#pool.credentials.changeListeners.delete(this.#resumeWork);
     this.#updateRunners();
-    return (this.#closing ??= this.#outbox.close().finally(() => {
-      const error = new UnavailableError("the session was closed; the write stays in the outbox");
-      for (const queue of this.#outbox.queues.values()) {
-        queue.writes.forEach((write) => write.rejectPromises(error));
-      }
-    }));
+    return (this.#closing ??= this.#callbacks
+      .removeDeliveredWrites()
+      .finally(() => this.#outbox.close())
+      .finally(() => {
+        const error = new UnavailableError("the session was closed; the write stays in the outbox");
+        for (const queue of this.#outbox.queues.values()) {
+          queue.writes.forEach((write) => write.rejectPromises(error));
+        }
+      }));
   }
 
   readonly #resumeWork = (): void => {

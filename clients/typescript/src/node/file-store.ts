@@ -1,4 +1,5 @@
 import { createHash } from "node:crypto";
+import { constants } from "node:fs";
 import { mkdir, open, readFile, realpath, rename, type FileHandle } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { OxbowError } from "../errors.js";
@@ -9,15 +10,16 @@ import { lockDirectory } from "./directory-lock.js";
 const HEADER = "oxbow-typescript-outbox 1\n";
 const CHECKSUM_LENGTH = 16;
 const MIN_COMPACTION_BYTES = 256 << 10;
+/** The step in which the spare file grows, and its least excess over the outbox. */
+const SPARE_STEP_BYTES = 16 << 10;
+const MAX_FILE_NAME_LENGTH = 255;
 
 /** Keeps each session's outbox in a subdirectory of `directory`. For Node.js on a POSIX system. */
 export class FileStore implements OutboxStore {
   constructor(private readonly directory: string) {}
 
   async openOutbox(session: string): Promise<StoredOutbox> {
-    const directory = await createDirectory(
-      join(this.directory, `session-${encodeURIComponent(session)}`),
-    );
+    const directory = await createDirectory(join(this.directory, formatDirectoryName(session)));
     const unlock = await lockDirectory(directory);
     try {
       const outbox = new OutboxFile(join(directory, "outbox"), unlock);
@@ -30,7 +32,11 @@ export class FileStore implements OutboxStore {
   }
 }
 
-/** A header, then one checksummed line per change. Only the last line can be torn by a crash. */
+/**
+ * A header, a snapshot, then one checksummed line per change. Only the last change can be torn by a
+ * crash. A second file, into which the content is rewritten, is kept at least as large, so the outbox
+ * can free its own space on a full disk.
+ */
 class OutboxFile implements StoredOutbox {
   initialState: string | undefined;
   initialWrites: string[] = [];
@@ -38,7 +44,8 @@ class OutboxFile implements StoredOutbox {
   /** Undefined if the file must be rewritten before the next append. */
   #file: FileHandle | undefined;
   #sizeBytes = 0;
-  #compactionBytes = 0;
+  #compactedBytes = 0;
+  #spareBytes = 0;
 
   constructor(
     private readonly path: string,
@@ -54,10 +61,14 @@ class OutboxFile implements StoredOutbox {
     }
     const lines = text.slice(HEADER.length).split("\n");
     // A line without its terminator was never reported as durable.
-    lines.pop();
+    const isLastLineComplete = lines.pop() === "";
     for (const [index, line] of lines.entries()) {
       const payload = line.slice(CHECKSUM_LENGTH + 1);
       if (!line.startsWith(computeChecksum(payload))) {
+        // A torn line can have its last block. The first line was written by an atomic rename.
+        if (index > 0 && index === lines.length - 1 && isLastLineComplete) {
+          break;
+        }
         throw new OxbowError(`${this.path} is damaged: line ${index + 2} has a wrong checksum`);
       }
       this.#content.applyChange(JSON.parse(payload));
@@ -67,21 +78,21 @@ class OutboxFile implements StoredOutbox {
   }
 
   async commitChange(change: OutboxChange): Promise<void> {
-    const file =
-      this.#file && this.#sizeBytes < this.#compactionBytes
-        ? this.#file
-        : await this.#compactFile();
-    const line = Buffer.from(formatLine(change));
+    const line = formatLine(change);
+    const addsWrites = change.addedWrites.length > 0;
     try {
-      await file.appendFile(line);
-      await file.datasync();
+      await this.#appendLine(line, addsWrites);
     } catch (error) {
-      this.#compactionBytes = 0;
-      // The caller reports the write as not submitted, so a restart must not find it.
-      await file.truncate(this.#sizeBytes);
-      throw error;
+      if (!addsWrites) {
+        // The stored writes must still be sent and finished on a full disk.
+        await this.#compactFile(line);
+      } else if (this.#sizeBytes > (9 / 8) * this.#compactedBytes) {
+        await this.#compactFile();
+        await this.#appendLine(line, addsWrites);
+      } else {
+        throw error;
+      }
     }
-    this.#sizeBytes += line.length;
     this.#content.applyChange(change);
   }
 
@@ -90,22 +101,83 @@ class OutboxFile implements StoredOutbox {
     await this.unlock();
   }
 
-  /** Replaces the file by its live content. Doing so when it has doubled keeps the cost linear. */
-  async #compactFile(): Promise<FileHandle> {
+  /** Compacting the file when it has doubled keeps the cost linear. */
+  async #appendLine(line: string, reservesSpace: boolean): Promise<void> {
+    const file =
+      this.#file && this.#sizeBytes < Math.max(MIN_COMPACTION_BYTES, 2 * this.#compactedBytes)
+        ? this.#file
+        : await this.#compactFile();
+    const bytes = Buffer.from(line);
+    if (reservesSpace) {
+      await this.#reserveSpace(bytes.length);
+    }
+    try {
+      await file.appendFile(bytes);
+      await file.datasync();
+    } catch (error) {
+      this.#file = undefined;
+      // The caller reports the write as not submitted, so a restart must not find it.
+      await file.truncate(this.#sizeBytes).finally(() => file.close());
+      throw error;
+    }
+    this.#sizeBytes += bytes.length;
+  }
+
+  /** Replaces the file by its live content, followed by `line`. */
+  async #compactFile(line = ""): Promise<FileHandle> {
     await this.#file?.close();
     this.#file = undefined;
-    const change = this.#content.createSnapshot();
-    const content = Buffer.from(HEADER + (change ? formatLine(change) : ""));
-    await syncPath(`${this.path}.new`, content);
+    const snapshot = this.#content.createSnapshot() ?? { addedWrites: [], finishedSequence: 0 };
+    const content = Buffer.from(HEADER + formatLine(snapshot) + line);
+    this.#spareBytes = 0;
+    // Truncating the file first would give its blocks to other programs.
+    const spare = await open(`${this.path}.new`, constants.O_WRONLY | constants.O_CREAT);
+    try {
+      await spare.writeFile(content);
+      await spare.truncate(content.length);
+      await spare.sync();
+    } finally {
+      await spare.close();
+    }
     await rename(`${this.path}.new`, this.path);
-    await syncPath(dirname(this.path));
-    this.#sizeBytes = content.length;
-    this.#compactionBytes = Math.max(MIN_COMPACTION_BYTES, 2 * content.length);
+    await syncDirectory(dirname(this.path));
+    this.#sizeBytes = this.#compactedBytes = content.length;
+    // The next submission reserves the space, or reports the failure.
+    await this.#reserveSpace(0).catch(() => {});
     return (this.#file = await open(this.path, "a"));
+  }
+
+  /** Makes the spare file large enough for the content and `addedBytes` more. */
+  async #reserveSpace(addedBytes: number): Promise<void> {
+    const neededBytes = this.#sizeBytes + addedBytes + SPARE_STEP_BYTES;
+    if (this.#spareBytes >= neededBytes) {
+      return;
+    }
+    const file = await open(`${this.path}.new`, "a");
+    try {
+      const { size } = await file.stat();
+      const stepCount = Math.max(0, Math.ceil((neededBytes - size) / SPARE_STEP_BYTES));
+      await file.appendFile(Buffer.alloc(stepCount * SPARE_STEP_BYTES)).catch(async (error) => {
+        // The space that a large submission cannot use may suffice for a small one.
+        await (addedBytes > 0 && file.truncate(size));
+        throw error;
+      });
+      this.#spareBytes = size + stepCount * SPARE_STEP_BYTES;
+    } finally {
+      await file.close();
+    }
   }
 }
 
-function formatLine(change: OutboxChange): string {
+/** Percent-encoding can triple a name's length, beyond what a file system allows. */
+function formatDirectoryName(session: string): string {
+  const name = `session-${encodeURIComponent(session)}`;
+  return name.length <= MAX_FILE_NAME_LENGTH
+    ? name
+    : `sha256-${createHash("sha256").update(session).digest("hex")}`;
+}
+
+function formatLine(change: Partial<OutboxChange>): string {
   const payload = JSON.stringify(change);
   return `${computeChecksum(payload)} ${payload}\n`;
 }
@@ -120,20 +192,12 @@ async function createDirectory(path: string): Promise<string> {
   const directory = await realpath(path);
   const existingAncestor = firstCreated ? dirname(await realpath(firstCreated)) : directory;
   for (let child = directory; child.length > existingAncestor.length; child = dirname(child)) {
-    await syncPath(dirname(child));
+    await syncDirectory(dirname(child));
   }
   return directory;
 }
 
-/** Syncs a directory, or a file after replacing its `content`. */
-async function syncPath(path: string, content?: Buffer): Promise<void> {
-  const file = await open(path, content ? "w" : "r");
-  try {
-    if (content) {
-      await file.writeFile(content);
-    }
-    await file.sync();
-  } finally {
-    await file.close();
-  }
+async function syncDirectory(path: string): Promise<void> {
+  const directory = await open(path, "r");
+  await directory.sync().finally(() => directory.close());
 }

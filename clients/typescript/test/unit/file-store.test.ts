@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { cp, mkdtemp, readFile, readdir, rm, stat, writeFile } from "node:fs/promises";
+import { cp, mkdtemp, open, readFile, readdir, rm, stat, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { test, type TestContext } from "node:test";
@@ -42,8 +42,51 @@ test("a damaged file is refused and kept", async (context) => {
   const { store, path } = await createStore(context, 2);
   const damaged = (await readFile(path, "utf8")).replace("ü1", "ü7");
   await writeFile(path, damaged);
-  await assert.rejects(store.openOutbox("s"), /line 2 has a wrong checksum/);
+  await assert.rejects(store.openOutbox("s"), /line 3 has a wrong checksum/);
   assert.equal(await readFile(path, "utf8"), damaged);
+});
+
+test("a torn last line is dropped although it has its line feed", async (context) => {
+  const { store, path } = await createStore(context, 2);
+  await writeFile(path, (await readFile(path, "utf8")).replace("ü2", "\0\0\0"));
+  const outbox = await store.openOutbox("s");
+  assert.deepEqual(outbox.initialWrites, ["ü1"]);
+  await outbox.close();
+});
+
+test("a damaged snapshot is refused although it is the last line", async (context) => {
+  const { store, path } = await createStore(context, 1);
+  const [header, , change] = (await readFile(path, "utf8")).split("\n");
+  await writeFile(path, `${header}\n${change!.replace("ü1", "ü7")}\n`);
+  await assert.rejects(store.openOutbox("s"), /line 2 has a wrong checksum/);
+});
+
+test("a file that cannot grow takes no write, but finishes those it has", async (context) => {
+  const { store, path } = await createStore(context, 300);
+  assert.ok((await stat(`${path}.new`)).size > (await stat(path)).size);
+  const file = await open(path);
+  const append = context.mock.method(Object.getPrototypeOf(file), "appendFile", async () => {
+    throw new Error("ENOSPC");
+  });
+  await file.close();
+  const outbox = await store.openOutbox("s");
+  await assert.rejects(
+    outbox.commitChange({ state: "", addedWrites: [[301, "new"]], finishedSequence: 0 }),
+    /ENOSPC/,
+  );
+  await outbox.commitChange({ state: "finished", addedWrites: [], finishedSequence: 299 });
+  await outbox.close();
+  append.mock.restore();
+  const { initialState, initialWrites } = await store.openOutbox("s");
+  assert.deepEqual([initialState, initialWrites], ["finished", ["ü300"]]);
+});
+
+test("a name of 128 bytes fits the file system, whatever its characters", async (context) => {
+  const { store } = await createStore(context, 0);
+  const outbox = await store.openOutbox("ü".repeat(64));
+  await outbox.commitChange({ state: "saved", addedWrites: [], finishedSequence: 0 });
+  await outbox.close();
+  assert.equal((await store.openOutbox("ü".repeat(64))).initialState, "saved");
 });
 
 test("compaction bounds the file and keeps the unfinished writes", async (context) => {
@@ -81,5 +124,5 @@ test("a lock is stale once its process id is reused, and in a copy", async (cont
   await writeFile(join(directory, lockName.replace(`${process.pid}`, `${process.ppid}`)), "");
   await writeFile(join(directory, `owner-${process.ppid}`), "");
   await (await store.openOutbox("s")).close();
-  assert.deepEqual(await readdir(directory), ["outbox"]);
+  assert.deepEqual(await readdir(directory), ["outbox", "outbox.new"]);
 });

@@ -18,6 +18,25 @@ test("a batch that times out is sent again in smaller ones", async (context) => 
   assert.equal(events.length, 55);
 });
 
+test("a link of 256 kbit/s carries each write once", async (context) => {
+  const site = new MockSite(context);
+  const bytesPerMillisecond = 256 / 8;
+  // The clock advances only while a batch is on the link, so a slow machine causes no hedge.
+  let nowMillis = 0;
+  context.mock.method(performance, "now", () => nowMillis);
+  site.answerBatch = async (writes, { body }) => {
+    nowMillis += body!.length / bytesPerMillisecond;
+    // Lets the client's timers see how long the transfer has taken.
+    await setTimeout(body!.length / bytesPerMillisecond);
+    return answerWrites(writes);
+  };
+  const client = site.createClient({ failoverTimeoutMillis: 200 });
+  const { session } = await site.openSession({ client });
+  await session.submitWrites(Array(1000).fill(CALL));
+  await session.waitForVerdicts();
+  assert.equal(site.sentWrites.length, 1000);
+});
+
 test("a response that keeps arriving is neither hedged nor timed out", async (context) => {
   const site = new MockSite(context);
   let nowMillis = 0;

@@ -204,6 +204,59 @@ test("an outbox of release 0.1.0 belongs to the principal that wrote it", async 
   assert.deepEqual(events.sort(), ["1 committed", "2 invalid", "3 committed", "4 committed"]);
 });
 
+test("an outbox of release 0.1.0 without a token opens only for a named principal", async (context) => {
+  const site = new MockSite(context);
+  const store = new MemoryStore();
+  store.content = {
+    state: JSON.stringify({ version: 1, finishedSequence: 0, refusals: [], sessionTokens: [] }),
+    writes: [[1, JSON.stringify({ session: "s", sequence: 1, ...CALL })]],
+  };
+  site.token = createToken("bo");
+  await assert.rejects(site.openSession({ store }), /legacyOutboxPrincipal/);
+  assert.equal(store.commitCount, 0);
+  const client = site.createClient({ legacyOutboxPrincipal: "ana" });
+  const { session } = await site.openSession({ store, client });
+  assert.deepEqual(
+    session.listPendingWrites().map((entry) => entry.principal),
+    ["ana"],
+  );
+});
+
+test("closing right after a verdict does not repeat its callback", async (context) => {
+  const site = new MockSite(context);
+  const store = new MemoryStore();
+  const allEvents: string[][] = [];
+  for (let index = 0; index < 3; index++) {
+    const { session, events } = await site.openSession({ store });
+    await (
+      await session.submitWrite(CALL)
+    ).verdict;
+    await session.close();
+    allEvents.push(events);
+  }
+  assert.deepEqual(allEvents, [["1 committed"], ["2 committed"], ["3 committed"]]);
+});
+
+test("a write that follows reads carries the token of its submission", async (context) => {
+  const site = new MockSite(context);
+  const { answerRead } = site;
+  site.answerRead = () => Response.json({}, { headers: { "Oxbow-Session-Token": "before" } });
+  site.cutUplink();
+  const store = new MemoryStore();
+  const { client, session } = await site.openSession({ store });
+  await client.getRecord("p", "key");
+  site.answerRead = answerRead;
+  await (
+    await session.submitWrite({ ...CALL, writes_follow_reads: true })
+  ).acknowledgement;
+  await site.openSession({ store: store.createCopy() });
+  await waitUntil(() => site.sentWrites.length === 2);
+  assert.deepEqual(
+    site.sentWrites.map((write) => write.read_token),
+    ["before", "before"],
+  );
+});
+
 for (const [winner, expectedEvent] of [
   ["noop", "2 forbidden"],
   ["receive_stock", "2 committed"],
@@ -221,7 +274,8 @@ for (const [winner, expectedEvent] of [
     site.answerBatch = (writes) =>
       answerWrites(writes, (write) => write.procedure !== winner && { error });
     site.streamedVerdicts = [createReply(id)];
-    const { session, events } = await site.openSession({ store });
+    const client = site.createClient({ legacyOutboxPrincipal: "ana" });
+    const { session, events } = await site.openSession({ store, client });
     await session.waitForVerdicts();
     assert.deepEqual(events, [expectedEvent]);
     assert.equal(site.sentWrites[0]!.procedure, "receive_stock");

@@ -26,6 +26,7 @@ public final class ClientOptions {
   private Duration failoverTimeout = NodePool.DEFAULT_FAILOVER_TIMEOUT;
   private Duration requestTimeout = NodePool.DEFAULT_REQUEST_TIMEOUT;
   private @Nullable OkHttpClient httpClient;
+  private @Nullable String legacyOutboxPrincipal;
 
   /** Give all clients of a site the same order of {@code nodeUrls}: they prefer the first. */
   public ClientOptions(List<URI> nodeUrls, String bearerToken) {
@@ -60,6 +61,12 @@ public final class ClientOptions {
   /** Sets how long a call tries all nodes before it fails. Default 10 s. */
   public ClientOptions setRequestTimeout(Duration requestTimeout) {
     this.requestTimeout = requestTimeout;
+    return this;
+  }
+
+  /** Names who submitted the writes of an outbox of release 0.1.0 that does not show it. */
+  public ClientOptions setLegacyOutboxPrincipal(String principal) {
+    this.legacyOutboxPrincipal = principal;
     return this;
   }
 
@@ -100,6 +107,10 @@ public final class ClientOptions {
 
   Duration getRequestTimeout() {
     return requestTimeout;
+  }
+
+  @Nullable String findLegacyOutboxPrincipal() {
+    return legacyOutboxPrincipal;
   }
 
   OkHttpClient getOrCreateHttpClient() {

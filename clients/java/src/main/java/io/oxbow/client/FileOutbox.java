@@ -16,9 +16,12 @@ final class FileOutbox implements OutboxStorage, Closeable {
   private final Path path;
   private final OutboxFile file;
   private final @Nullable String openingPrincipal;
+  private final @Nullable String legacyPrincipal;
 
-  /** {@code openingPrincipal} owns the writes of a version 1 file that does not show its own. */
-  FileOutbox(Path path, @Nullable String openingPrincipal) throws IOException {
+  /** The principals are for a version 1 file that shows none; see {@link OutboxMigration}. */
+  FileOutbox(Path path, @Nullable String openingPrincipal, @Nullable String legacyPrincipal)
+      throws IOException {
+    this.legacyPrincipal = legacyPrincipal;
     this.path = path;
     this.file = OutboxFile.lockFile(path);
     this.openingPrincipal = openingPrincipal;
@@ -29,7 +32,9 @@ final class FileOutbox implements OutboxStorage, Closeable {
     OutboxFile.Content content = file.readContent();
     if (content.isVersion1()) {
       List<OutboxRecord> records =
-          List.of(OutboxMigration.convertPayloads(content.payloads(), openingPrincipal));
+          List.of(
+              OutboxMigration.convertPayloads(
+                  content.payloads(), openingPrincipal, legacyPrincipal));
       replaceRecords(records);
       return records;
     }
@@ -43,6 +48,13 @@ final class FileOutbox implements OutboxStorage, Closeable {
   @Override
   public void appendRecord(OutboxRecord record) throws IOException {
     file.appendPayload(Json.encodeValue(record));
+  }
+
+  @Override
+  public void appendSubmission(OutboxRecord record) throws IOException {
+    byte[] payload = Json.encodeValue(record);
+    file.reserveSpace(payload.length);
+    file.appendPayload(payload);
   }
 
   @Override

@@ -3,7 +3,6 @@ package io.oxbow.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.Closeable;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -22,6 +21,9 @@ import java.util.zip.CRC32;
  * A locked, append-only file of checksummed lines: a header, then {@code CRC32 SPACE PAYLOAD}. Each
  * line is synced before the next is written, so a crash can tear only the last. Not thread-safe.
  *
+ * <p>A second file, into which the content is rewritten, is kept at least as large. So the outbox
+ * can free its own space on a full disk.
+ *
  * <p>Appends avoid {@link FileChannel}, which an interrupt of the caller's thread would close.
  */
 final class OutboxFile implements Closeable {
@@ -29,6 +31,9 @@ final class OutboxFile implements Closeable {
   private static final byte[] VERSION_2_HEADER = "oxbow-outbox 2\n".getBytes(US_ASCII);
   private static final byte[] VERSION_1_HEADER = "oxbow-outbox 1\n".getBytes(US_ASCII);
   private static final int PREFIX_BYTES = 9;
+
+  /** The step in which the spare file grows, and its least excess over the outbox. */
+  private static final int SPARE_STEP_BYTES = 16 << 10;
 
   /** Closing a second descriptor of a lock file would release the first one's POSIX lock. */
   private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
@@ -38,6 +43,7 @@ final class OutboxFile implements Closeable {
   private final Path path;
   private final RandomAccessFile lockFile;
   private long sizeBytes;
+  private long spareBytes;
 
   private OutboxFile(Path path, RandomAccessFile lockFile) {
     this.path = path;
@@ -142,14 +148,18 @@ final class OutboxFile implements Closeable {
 
   /** Replaces the content atomically and durably. */
   void replaceContent(List<byte[]> payloads) throws IOException {
-    Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
-    try (FileOutputStream file = new FileOutputStream(temporaryPath.toFile())) {
+    Path temporaryPath = getSparePath();
+    boolean hadSpare = Files.exists(temporaryPath);
+    spareBytes = 0;
+    // Truncating the file first would give its blocks to other programs.
+    try (RandomAccessFile file = new RandomAccessFile(temporaryPath.toFile(), "rw")) {
       file.write(HEADER);
       for (byte[] payload : payloads) {
         file.write(encodeLine(payload, computeCrc32(payload)));
       }
       // With this line last, damage to a line above is never taken for a torn append.
       file.write(encodeLine(new byte[0], 0));
+      file.setLength(file.getFilePointer());
       file.getFD().sync();
     }
     long newSizeBytes = Files.size(temporaryPath);
@@ -161,6 +171,39 @@ final class OutboxFile implements Closeable {
         directory.force(true);
       }
     }
+    try {
+      if (hadSpare) {
+        reserveSpace(0);
+      }
+    } catch (IOException e) {
+      // The content is replaced. The next submission reserves the space, or reports the failure.
+    }
+  }
+
+  /** Makes the spare file large enough for the content and {@code addedBytes} more. */
+  void reserveSpace(int addedBytes) throws IOException {
+    long neededBytes = sizeBytes + addedBytes + SPARE_STEP_BYTES;
+    if (spareBytes >= neededBytes) {
+      return;
+    }
+    try (RandomAccessFile file = new RandomAccessFile(getSparePath().toFile(), "rw")) {
+      long oldBytes = file.length();
+      file.seek(oldBytes);
+      try {
+        while (file.getFilePointer() < neededBytes) {
+          file.write(new byte[SPARE_STEP_BYTES]);
+        }
+      } catch (IOException e) {
+        // The space that a large submission cannot use may suffice for a small one.
+        file.setLength(addedBytes == 0 ? file.length() : oldBytes);
+        throw e;
+      }
+      spareBytes = file.length();
+    }
+  }
+
+  private Path getSparePath() {
+    return path.resolveSibling(path.getFileName() + ".tmp");
   }
 
   @Override

@@ -39,7 +39,12 @@ final class OutboxMigration {
 
   private OutboxMigration() {}
 
-  static OutboxRecord convertPayloads(List<byte[]> payloads, @Nullable String openingPrincipal)
+  /**
+   * If the file does not show its principal, {@code legacyPrincipal} gets it. {@code
+   * openingPrincipal} gets it only if it has no pending write.
+   */
+  static OutboxRecord convertPayloads(
+      List<byte[]> payloads, @Nullable String openingPrincipal, @Nullable String legacyPrincipal)
       throws IOException {
     List<Change> changes = new ArrayList<>();
     NavigableMap<Long, JsonNode> bodies = new TreeMap<>();
@@ -51,7 +56,16 @@ final class OutboxMigration {
       refusals.putAll(change.refusals());
     }
     Change last = changes.get(changes.size() - 1);
-    String principal = findPrincipal(last).orElse(openingPrincipal);
+    String owner = findPrincipal(last).orElse(legacyPrincipal);
+    // A node may hold the writes under their principal, and would run them again for another.
+    if (owner == null && bodies.higherKey(last.finishedSequence()) != null) {
+      throw new IOException(
+          "outbox "
+              + last.session()
+              + " of release 0.1.0 does not show whose writes it holds; name that principal with"
+              + " ClientOptions.setLegacyOutboxPrincipal");
+    }
+    String principal = owner == null ? openingPrincipal : owner;
     if (principal == null) {
       throw new IOException("an outbox of release 0.1.0 must first be opened with a valid token");
     }

@@ -69,6 +69,7 @@ public final class OxbowClient {
   private final CoreLock lock = new CoreLock();
   private final NodePool pool;
   private final DirectWrites directWrites;
+  private final @Nullable String legacyOutboxPrincipal;
 
   /** The latest opening of each name, oldest first, for look-ups by name and sequence. */
   private final Map<String, Session> sessions = new LinkedHashMap<>();
@@ -83,6 +84,7 @@ public final class OxbowClient {
             new BearerTokens(options.getBearerToken()),
             options.getFailoverTimeout(),
             options.getRequestTimeout());
+    legacyOutboxPrincipal = options.findLegacyOutboxPrincipal();
     directWrites = new DirectWrites(pool, lock);
   }
 
@@ -95,7 +97,8 @@ public final class OxbowClient {
   public Session openSession(String name, Path outboxFile, SessionListener listener)
       throws IOException {
     synchronized (lock) {
-      FileOutbox outbox = new FileOutbox(outboxFile, pool.fetchCredential().principal());
+      FileOutbox outbox =
+          new FileOutbox(outboxFile, pool.fetchCredential().principal(), legacyOutboxPrincipal);
       try {
         Session session = new Session(name, outbox, pool, lock, listener);
         sessions.remove(name);

@@ -55,7 +55,8 @@ public final class Session implements Closeable {
     this.outbox = outbox;
     this.completions = CoreLock.createSerialExecutor("oxbow-futures-" + name);
     this.core = SessionCore.open(name, outbox, pool, RANDOM::nextLong, new Observer());
-    this.callbacks = new CallbackDispatcher(name, listener, lock, core::confirmDelivery);
+    this.callbacks =
+        new CallbackDispatcher(name, listener, lock, core::isSignedIn, core::confirmDelivery);
   }
 
   /**
@@ -177,7 +178,8 @@ public final class Session implements Closeable {
 
     @Override
     public void onPredictionChanged(StoredWrite write, WriteReply prediction) {
-      callbacks.queueNotice(listener -> listener.onPredictionChanged(write.toBody(), prediction));
+      callbacks.queueNotice(
+          write, listener -> listener.onPredictionChanged(write.toBody(), prediction));
     }
 
     @Override

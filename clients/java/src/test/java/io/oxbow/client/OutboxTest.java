@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,7 @@ class OutboxTest {
   private final List<String> requestBodies = new CopyOnWriteArrayList<>();
   private final List<String> events = new CopyOnWriteArrayList<>();
   private volatile String resultJson;
+  private volatile String signedInPrincipal;
   private volatile Runnable verdictAction = () -> {};
   private HttpServer node;
   private Path file;
@@ -72,7 +74,7 @@ class OutboxTest {
     }
     for (int length = intactBytes; length < content.length; length++) {
       Files.write(file, Arrays.copyOf(content, length));
-      try (FileOutbox outbox = new FileOutbox(file, null)) {
+      try (FileOutbox outbox = new FileOutbox(file, null, null)) {
         outbox.appendRecord(outbox.readRecords().get(0));
         assertThat(outbox.readRecords())
             .extracting(record -> record.writes().get(0).toBody().args().path("sku").asText())
@@ -87,7 +89,7 @@ class OutboxTest {
       session.submitWrite(FREIGHT.receiveStock("first", 1));
     }
     String appended = Files.readString(file);
-    try (FileOutbox outbox = new FileOutbox(file, null)) {
+    try (FileOutbox outbox = new FileOutbox(file, null, null)) {
       outbox.replaceRecords(outbox.readRecords().subList(0, 1));
     }
 
@@ -151,6 +153,68 @@ class OutboxTest {
         .contains(
             "\"session\":\"scanner-17.G7yS-5yUnLQ-gxpA\",\"sequence\":3,",
             "\"previous\":{\"session\":\"scanner-17.dGEmYYmvrIS2x0SC\",\"sequence\":2}");
+  }
+
+  @Test
+  void outboxOfFirstReleaseWithoutATokenOpensOnlyForANamedPrincipal() throws Exception {
+    String payload =
+        """
+        {"session":"scanner-17","finished_sequence":0,"refusals":{},"session_tokens":[],\
+        "writes":[{"session":"scanner-17","sequence":1,"procedure":"noop"}]}""";
+    CRC32C checksum = new CRC32C();
+    checksum.update(payload.getBytes(UTF_8));
+    String content = "oxbow-outbox 1\n%08x %s\n".formatted(checksum.getValue(), payload);
+    Files.writeString(file, content);
+
+    assertThatThrownBy(() -> openSession("bob")).hasMessageContaining("setLegacyOutboxPrincipal");
+    assertThat(file).hasContent(content);
+
+    OxbowClient client = new OxbowClient(createOptions("bob").setLegacyOutboxPrincipal("ana"));
+    try (Session session = client.openSession("scanner-17", file, (write, verdict) -> {})) {
+      assertThat(session.listPendingWrites())
+          .extracting(OutboxEntry::principal)
+          .containsExactly("ana");
+    }
+  }
+
+  @Test
+  void spaceForARewriteIsReservedBeforeAndAfterACompaction() throws IOException {
+    Path spare = file.resolveSibling(file.getFileName() + ".tmp");
+    try (Session session = openSession("ana")) {
+      session.submitWrites(Collections.nCopies(500, FREIGHT.receiveStock("A", 1)));
+      assertThat(Files.size(spare)).isGreaterThan(Files.size(file));
+    }
+    try (FileOutbox outbox = new FileOutbox(file, null, null)) {
+      outbox.replaceRecords(outbox.readRecords().subList(0, 1));
+      assertThat(outbox.readRecords()).hasSize(1);
+    }
+
+    assertThat(Files.size(spare)).isGreaterThan(Files.size(file));
+  }
+
+  @Test
+  void outcomesOfAnEarlierShiftWaitForItsReturn() throws Exception {
+    commitWrites();
+    verdictAction =
+        () -> {
+          verdictAction = () -> {};
+          signedInPrincipal = "ben";
+          throw new IllegalStateException("database is locked");
+        };
+    try (Session session = openSession("ana")) {
+      List<SubmittedWrite> writes =
+          session.submitWrites(Collections.nCopies(2, FREIGHT.receiveStock("A", 1)));
+      while (events.isEmpty()) {
+        Thread.sleep(5);
+      }
+      session.submitWrite(FREIGHT.receiveStock("B", 1)).awaitVerdict(TIMEOUT);
+      assertThat(events).containsExactly("database is locked", "1 COMMITTED");
+
+      signedInPrincipal = "ana";
+      writes.get(1).awaitVerdict(TIMEOUT);
+    }
+
+    assertThat(events).hasSize(4).endsWith("1 COMMITTED", "2 COMMITTED");
   }
 
   @Test
@@ -260,10 +324,18 @@ class OutboxTest {
   }
 
   private OxbowClient createClient(String principal) {
-    String claims =
-        Base64.getUrlEncoder().encodeToString(("{\"sub\":\"" + principal + "\"}").getBytes(UTF_8));
+    return new OxbowClient(createOptions(principal));
+  }
+
+  private ClientOptions createOptions(String principal) {
+    signedInPrincipal = principal;
     URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
-    return new OxbowClient(new ClientOptions(List.of(url), "header." + claims + ".signature"));
+    return new ClientOptions(List.of(url), this::createToken);
+  }
+
+  private String createToken() {
+    byte[] claims = ("{\"sub\":\"" + signedInPrincipal + "\"}").getBytes(UTF_8);
+    return "header." + Base64.getUrlEncoder().encodeToString(claims) + ".signature";
   }
 
   private Session openSession(String principal) throws IOException {

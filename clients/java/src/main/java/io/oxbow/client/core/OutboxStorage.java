@@ -9,5 +9,10 @@ public interface OutboxStorage {
 
   void appendRecord(OutboxRecord record) throws IOException;
 
+  /** Appends a record with new writes, unless that leaves no space for {@link #replaceRecords}. */
+  default void appendSubmission(OutboxRecord record) throws IOException {
+    appendRecord(record);
+  }
+
   void replaceRecords(List<OutboxRecord> records) throws IOException;
 }

@@ -11,7 +11,8 @@ import java.util.List;
 final class Refusals {
   /** Fields that this client adds. A node that refuses one is of an older release. */
   private static final List<String> CLIENT_FIELDS =
-      Arrays.asList("session", "first", "previous", "skip", BindingConflicts.ATTEMPT_FIELD);
+      Arrays.asList(
+          "session", "first", "previous", "skip", "read_token", BindingConflicts.ATTEMPT_FIELD);
 
   private Refusals() {}
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +125,11 @@ public final class SessionCore {
     return count;
   }
 
+  /** Returns whether the current token is that of {@code principal}, who has a queue. */
+  public boolean isSignedIn(String principal) {
+    return Objects.requireNonNull(queues.get(principal)).findCredential() != null;
+  }
+
   /** Returns the writes of all principals. */
   public List<Entry> listPendingWrites() {
     List<Entry> entries = new ArrayList<>();
@@ -164,24 +170,51 @@ public final class SessionCore {
     return name + "." + Base64.getUrlEncoder().encodeToString(suffix.array());
   }
 
+  /**
+   * On a full disk it rewrites the log, so that the stored writes can still be sent and finished.
+   */
   void appendRecord(OutboxRecord record) throws IOException {
-    storage.appendRecord(record);
+    try {
+      storage.appendRecord(record);
+    } catch (IOException e) {
+      compactLog(List.of(record));
+    }
+  }
+
+  void appendSubmission(OutboxRecord record) throws IOException {
+    try {
+      storage.appendSubmission(record);
+    } catch (IOException e) {
+      if (sumBytes(QueueState::getObsoleteBytes) <= sumBytes(QueueState::getLiveBytes) / 8) {
+        throw e;
+      }
+      compactLog(List.of());
+      storage.appendSubmission(record);
+    }
   }
 
   /** Rewrites the log once most of it is obsolete, so the cost per write is constant. */
   void compactIfSparse() throws IOException {
-    long obsoleteBytes = 0;
-    long liveBytes = 0;
+    if (sumBytes(QueueState::getObsoleteBytes)
+        > Math.max(sumBytes(QueueState::getLiveBytes), MIN_COMPACTION_BYTES)) {
+      compactLog(List.of());
+    }
+  }
+
+  private long sumBytes(ToLongFunction<QueueState> measure) {
+    long bytes = 0;
     for (WriteQueue queue : queues.values()) {
-      obsoleteBytes += queue.state.getObsoleteBytes();
-      liveBytes += queue.state.getLiveBytes();
+      bytes += measure.applyAsLong(queue.state);
     }
-    if (obsoleteBytes > Math.max(liveBytes, MIN_COMPACTION_BYTES)) {
-      List<OutboxRecord> records = new ArrayList<>();
-      queues.forEach((principal, queue) -> records.add(queue.state.toRecord(name, principal)));
-      storage.replaceRecords(records);
-      queues.values().forEach(queue -> queue.state.recordCompaction());
-    }
+    return bytes;
+  }
+
+  private void compactLog(List<OutboxRecord> addedRecords) throws IOException {
+    List<OutboxRecord> records = new ArrayList<>();
+    queues.forEach((principal, queue) -> records.add(queue.state.toRecord(name, principal)));
+    records.addAll(addedRecords);
+    storage.replaceRecords(records);
+    queues.values().forEach(queue -> queue.state.recordCompaction());
   }
 
   /** Runs {@code task} after a delay, unless the session is closed by then. */

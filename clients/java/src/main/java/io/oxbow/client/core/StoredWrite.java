@@ -77,6 +77,22 @@ public record StoredWrite(
         && BindingConflicts.REJECT.equals(toBody().onPredictedConflict());
   }
 
+  /** Adds the field {@code read_token} to the body of a write that has not been stored yet. */
+  StoredWrite withReadToken(String token) {
+    String field = ",\"read_token\":" + new String(Json.encodeValue(token), UTF_8);
+    String extended = body.substring(0, body.length() - 1) + field + "}";
+    return new StoredWrite(
+        principal,
+        session,
+        sequence,
+        link,
+        requires,
+        extended,
+        refusal,
+        noopCause,
+        hasBindingConflict);
+  }
+
   StoredWrite withBindingConflict() {
     return new StoredWrite(
         principal, session, sequence, link, requires, body, refusal, noopCause, true);

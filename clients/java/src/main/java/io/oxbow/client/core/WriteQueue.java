@@ -269,7 +269,13 @@ final class WriteQueue {
             null,
             null,
             null);
-    return StoredWrite.create(principal, link, body, null);
+    StoredWrite write = StoredWrite.create(principal, link, body, null);
+    // Later tokens name the write itself, so no node covers them once its only copy is lost.
+    List<String> readTokens = tokens.getSnapshot().tokens();
+    return Boolean.TRUE.equals(call.writesFollowReads())
+            && SessionTokens.selectHeaderTokens(readTokens).size() == readTokens.size()
+        ? write.withReadToken(String.join(",", readTokens))
+        : write;
   }
 
   private WriteReference resolveDependency(long sequence, ChainPosition link) {
@@ -310,7 +316,11 @@ final class WriteQueue {
             List.copyOf(writes),
             finishedSequences,
             null);
-    core.appendRecord(record);
+    if (nextSequence > state.getNextSequence()) {
+      core.appendSubmission(record);
+    } else {
+      core.appendRecord(record);
+    }
     state.applyRecord(record);
   }
 }

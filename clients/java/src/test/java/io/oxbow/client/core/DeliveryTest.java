@@ -4,6 +4,7 @@ import static io.oxbow.client.core.ScriptedDevice.createCall;
 import static io.oxbow.client.core.ScriptedSite.createProblem;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
@@ -258,6 +259,57 @@ class DeliveryTest {
     site.runMillis(5000);
 
     assertThat(site.log).hasSize(2);
+  }
+
+  @Test
+  void writeThatFollowsReadsCarriesTheTokenOfItsSubmission() throws IOException {
+    device.pool.addSessionToken("before");
+    device.core.submitWrites(
+        List.of(new WriteBody(null, null, "receive", null, null, null, null, null, true)));
+    site.runMillis(10);
+    site.log.clear();
+    device.restartWith(device.outbox);
+    site.runMillis(10);
+
+    assertThat(site.receivedWrites)
+        .hasSize(2)
+        .allMatch(sent -> sent.write().body().endsWith(",\"read_token\":\"before\"}"));
+  }
+
+  @Test
+  void outboxThatCannotGrowStillSendsAndFinishesItsWrites() throws IOException {
+    site.isReachable = false;
+    device.core.submitWrites(Collections.nCopies(300, createCall("receive")));
+    MemoryOutbox records = device.outbox.copy();
+    device.core.close();
+    OutboxStorage fullDisk =
+        new OutboxStorage() {
+          @Override
+          public List<OutboxRecord> readRecords() {
+            return records.readRecords();
+          }
+
+          @Override
+          public void appendRecord(OutboxRecord record) throws IOException {
+            throw new IOException("No space left on device");
+          }
+
+          @Override
+          public void replaceRecords(List<OutboxRecord> replacement) {
+            records.replaceRecords(replacement);
+          }
+        };
+    device.core = SessionCore.open("scanner", fullDisk, device.pool, () -> 1, device);
+    assertThatThrownBy(() -> device.submitWrite("receive")).isInstanceOf(IOException.class);
+
+    site.isReachable = true;
+    site.runMillis(2000);
+    site.commitLog();
+    site.runMillis(10);
+    device.restartWith(records);
+
+    assertThat(site.log).hasSize(300);
+    assertThat(device.core.listPendingWrites()).isEmpty();
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -108,15 +109,32 @@ final class HttpFairnessTest extends FleetTestBase {
   void bodyThatKeepsArrivingOutlastsItsTimeout() throws Exception {
     fleet.settings.put("http.body_timeout_millis", "1000");
     startSiteNode();
-    Socket socket = openSocket(formatPostHead("/v1/writes", NOOP.length() + 110) + NOOP);
-    socket.setTcpNoDelay(true);
 
-    for (int index = 0; index < 110; index++) {
-      Thread.sleep(20);
-      socket.getOutputStream().write(' ');
+    Integer status = null;
+    for (int attempt = 0; attempt < 20 && status == null; attempt++) {
+      status = sendBodySlowly();
     }
 
-    assertThat(readStatus(socket)).isEqualTo(201);
+    assertThat(status).isEqualTo(201);
+  }
+
+  /** Returns the status, or null if the machine stalled for as long as the timeout. */
+  private Integer sendBodySlowly() throws Exception {
+    long previousStepNanos = System.nanoTime();
+    Socket socket = openSocket(formatPostHead("/v1/writes", NOOP.length() + 110) + NOOP);
+    socket.setTcpNoDelay(true);
+    for (int index = 0; index < 110; index++) {
+      Thread.sleep(20);
+      long stepNanos = System.nanoTime();
+      socket.getOutputStream().write(' ');
+      // The node has one loop, so this answer shows that it has had the time to read the byte.
+      scanner.get("/health/ready");
+      if (System.nanoTime() - previousStepNanos >= TimeUnit.SECONDS.toNanos(1)) {
+        return null;
+      }
+      previousStepNanos = stepNanos;
+    }
+    return readStatus(socket);
   }
 
   private void checkShare(String setting, String request) throws Exception {

@@ -169,13 +169,32 @@ abstract class CredentialScenarios extends SecureScenarios {
   @Test
   void expiredCertificateLosesItsOpenLinks() throws Exception {
     String token = fleet.issueToken("expiring-link", "scanner", SECOND_SITE).readText();
-    try (SiteLink link =
-        new SiteLink(cluster, fleet.copyKeyDirectory(), "site-002-c", Duration.ofSeconds(5))) {
-      assertThat(link.querySession("expiring-link", token, "s")).isInstanceOf(SessionStatus.class);
-
+    try (SiteLink link = openExpiringLink(token, Duration.ofSeconds(5))) {
       waitUntil("the link closes", () -> link.querySession("expiring-link", token, "s") == null);
       assertThat(Instant.now()).isAfter(link.getCertificateExpiry());
     }
+  }
+
+  /** Returns a link that has answered a query. It fails if one does not although it is valid. */
+  private SiteLink openExpiringLink(String token, Duration lifetime) throws Exception {
+    Path keyDirectory = fleet.copyKeyDirectory();
+    // A certificate's times are whole seconds.
+    Instant earliestExpiry = Instant.now().plus(lifetime).minusSeconds(1);
+    try {
+      SiteLink link = new SiteLink(cluster, keyDirectory, "site-002-c", lifetime);
+      Object answer = link.querySession("expiring-link", token, "s");
+      if (answer != null || Instant.now().isBefore(earliestExpiry)) {
+        assertThat(answer).isInstanceOf(SessionStatus.class);
+        return link;
+      }
+      link.close();
+    } catch (IOException e) {
+      if (Instant.now().isBefore(earliestExpiry)) {
+        throw e;
+      }
+    }
+    // The machine was too slow to use the certificate before it expired.
+    return openExpiringLink(token, lifetime.multipliedBy(2));
   }
 
   /** Runs after the other tests, because the end of the old CA closes every link. */

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -35,6 +36,10 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 class PostgresMirrorTest {
   private static final int BATCH_SIZE = 50;
+
+  /** Longer than the mirror's wait for a page and the client's request timeout together. */
+  private static final Duration REQUEST_LIFETIME = Duration.ofSeconds(17);
+
   private static final String MIRRORED_CSNS =
       "SELECT csn FROM oxbow_writes WHERE procedure = 'receive_stock' ORDER BY csn";
 
@@ -84,6 +89,9 @@ class PostgresMirrorTest {
       waitUntil("the mirror is current", () -> postgres.queryLongs(MIRRORED_CSNS).equals(csns));
       waitUntil("the archive is current", () -> readArchivedCsn() >= csns.getLast());
 
+      Process pausedConsumer = consumers.getFirst();
+      Instant resumeTime = pauseConsumer(pausedConsumer, postgres).plus(REQUEST_LIFETIME);
+
       List<Long> lostCsns = List.copyOf(csns.subList(csns.size() - BATCH_SIZE - 7, csns.size()));
       csns.removeAll(lostCsns);
       cluster.kill("hq");
@@ -105,6 +113,12 @@ class PostgresMirrorTest {
 
       waitUntil(
           "the mirror follows the restore", () -> postgres.queryLongs(MIRRORED_CSNS).equals(csns));
+      // The paused copy then has a session token of the lost history, and a cursor of the new one.
+      consumers.removeLast().destroyForcibly().waitFor();
+      waitUntil("the paused copy's request has timed out", () -> Instant.now().isAfter(resumeTime));
+      sendSignal("CONT", pausedConsumer);
+      commitBatch();
+      waitUntil("the paused copy goes on", () -> postgres.queryLongs(MIRRORED_CSNS).equals(csns));
       assertThat(postgres.queryLongs("SELECT csn FROM oxbow_lost_writes ORDER BY csn"))
           .isEqualTo(lostCsns);
       assertThat(
@@ -136,6 +150,23 @@ class PostgresMirrorTest {
           () -> !postgres.queryLongs("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty());
       consumers.removeLast().destroyForcibly().waitFor();
     }
+  }
+
+  /** Stops {@code consumer} outside a transaction, and returns the time. */
+  private static Instant pauseConsumer(Process consumer, PostgresServer postgres) throws Exception {
+    String busyConnections =
+        "SELECT pid FROM pg_stat_activity WHERE backend_type = 'client backend'"
+            + " AND state <> 'idle' AND pid <> pg_backend_pid()";
+    do {
+      sendSignal("CONT", consumer);
+      sendSignal("STOP", consumer);
+    } while (!postgres.queryLongs(busyConnections).isEmpty());
+    return Instant.now();
+  }
+
+  private static void sendSignal(String name, Process process) throws Exception {
+    ProcessBuilder kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid());
+    assertThat(kill.start().waitFor()).isZero();
   }
 
   private void commitBatch() {

@@ -123,18 +123,29 @@ class TruncatedLogTest {
     checkVerdictsAndRecords();
   }
 
-  /** The delay leaves writes that have committed, and whose verdicts the cut then drops. */
+  /** Cuts until a cut drops a verdict. One that meets a stalled scanner has none to drop. */
   private void cutWithWritesInFlight() throws Exception {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    long droppedCount = cutDelayedLink();
+    while (droppedCount == 0 && System.nanoTime() < deadlineNanos) {
+      cluster.heal(OFFLINE_SITE);
+      droppedCount = cutDelayedLink();
+    }
+    assertThat(droppedCount).isPositive();
+    printEvidence("%d committed writes lack verdicts at the cut", droppedCount);
+  }
+
+  /**
+   * The delay leaves writes that have committed. Returns how many of their verdicts are dropped.
+   */
+  private long cutDelayedLink() throws Exception {
     cluster.delay(OFFLINE_SITE, Duration.ofSeconds(1));
     long delayedCount = acknowledgedCount.get();
     waitUntil("delayed writes commit", () -> readStock("hq", View.COMMITTED) > delayedCount + 20);
     cluster.cut(OFFLINE_SITE);
     cluster.delay(OFFLINE_SITE, Duration.ZERO);
     waitForAcknowledgements();
-    long committedCount = readStock("hq", View.COMMITTED);
-    long verdictCount = readStock(OFFLINE_SITE, View.COMMITTED);
-    assertThat(committedCount).isGreaterThan(verdictCount);
-    printEvidence("%d committed writes lack verdicts at the cut", committedCount - verdictCount);
+    return readStock("hq", View.COMMITTED) - readStock(OFFLINE_SITE, View.COMMITTED);
   }
 
   /** Overwrites a fixed set of records, each time with four times the limit on a log's size. */

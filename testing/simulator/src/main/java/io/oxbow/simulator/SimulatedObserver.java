@@ -198,7 +198,12 @@ final class SimulatedObserver implements Participant {
             service.getCatalog(),
             published.state().getPosition().getCsn(),
             key -> readRow(published, expected, key),
-            0);
+            run.cluster()
+                .getSimulation()
+                .getNode(node)
+                .getEnvironment()
+                .getClock()
+                .getWallClockMillis());
     DryRun.execute(inputs, CONTEXT.caller(), request, expected::predict)
         .deliver(
             Responders.create(

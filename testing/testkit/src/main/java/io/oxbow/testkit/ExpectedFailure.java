@@ -15,7 +15,8 @@ public final class ExpectedFailure {
   /**
    * Returns normally only if {@code assertion} throws {@link AssertionError}.
    *
-   * @param bugName names the journal entry {@code bug-NAME.md}, which is a known issue in the README
+   * @param bugName names the journal entry {@code bug-NAME.md}, which is a known issue in the
+   *     README
    */
   public static void expectFailure(String bugName, Assertion assertion) {
     try {

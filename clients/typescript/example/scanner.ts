@@ -3,6 +3,7 @@ import {
   Freight,
   IndexedDbStore,
   OxbowClient,
+  RefusedError,
   type Session,
   type Stock,
   type SubmittedWrite,
@@ -47,7 +48,17 @@ async function connectScanner(): Promise<void> {
     bearerToken: getValue("token"),
   });
   const freight = new Freight(getValue("partition"));
-  const notices = new NoticeStore(`${await client.getPrincipal()}/${getValue("session")}`);
+  const principal = await client.getPrincipal();
+  if (principal === undefined) {
+    throw new Error("The token is malformed: expected a JSON Web Token with a sub claim.");
+  }
+  // Scanning must not wait for a node, so a node's refusal of the token is shown later.
+  client.getRecord(freight.partition, "stock/").catch((error: Error) => {
+    if (error instanceof RefusedError) {
+      showError(error);
+    }
+  });
+  const notices = new NoticeStore(`${principal}/${getValue("session")}`);
   const list = new WriteList(getElement("writes"), getElement("notices"), notices, showError);
   // Asks the browser not to evict the outbox when the disk is nearly full.
   void navigator.storage?.persist();
@@ -99,6 +110,8 @@ async function submitScan(
   const skuInput = getInput("sku");
   skuInput.value = "";
   skuInput.focus();
+  // The write makes the shown stock out of date.
+  getElement("stock").textContent = "";
   try {
     trackWrite(list, await session.submitWrite(call));
   } catch (error) {

@@ -46,11 +46,7 @@ async function checkDoubleClickAndUndo(): Promise<void> {
   assert.ok(box !== null);
   await page.mouse.click(box.x + 5, box.y + 5);
   await waitForCounts("2,999 open · 1 resolved");
-  // The page scrolls by whole pixels to make up for a warning that appears above the list.
-  assert.ok(
-    Math.abs(((await button.boundingBox())?.y ?? NaN) - box.y) < 1,
-    "the button has not moved",
-  );
+  assert.deepEqual(await button.boundingBox(), box);
   await page.mouse.click(box.x + 5, box.y + 5);
   await findButton("Undo", cards.nth(1)).click();
   // A poll may update the counts before the action has its reply.

@@ -10,6 +10,8 @@ const BARCODE = "0123456789".repeat(5).slice(0, 46);
 const { browser, directory, pageUrl, nodeUrls, token } = await startBrowserCheck();
 
 const page = await browser.newPage();
+await connectScanner(page, "no-token");
+await waitForText(page, "#error", "The token is malformed");
 await connectScanner(page);
 await pressButton(page, "Receive", "3");
 await waitForText(page, "#write-1", 'tentative: applied {"quantity":3}');
@@ -58,6 +60,7 @@ async function checkOneWritePerScan(target: Page): Promise<void> {
   await pressButton(target, "Receive", "2");
   await waitForText(target, "#write-6.committed", `7 × ${BARCODE} committed`);
   await waitForText(target, "#write-7.committed", `2 × ${SKU}`);
+  assert.equal(await target.locator("#stock").textContent(), "", "a write clears the stock line");
   await target.setViewportSize({ width: 320, height: 700 });
   assert.equal(await target.evaluate(() => document.documentElement.scrollWidth), 320);
 }
@@ -89,10 +92,10 @@ async function listNotices(target: Page): Promise<string[]> {
     .evaluateAll((items) => items.map((item) => `${item.id} ${item.className}`).sort());
 }
 
-async function connectScanner(target: Page): Promise<void> {
+async function connectScanner(target: Page, bearerToken = token): Promise<void> {
   await target.goto(pageUrl);
   await target.getByLabel("Node URLs").fill(nodeUrls);
-  await target.getByLabel("Token").fill(token);
+  await target.getByLabel("Token").fill(bearerToken);
   await target.getByRole("button", { name: "Connect", exact: true }).click();
 }
 

@@ -71,7 +71,7 @@ async function checkMemberFaults(): Promise<void> {
   for (const page of pages) {
     assert.equal(await page.locator("#members .badge", { hasText: /^Leader$/ }).count(), 1);
   }
-  assert.ok((await readCutSeconds()) >= secondsBefore, "the new leader knows when the cut began");
+  assert.ok((await readCutSeconds()) > secondsBefore, "the new leader knows when the cut began");
 
   await injectFaults(`kill ${leader}`, `cut ${first}`);
   await waitForMember(first!, "Cut off from the group");
@@ -90,12 +90,9 @@ async function checkMemberFaults(): Promise<void> {
 }
 
 async function checkSlowHeal(): Promise<void> {
-  await injectFaults("throttle site-002 96kbit", "heal site-002 --cut-only");
-  // Both durations are known, and the backlog has fallen from 12,000 by at least one block.
-  await waitForSite(
-    "site-002",
-    "Draining backlog.* ago([1-9]|1[01]),\\d{3}\\d+ (s|min)\\d+ (s|min)",
-  );
+  await injectFaults("throttle site-002 256kbit", "heal site-002 --cut-only");
+  // Both durations are known, and the backlog has fallen from 12,000 to less than 10,000.
+  await waitForSite("site-002", "Draining backlog.* ago[1-9],\\d{3}\\d+ (s|min)\\d+ (s|min)");
   await waitForTile("Drains in", "\\d+ (s|min)");
   await waitForText(pages, ".chart", /Backlog.*Peak: 1\d,\d{3}/);
   await waitForText(pages, ".chart", /Slowest site: \d+ (s|min)/);
@@ -109,7 +106,7 @@ async function checkLossOfAllMembers(): Promise<void> {
   await waitForText(pages, "#view.stale", "Commit group");
 }
 
-/** The random arguments do not compress, so the upload needs about 40 s at 96 kbit/s. */
+/** The random arguments do not compress, so the upload needs about 15 s at 256 kbit/s. */
 async function writeBacklog(): Promise<void> {
   for (let batchIndex = 0; batchIndex < BATCH_COUNT; batchIndex++) {
     const writes = Array.from({ length: BATCH_SIZE }, (_, index) => ({

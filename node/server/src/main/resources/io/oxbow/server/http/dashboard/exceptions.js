@@ -83,7 +83,13 @@ export class ExceptionList {
     const recordPosition = () => (top = this.element.getBoundingClientRect().top);
     addEventListener("scroll", recordPosition, { passive: true });
     new ResizeObserver(() => {
-      if (this.element.matches(":hover")) scrollBy(0, this.element.getBoundingClientRect().top - top);
+      const getShift = () => this.element.getBoundingClientRect().top - top;
+      if (this.element.matches(":hover")) {
+        Object.assign(this.element.style, { position: "relative", top: "0" });
+        scrollBy(0, getShift());
+        // A page scrolls by whole pixels.
+        if (Math.abs(getShift()) < 1) this.element.style.top = `${-getShift()}px`;
+      }
       recordPosition();
     }).observe(document.body);
   }

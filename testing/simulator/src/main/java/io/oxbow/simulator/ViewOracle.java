@@ -68,7 +68,7 @@ final class ViewOracle {
         WriteId id = new WriteId(write.getSessionKey().getSession(), write.getSequence());
         Prediction prediction = published.view().getPrediction(entry.getStamp(index));
         if (prediction == null) {
-          if (!absentPredecessors.containsKey(id) && !published.isDecidedInRebase().test(write)) {
+          if (!absentPredecessors.containsKey(id) && !published.isOnlyInRebase().test(write)) {
             recordAbsence(id, sighting);
           }
           continue;

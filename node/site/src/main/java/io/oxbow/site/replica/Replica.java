@@ -226,7 +226,14 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         entries,
         new TentativeRunner(prefix.getCatalog()),
         view,
-        write -> getSession(write.getSessionKey()).isDecidedInRebase(write.getSequence()));
+        this::isOnlyInRebase);
+  }
+
+  private boolean isOnlyInRebase(Write write) {
+    SessionState session = getSession(write.getSessionKey());
+    Stamp first = session.findStamp(write.getSequence());
+    return session.isDecidedInRebase(write.getSequence())
+        || (session.isInserting() && first != null && !publishedVector.covers(first));
   }
 
   /** Returns whether the published view includes every write that {@code vector} covers. */

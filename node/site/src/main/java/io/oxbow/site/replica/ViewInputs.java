@@ -16,8 +16,8 @@ import java.util.function.Predicate;
  * @param state the committed prefix, which writes read through {@code base}
  * @param entries the published part of the tail, in tentative order. {@code view} has no prediction
  *     for those of its writes that are duplicates.
- * @param isDecidedInRebase whether only the commits of a running rebase have a write, so that
- *     {@code view} omits the tail's copy too
+ * @param isOnlyInRebase whether a running rebase brings a write's commit or its first copy, so that
+ *     {@code view} omits the published copy too
  */
 public record ViewInputs(
     StateView state,
@@ -25,4 +25,4 @@ public record ViewInputs(
     List<Entry> entries,
     WriteRunner runner,
     TentativeView view,
-    Predicate<Write> isDecidedInRebase) {}
+    Predicate<Write> isOnlyInRebase) {}

@@ -151,7 +151,7 @@ public final class CommittedReads {
    */
   public static @Nullable ChangePage listChangesFromState(
       StateView state, String partition, long afterCsn) {
-    if (afterCsn > 0 && afterCsn < state.getTombstoneHorizon()) {
+    if (afterCsn < state.getTombstoneHorizon()) {
       return null;
     }
     long csn = state.getPosition().getCsn();

@@ -5,16 +5,19 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.SnapshotRequest.Range;
 
 /** The first chunk of a range, and how many bytes were read to build it. */
 public record ChunkScan(SnapshotChunk.Builder chunk, long scannedBytes) {
   /**
-   * Reads a bounded part of {@code range} at {@code csn} from {@code cursor}. It blocks on the
-   * disk.
+   * Reads a bounded part of {@code range} from {@code cursor}, which is on {@code view}. It blocks
+   * on the disk.
    */
-  static ChunkScan scanRange(StateCursor cursor, long csn, Range range, SnapshotSettings settings) {
+  static ChunkScan scanRange(
+      StateCursor cursor, StateView view, Range range, SnapshotSettings settings) {
+    long missingTombstoneCsn = view.getTombstoneHorizon();
     long sinceCsn = range.getSinceCsn();
     KeyRange keys = WireRanges.parseKeys(range);
     EffectChunks.Builder effects = new EffectChunks.Builder(range.getPartition());
@@ -29,12 +32,17 @@ public record ChunkScan(SnapshotChunk.Builder chunk, long scannedBytes) {
       scannedBytes += effect.getSizeBytes();
       if (sinceCsn == 0 ? !effect.isDeletion() : effect.version() > sinceCsn) {
         effects.add(effect);
+      } else if (sinceCsn == 0) {
+        missingTombstoneCsn = Math.max(missingTombstoneCsn, effect.version());
       }
     }
     SnapshotChunk.Builder chunk =
         SnapshotChunk.newBuilder()
-            .setCsn(csn)
+            .setCsn(view.getPosition().getCsn())
             .setRange(WireRanges.createRange(range.getPartition(), keys, sinceCsn));
+    if (sinceCsn == 0) {
+      chunk.setMissingTombstoneCsn(missingTombstoneCsn);
+    }
     if (!effects.isEmpty()) {
       chunk.setEffects(UnsafeByteOperations.unsafeWrap(effects.build()));
     }

@@ -24,7 +24,7 @@ final class PreparedChunks implements AutoCloseable {
   private final List<Layer> layers = new ArrayList<>();
   private final Set<String> partitions = new HashSet<>();
   private byte[] endKey = new byte[0];
-  private long replacedCsn;
+  private long missingTombstoneCsn;
 
   /** Effects, and the ranges whose old records they replace. */
   private record Layer(EffectRuns runs, List<KeyRange> replacedRanges) {
@@ -54,7 +54,10 @@ final class PreparedChunks implements AutoCloseable {
     layers.getLast().runs().addEffects(effects);
     if (chunk.getRange().getSinceCsn() == 0) {
       layers.getLast().addReplacedRange(keys);
-      replacedCsn = Math.max(replacedCsn, chunk.getCsn());
+      missingTombstoneCsn =
+          Math.max(
+              missingTombstoneCsn,
+              chunk.hasMissingTombstoneCsn() ? chunk.getMissingTombstoneCsn() : chunk.getCsn());
     }
   }
 
@@ -70,9 +73,9 @@ final class PreparedChunks implements AutoCloseable {
     return targetPartitions.containsAll(partitions);
   }
 
-  /** Returns the highest CSN of a chunk that replaces its range, and so has no tombstones. */
-  long getReplacedCsn() {
-    return replacedCsn;
+  /** Returns the highest CSN of a deletion whose tombstone the chunks may lack. */
+  long getMissingTombstoneCsn() {
+    return missingTombstoneCsn;
   }
 
   /** Applies and removes the layers. */

@@ -93,7 +93,7 @@ final class SnapshotInstaller {
         log.visitChunks((chunk, _) -> prepareChunk(chunks, chunk));
       }
       chunks.applyLayers(installation);
-      installation.finish(target, chunks.getReplacedCsn());
+      installation.finish(target, chunks.getMissingTombstoneCsn());
     }
   }
 

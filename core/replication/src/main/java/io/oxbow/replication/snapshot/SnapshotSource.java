@@ -172,7 +172,7 @@ public final class SnapshotSource {
             ? requested.toBuilder().clearSinceCsn().build()
             : requested;
     Function<StateCursor, ChunkScan> reader =
-        cursor -> ChunkScan.scanRange(cursor, view.getPosition().getCsn(), range, settings);
+        cursor -> ChunkScan.scanRange(cursor, view, range, settings);
     ChunkScan indexed =
         range.getSinceCsn() == 0 ? null : changeIndex.readChanges(view, range, reader);
     if (indexed != null) {

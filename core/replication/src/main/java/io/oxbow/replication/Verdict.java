@@ -31,6 +31,7 @@ public record Verdict(
   private static final int OUTCOME_BITS = 2;
   private static final byte[] NO_DETAIL = new byte[0];
   private static final Map<String, Boolean> WITHHELD = Map.of("withheld", true);
+  private static final byte[] ENCODED_WITHHELD = encodeWithheld();
 
   public Verdict(
       long sequence, long csn, Outcome outcome, byte @Nullable [] detail, long contentHash) {
@@ -48,6 +49,14 @@ public record Verdict(
   /** Returns the value that replaces one which the reader has no right to see. */
   public static byte[] encodeWithheld() {
     return Values.fromJava(WITHHELD);
+  }
+
+  /** Returns whether {@code detail} is what {@link #withholdDetail} leaves of one. */
+  public static boolean isWithheld(Outcome outcome, byte @Nullable [] detail) {
+    return detail != null
+        && (outcome == Outcome.CONFLICT
+            ? WITHHELD.equals(Values.toJavaMap(detail).get("details"))
+            : Arrays.equals(detail, ENCODED_WITHHELD));
   }
 
   /** Returns whether the detail is known to show only partitions that pass {@code isReadable}. */

@@ -16,6 +16,17 @@ public record RequestContext(Caller caller, SessionToken token, @Nullable String
     this(caller, token, null);
   }
 
+  /** Returns whether the token shows that the client's write with that id has other content. */
+  public boolean isOtherWrite(WriteStatus status) {
+    SessionToken.Mark mark = token.findMark(SessionKey.of(caller.principal(), status.session()));
+    return mark != null && mark.hashes().isOtherContent(status.sequence(), status.contentHash());
+  }
+
+  /** Returns {@code status}, or what it implies for the client's write if it is another write's. */
+  public WriteStatus getOwnStatus(WriteStatus status) {
+    return isOtherWrite(status) ? status.forOtherContent() : status;
+  }
+
   /** Returns whether the client shows that it has the verdict of the write's predecessor. */
   public boolean showsPredecessorVerdict(WriteRequest request) {
     WriteId predecessor = request.getPredecessor();

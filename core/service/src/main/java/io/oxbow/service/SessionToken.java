@@ -11,6 +11,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -52,16 +53,27 @@ public record SessionToken(
    * @param writtenSequence the last write that was acknowledged
    * @param verdictSequence every write through this one has its verdict within the token's CSN
    */
-  public record Mark(SessionKey session, long writtenSequence, long verdictSequence) {
+  public record Mark(
+      SessionKey session, long writtenSequence, long verdictSequence, WriteHashes hashes) {
+    public Mark(SessionKey session, long writtenSequence, long verdictSequence) {
+      this(session, writtenSequence, verdictSequence, WriteHashes.EMPTY);
+    }
+
+    public Mark withSequences(long newWrittenSequence, long newVerdictSequence) {
+      return new Mark(session, newWrittenSequence, newVerdictSequence, hashes);
+    }
+
     public boolean isCommitted() {
       return writtenSequence <= verdictSequence;
     }
 
+    /** Returns the union, with this mark's hashes in preference. */
     Mark merge(Mark other) {
       return new Mark(
           session,
           Math.max(writtenSequence, other.writtenSequence),
-          Math.max(verdictSequence, other.verdictSequence));
+          Math.max(verdictSequence, other.verdictSequence),
+          other.hashes.merge(hashes));
     }
   }
 
@@ -111,6 +123,19 @@ public record SessionToken(
     return new SessionToken(csn, readVector, commitVector, merged, suspensionVersion);
   }
 
+  /** Returns a token in which each mark has the hashes that {@code getHashes} returns for it. */
+  public SessionToken updateHashes(Function<Mark, WriteHashes> getHashes) {
+    List<Mark> updated = new ArrayList<>(marks);
+    updated.replaceAll(
+        mark ->
+            new Mark(
+                mark.session(),
+                mark.writtenSequence(),
+                mark.verdictSequence(),
+                getHashes.apply(mark)));
+    return new SessionToken(csn, readVector, commitVector, updated, suspensionVersion);
+  }
+
   public SessionToken advanceCsn(long seenCsn) {
     return seenCsn <= csn
         ? this
@@ -146,7 +171,7 @@ public record SessionToken(
     List<Mark> committed = new ArrayList<>(marks.size());
     for (Mark mark : marks) {
       long sequence = Math.max(mark.writtenSequence(), mark.verdictSequence());
-      committed.add(new Mark(mark.session(), sequence, sequence));
+      committed.add(mark.withSequences(sequence, sequence));
     }
     return new SessionToken(
         Math.max(csn, coveringCsn), VersionVector.EMPTY, VersionVector.EMPTY, committed);
@@ -181,7 +206,7 @@ public record SessionToken(
   public SessionToken dropReadGuarantees() {
     List<Mark> kept = new ArrayList<>(marks.size());
     for (Mark mark : marks) {
-      kept.add(new Mark(mark.session(), 0, mark.verdictSequence()));
+      kept.add(mark.withSequences(0, mark.verdictSequence()));
     }
     return new SessionToken(0, VersionVector.EMPTY, VersionVector.EMPTY, kept);
   }
@@ -193,8 +218,9 @@ public record SessionToken(
     output.writeVarint(csn);
     Vectors.writeVector(output, readVector);
     Vectors.writeVector(output, commitVector);
-    output.writeVarint(marks.size());
-    for (Mark mark : marks) {
+    List<Mark> encodedMarks = HashMarks.addHashMarks(marks);
+    output.writeVarint(encodedMarks.size());
+    for (Mark mark : encodedMarks) {
       output.writeBytes(mark.session().getEncoded());
       output.writeVarint(mark.writtenSequence());
       output.writeVarint(mark.verdictSequence());
@@ -231,7 +257,8 @@ public record SessionToken(
     if (input.readVarint() != expectedChecksum || input.hasRemaining()) {
       throw new MalformedDataException("session token fails its checksum");
     }
-    return new SessionToken(csn, readVector, commitVector, marks, suspensionVersion);
+    return new SessionToken(
+        csn, readVector, commitVector, HashMarks.resolveHashMarks(marks), suspensionVersion);
   }
 
   /** Reads a CSN or a sequence, to which 1 can be added without overflow. */

@@ -1,7 +1,10 @@
 package io.oxbow.service;
 
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.replication.Verdict;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,28 @@ public record WriteStatus(
         ? this
         : new WriteStatus(
             session, sequence, csn, outcome, detail, contentHash, value, hasSiteScope);
+  }
+
+  /**
+   * Returns the status of another write with this id. Either may still commit first while this one
+   * is tentative.
+   */
+  WriteStatus forOtherContent() {
+    Execution execution =
+        isTentative()
+            ? Execution.DEFERRED
+            : Execution.createConflict(
+                ErrorCode.SEQUENCE_REUSED.getCode(),
+                Refusal.createSequenceReused(sequence).message(),
+                Map.of("csn", csn));
+    return new WriteStatus(
+        session,
+        sequence,
+        csn,
+        execution.getOutcome(),
+        execution.getDetail(),
+        contentHash,
+        singleDisk);
   }
 
   public boolean isTentative() {

@@ -26,6 +26,21 @@ class SessionTokenTest {
   }
 
   @Test
+  void hashesOfTheLastWritesSurviveEncodingInVersionOne() {
+    long last = (1L << 53) - 1;
+    SessionToken token = TOKEN;
+    for (long sequence = last - 100; sequence <= last; sequence++) {
+      token = token.withMark(new Mark(SCANNER, sequence, 0, WriteHashes.of(sequence, -sequence)));
+    }
+
+    SessionToken decoded = SessionToken.decode(token.encode());
+
+    assertThat(decoded).isEqualTo(token);
+    assertThat(decoded.findMark(SCANNER).hashes().getCount()).isEqualTo(WriteHashes.MAX_COUNT);
+    assertThat(Base64.getUrlDecoder().decode(token.encode())[0]).isEqualTo((byte) 1);
+  }
+
+  @Test
   void refusesEveryBitFlipAndTruncation() {
     byte[] bytes = Base64.getUrlDecoder().decode(TOKEN.encode());
     for (int bit = 0; bit < bytes.length * 8; bit++) {

@@ -7,12 +7,14 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.ScanRequest;
+import io.oxbow.service.WriteStatus;
 import io.oxbow.site.node.SiteNode;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +110,30 @@ final class DuplicateWriteTest extends SessionTestBase {
 
     assertThat(new ScriptedScanner(cluster).readRecord(NODE_A, partition, "stock/A"))
         .containsEntry("available", 5L);
+  }
+
+  @Test
+  void tokenOfBothSitesGetsTheResultThatTheSecondSiteMayNotHold() {
+    startCluster(CommitSettings.DEFAULTS);
+    Map<String, ?> line = Map.of("partition", "site-002", "sku", "A", "quantity", 1);
+    Map<String, ?> order =
+        Map.of("partition", PARTITION, "reservation_id", "o", "lines", List.of(line));
+    WriteRequest release =
+        WriteRequest.createCall(
+            "s", 1, "release_stock", Map.of("partition", PARTITION, "reservation_id", "o"));
+    ScriptedScanner other = new ScriptedScanner(cluster);
+    isolateNodes(SITE_NODES);
+    other.decideWrite(OTHER_SITE_NODE, WriteRequest.createCall("t", 1, "receive_stock", line));
+    other.decideWrite(OTHER_SITE_NODE, WriteRequest.createCall("t", 2, "reserve_order", order));
+    WriteStatus verdict = other.decideWrite(OTHER_SITE_NODE, release);
+    scanner.logWrite(NODE_A, release);
+
+    healNetwork();
+
+    assertThat(scanner.awaitVerdict(NODE_A, release).detail()).isEqualTo(verdict.detail());
+    assertThat(scanner.logWrite(NODE_A, release).detail()).isEqualTo(verdict.detail());
+    isolateNodes(SITE_NODES);
+    assertThat(scanner.awaitVerdict(NODE_A, release).detail()).isEqualTo(Verdict.encodeWithheld());
   }
 
   @Test

@@ -96,7 +96,8 @@ public final class CommitReads implements ReadService {
                 mayWait ? null : Answer.createRefusal(Refusal.createWriteNotFound(sequence));
             case Refusal refusal -> Answer.createRefusal(refusal);
             case WriteStatus verdict ->
-                Answer.createResponse(verdict, advanceToken(context, token, key, record));
+                Answer.createResponse(
+                    context.getOwnStatus(verdict), advanceToken(context, token, key, record));
           };
         });
   }
@@ -189,7 +190,9 @@ public final class CommitReads implements ReadService {
           return verdicts.isEmpty() && mayWait
               ? null
               : Answer.createResponse(
-                  verdicts.stream().map(each -> WriteStatus.fromVerdict(session, each)).toList(),
+                  verdicts.stream()
+                      .map(each -> context.getOwnStatus(WriteStatus.fromVerdict(session, each)))
+                      .toList(),
                   advanceToken(context, token, key, record));
         });
   }

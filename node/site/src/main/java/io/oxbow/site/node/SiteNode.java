@@ -249,7 +249,8 @@ public final class SiteNode implements NodeService {
   @Override
   public Registration watchPredictions(
       RequestContext context, String session, Consumer<WriteStatus> listener) {
-    return parts.watchers.addListener(createKey(context, session), listener);
+    return parts.watchers.addListener(
+        createKey(context, session), status -> listener.accept(context.getOwnStatus(status)));
   }
 
   @Override

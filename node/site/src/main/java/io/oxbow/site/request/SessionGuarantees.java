@@ -66,8 +66,7 @@ public final class SessionGuarantees {
       marks.add(
           mark.isCommitted()
               ? mark
-              : new Mark(
-                  mark.session(),
+              : mark.withSequences(
                   mark.writtenSequence(),
                   Math.max(
                       mark.verdictSequence(),

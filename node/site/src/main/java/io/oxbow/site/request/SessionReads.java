@@ -49,7 +49,15 @@ public final class SessionReads {
       SessionKey key,
       long sequence,
       long waitMillis,
-      Responder<WriteStatus> responder) {
+      Responder<WriteStatus> client) {
+    Responder<List<WriteStatus>> listResponder =
+        wrapResponder(
+            context,
+            Responders.create(
+                (statuses, token) -> client.respond(statuses.getFirst(), token), client::refuse));
+    Responder<WriteStatus> responder =
+        Responders.create(
+            (status, token) -> listResponder.respond(List.of(status), token), client::refuse);
     // A write that was acknowledged elsewhere in the site is on its way here.
     boolean hasSeenVerdict = sequence <= context.token().getVerdictSequence(key);
     boolean expected =
@@ -117,6 +125,30 @@ public final class SessionReads {
       int limit,
       long waitMillis,
       Responder<List<WriteStatus>> responder) {
+    awaitVerdicts(
+        context, key, afterSequence, limit, waitMillis, wrapResponder(context, responder));
+  }
+
+  /** Returns a responder that passes on the statuses of the client's own writes. */
+  private Responder<List<WriteStatus>> wrapResponder(
+      RequestContext context, Responder<List<WriteStatus>> client) {
+    return CopiedVerdicts.wrapResponder(
+        support,
+        context,
+        WriteStatus.class,
+        Responders.create(
+            (statuses, token) ->
+                client.respond(statuses.stream().map(context::getOwnStatus).toList(), token),
+            client::refuse));
+  }
+
+  private void awaitVerdicts(
+      RequestContext context,
+      SessionKey key,
+      long afterSequence,
+      int limit,
+      long waitMillis,
+      Responder<List<WriteStatus>> responder) {
     long deadlineMillis = getNowMillis() + waitMillis;
     Runnable respondEmpty = () -> responder.respond(List.of(), context.token());
     BiConsumer<LongConsumer, Consumer<Refusal>> listRemotely =
@@ -175,7 +207,7 @@ public final class SessionReads {
                       // make a verdict stream spin, so the request waits for the next verdict.
                       if (remoteCsn >= csn) {
                         long remainingMillis = deadlineMillis - getNowMillis();
-                        listVerdicts(
+                        awaitVerdicts(
                             context, key, verdictSequence, limit, remainingMillis, responder);
                       } else {
                         respondEmpty.run();
@@ -322,7 +354,7 @@ public final class SessionReads {
     for (long sequence : sequences.subList(firstIndex, sequences.size())) {
       WriteStatus status = support.lookup().findPrediction(context.caller(), session, sequence);
       if (status != null) {
-        pending.add(status);
+        pending.add(context.getOwnStatus(status));
       }
     }
     return new SessionStatus(

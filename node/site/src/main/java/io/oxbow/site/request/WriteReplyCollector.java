@@ -6,18 +6,21 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SessionToken.Mark;
+import io.oxbow.service.WriteHashes;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.peer.Durability;
 import io.oxbow.site.replica.SessionState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -87,7 +90,7 @@ public final class WriteReplyCollector {
     this.startNanos = support.tracer().getNowNanos();
     this.deadlineMillis = waitMillis == 0 ? Long.MIN_VALUE : getNowMillis() + waitMillis;
     this.context = context;
-    this.responder = responder;
+    this.responder = CopiedVerdicts.wrapResponder(support, context, WriteResult.class, responder);
     this.token = context.token();
   }
 
@@ -149,10 +152,36 @@ public final class WriteReplyCollector {
     List<Mark> marks = new ArrayList<>(writtenSequences.size());
     writtenSequences.forEach((session, sequence) -> marks.add(new Mark(session, sequence, 0)));
     token = support.guarantees().issueWriteToken(token, marks);
+    addHashes();
     if (delaysReadsUntilCommit) {
       token = support.guarantees().requireCommitOfView(token);
     }
     confirmConflicts(getNowMillis() + support.settings().siteFailureTimeoutMillis());
+  }
+
+  /** Gives the token's marks the hashes of the last writes, unless the client acknowledged them. */
+  private void addHashes() {
+    Map<SessionKey, WriteHashes> hashesBySession = new HashMap<>();
+    Map<SessionKey, Long> acknowledgedSequences = new HashMap<>();
+    for (int index = 0; index < results.size(); index++) {
+      SessionKey session = sessions.get(index);
+      if (results.get(index) instanceof WriteStatus status
+          && writtenSequences.getOrDefault(session, 0L) - status.sequence()
+              < WriteHashes.MAX_COUNT) {
+        WriteRequest request = submissions.get(index).request();
+        hashesBySession.merge(
+            session,
+            WriteHashes.of(request.sequence(), Write.computeContentHash(request)),
+            WriteHashes::merge);
+        acknowledgedSequences.merge(session, request.acknowledgedSequence(), Math::max);
+      }
+    }
+    token =
+        token.updateHashes(
+            mark ->
+                mark.hashes()
+                    .merge(hashesBySession.getOrDefault(mark.session(), WriteHashes.EMPTY))
+                    .dropThrough(acknowledgedSequences.getOrDefault(mark.session(), 0L)));
   }
 
   /**

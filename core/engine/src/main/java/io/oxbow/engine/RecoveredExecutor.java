@@ -1,14 +1,17 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +24,21 @@ public final class RecoveredExecutor {
   /** The records whose position among the writes matters to a write that committed. */
   private static final List<String> ORDERED_PREFIXES =
       List.of(
-          Catalog.SITE_PREFIX,
           Catalog.RETIRED_SITE_PREFIX,
           Catalog.PROCEDURE_PREFIX,
           Catalog.VERSION_STATE_PREFIX,
           Catalog.REVOKED_CREDENTIAL_PREFIX,
           Catalog.REVOKED_PRINCIPAL_PREFIX);
+
+  /**
+   * With {@code SITE/PARTITION}, these name the removal of a right, which has no record of its own.
+   */
+  private static final String WRITE_RIGHT_PREFIX = "write_right/";
+
+  private static final String SUBSCRIPTION_PREFIX = "subscription/";
+
+  /** Precedes the name of a repeated change. The record's version is the change's position. */
+  private static final String POSITION_PREFIX = "position/";
 
   private record Grant(Catalog catalog, String site, Set<String> partitions) {}
 
@@ -36,15 +48,60 @@ public final class RecoveredExecutor {
   private final Map<Grant, Catalog> catalogsByGrant = new HashMap<>();
   private Catalog currentCatalog = Catalog.EMPTY;
 
-  /** {@code changeCsnsByKey} has the CSN at which the lost history wrote a catalog record. */
+  /**
+   * {@code changeCsnsByKey} has the CSNs that the {@link #listChanges changes} had in the lost
+   * history.
+   */
   public RecoveredExecutor(Map<String, Long> changeCsnsByKey) {
     this.changeCsnsByKey = changeCsnsByKey;
     changeCsns = new TreeSet<>(changeCsnsByKey.values());
   }
 
-  /** Returns whether the constructor uses the CSN of the catalog record under {@code key}. */
-  public static boolean isOrderedRecord(RecordKey key) {
-    return ORDERED_PREFIXES.stream().anyMatch(key.getKey()::startsWith);
+  /** Returns the changes that a catalog record shows, with their CSNs. */
+  public static Map<String, Long> listChanges(RecordKey key, long version, byte[] value) {
+    String name = key.getKey();
+    Map<String, Long> changes = new TreeMap<>();
+    if (ORDERED_PREFIXES.stream().anyMatch(name::startsWith)) {
+      changes.put(name, version);
+    }
+    if (name.startsWith(Catalog.SITE_PREFIX) || name.startsWith(Catalog.RETIRED_SITE_PREFIX)) {
+      SiteRecord site = SiteRecord.decode(value, version);
+      String infix = site.name() + "/";
+      site.history()
+          .removedWritablePartitions()
+          .forEach((partition, csn) -> changes.put(WRITE_RIGHT_PREFIX + infix + partition, csn));
+      site.history()
+          .removedSubscriptions()
+          .forEach((partition, csn) -> changes.put(SUBSCRIPTION_PREFIX + infix + partition, csn));
+    }
+    return changes;
+  }
+
+  /**
+   * Returns the effect that records the position of a repeated change among the recovered writes.
+   * Its own CSN precedes them all, which would mislead the next recovery.
+   */
+  public static Execution markPosition(String change) {
+    return Execution.createApplied(null, createPositionKey(change), Values.fromJava(Map.of()));
+  }
+
+  public static RecordKey createPositionKey(String change) {
+    return Catalog.createKey(POSITION_PREFIX + change);
+  }
+
+  /** Hashes everything in which two copies of one write may differ. */
+  public static long computeCopyHash(Write copy) {
+    return ByteHashing.computeHash(
+        copy.getBuffer(), copy.getOffset(), copy.getOffset() + copy.getLength());
+  }
+
+  /** Returns the hash of the definition in a procedure's record, and nothing for another record. */
+  public static OptionalLong findDefinitionHash(RecordKey key, byte[] value) {
+    if (!key.getKey().startsWith(Catalog.PROCEDURE_PREFIX)) {
+      return OptionalLong.empty();
+    }
+    byte[] definition = Objects.requireNonNull(MapValues.splitMap(value).get("definition"));
+    return OptionalLong.of(ByteHashing.computeHash(definition, 0, definition.length));
   }
 
   /** Returns whether a replay must pause, because its next write may have read an unready index. */
@@ -125,6 +182,10 @@ public final class RecoveredExecutor {
       @Nullable List<String> partitions,
       RecordReader reader) {
     Catalog former = getCatalogAt(catalog, csn);
+    if (write.getProcedureVersion() != 0 && former.getProcedure(write) == null) {
+      // The position of a write whose verdict has expired is inexact.
+      former = catalog;
+    }
     Execution execution = executor.execute(former, write, reader);
     SiteRecord site = former.getAcceptingOrRetiredSite(write);
     if (!execution.isForbidden() || site == null) {
@@ -164,43 +225,60 @@ public final class RecoveredExecutor {
   /** Returns the catalog without the changes from {@code firstCsn} on. New rights remain. */
   private Catalog revertChanges(long firstCsn) {
     Catalog.Builder builder = currentCatalog.toBuilder();
+    Map<String, SiteRecord> sites = new TreeMap<>();
     changeCsnsByKey.forEach(
         (key, csn) -> {
           if (csn < firstCsn) {
             return;
           }
-          String name = key.substring(key.indexOf('/') + 1);
-          SiteRecord site = null;
-          if (key.startsWith(Catalog.SITE_PREFIX)) {
-            site = currentCatalog.getSite(name);
-          } else {
-            builder.applyRecord(Catalog.createKey(key), 0, null);
-            if (key.startsWith(Catalog.RETIRED_SITE_PREFIX)) {
-              site = currentCatalog.getRetiredSite(name);
-            }
+          String[] parts = key.split("/", 3);
+          boolean isWriteRight = key.startsWith(WRITE_RIGHT_PREFIX);
+          if (isWriteRight || key.startsWith(SUBSCRIPTION_PREFIX)) {
+            List<String> partition = List.of(parts[2]);
+            sites.computeIfAbsent(parts[1], this::findSite);
+            sites.computeIfPresent(
+                parts[1],
+                (_, site) ->
+                    isWriteRight
+                        ? addWriteRights(site, partition)
+                        : site.withSubscriptions(addPartitions(site.subscriptions(), partition)));
+            return;
           }
-          if (site != null) {
-            putSite(builder, site.withRightsRemovedAfter(firstCsn - 1));
+          builder.applyRecord(Catalog.createKey(key), 0, null);
+          if (key.startsWith(Catalog.RETIRED_SITE_PREFIX)) {
+            sites.computeIfAbsent(parts[1], this::findSite);
           }
         });
+    sites.values().forEach(site -> putSite(builder, site));
     return builder.build();
   }
 
+  private @Nullable SiteRecord findSite(String name) {
+    SiteRecord site = currentCatalog.getSite(name);
+    return site != null ? site : currentCatalog.getRetiredSite(name);
+  }
+
   private static Catalog addRights(Grant grant, SiteRecord site) {
-    List<String> writable = new ArrayList<>(site.writablePartitions().getNames());
-    writable.addAll(grant.partitions());
     Catalog.Builder builder = grant.catalog().toBuilder();
-    putSite(
-        builder,
-        new SiteRecord(
-            site.name(),
-            site.replicaSet(),
-            site.subscriptions(),
-            new PartitionSet(writable),
-            site.ownedPartitions(),
-            site.nodes(),
-            site.history()));
+    putSite(builder, addWriteRights(site, grant.partitions()));
     return builder.build();
+  }
+
+  private static SiteRecord addWriteRights(SiteRecord site, Collection<String> partitions) {
+    return new SiteRecord(
+        site.name(),
+        site.replicaSet(),
+        site.subscriptions(),
+        addPartitions(site.writablePartitions(), partitions),
+        site.ownedPartitions(),
+        site.nodes(),
+        site.history());
+  }
+
+  private static PartitionSet addPartitions(PartitionSet partitions, Collection<String> added) {
+    Set<String> names = new TreeSet<>(partitions.getNames());
+    names.addAll(added);
+    return new PartitionSet(names);
   }
 
   private static void putSite(Catalog.Builder builder, SiteRecord site) {

@@ -81,6 +81,13 @@ public final class ReportCodec {
   private static void checkWrite(ReportedWrite reported) {
     Write write = Write.wrap(reported.getWrite().toByteArray());
     Verdict verdict = decodeVerdict(write.getSequence(), reported.getVerdict());
+    byte[] cause = reported.getChangeCause().toByteArray();
+    if (cause.length > 0) {
+      Values.validate(cause);
+      if (!Execution.isReason(cause)) {
+        throw new MalformedDataException("reported write " + write + " has an invalid cause");
+      }
+    }
     if (verdict == null) {
       return;
     }

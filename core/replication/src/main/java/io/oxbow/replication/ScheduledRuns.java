@@ -62,6 +62,10 @@ public record ScheduledRuns(String replicaSet) {
     }
   }
 
+  public static long decodeTime(byte[] value) {
+    return Write.wrap(decodeRun(value).getWrite().toByteArray()).getAcceptTimeMillis();
+  }
+
   public RecordKey getPrefix() {
     return RecordKey.of(Catalog.getSetPartition(replicaSet), new byte[] {KEY_TAG});
   }

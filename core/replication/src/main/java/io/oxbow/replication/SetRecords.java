@@ -18,6 +18,7 @@ import java.util.Arrays;
  *   <li>{@code "blocks/" site}: the site's {@link io.oxbow.engine.DeviceBlocks}.
  *   <li>{@code 'c'}: a marker that a command of version 2 rewrites when it lists under an earlier
  *       CSN.
+ *   <li>{@code 'd' csn hash}: one of the {@link LaterCopies}.
  *   <li>{@code 'e' csn}: an {@link ExceptionRecord}, which was listed at that CSN.
  *   <li>{@code 'l' csn}: the session of the retry that has locked that exception.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.

@@ -1,7 +1,6 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.MessageLink;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
  * The backup cannot know of later restores, but the sites do, and they keep connecting to the feed.
  * A generation is chosen once a majority of the nodes of a majority of the replica sets has
  * recorded it for this history. Two such quorums share a node, so no two histories get the same
- * CSNs. Owned by the main loop.
+ * CSNs. The sets are those of the topology file, since the backup may precede any of them. Owned by
+ * the main loop.
  */
 public final class GenerationClaimant implements MessageLink.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(GenerationClaimant.class);
@@ -41,33 +42,43 @@ public final class GenerationClaimant implements MessageLink.Handler {
   private final EventLoop loop;
   private final Disk disk;
   private final PendingRestore restore;
-  private final Catalog catalog;
+  private final Map<String, String> replicaSetsBySite;
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final Set<MessageLink> links = new LinkedHashSet<>();
   private final Map<String, Set<String>> recordingNodesBySet = new HashMap<>();
   private final Set<String> recordingSets = new HashSet<>();
   private int generation;
 
-  private GenerationClaimant(EventLoop loop, Disk disk, PendingRestore restore) {
+  private GenerationClaimant(
+      EventLoop loop, Disk disk, PendingRestore restore, Map<String, String> topologySets) {
     this.loop = loop;
     this.disk = disk;
     this.restore = restore;
     generation = Histories.getGeneration(restore.forkCsn()) + 1;
+    replicaSetsBySite = topologySets.isEmpty() ? readReplicaSets(disk) : topologySets;
+  }
+
+  private static Map<String, String> readReplicaSets(Disk disk) {
     try (CommittedStore store = CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline());
         StateView view = store.openView()) {
-      catalog = CommittedReads.loadCatalog(view);
+      return CommittedReads.loadCatalog(view).getSites().stream()
+          .collect(Collectors.toMap(SiteRecord::name, SiteRecord::replicaSet));
     }
   }
 
   /**
    * Completes the restore that is pending on {@code disk}, if any. Construct the {@link CommitNode}
    * once the result is complete. Until then the node's network must accept links.
+   *
+   * @param topologySets the replica set of each site in the topology file; if it has no site, those
+   *     of the backup count
    */
-  public static CompletableFuture<Void> completeRestore(Environment environment, Disk disk) {
+  public static CompletableFuture<Void> completeRestore(
+      Environment environment, Disk disk, Map<String, String> topologySets) {
     PendingRestore restore = PendingRestore.read(disk);
     if (restore != null && restore.generation() == 0) {
       EventLoop loop = environment.getMainLoop();
-      GenerationClaimant claimant = new GenerationClaimant(loop, disk, restore);
+      GenerationClaimant claimant = new GenerationClaimant(loop, disk, restore, topologySets);
       MessageLink.listen(
           environment, loop, MessageLink.Timeouts.DEFAULT, Channel.FEED, _ -> claimant);
       claimant.checkQuorum();
@@ -95,14 +106,13 @@ public final class GenerationClaimant implements MessageLink.Handler {
       return;
     }
     GenerationClaim recorded = message.getGenerationReport().getRecorded();
-    SiteRecord site = catalog.getSite(link.getPeerSite());
+    String replicaSet = replicaSetsBySite.get(link.getPeerSite());
     if (recorded.equals(createClaim())) {
-      if (site != null) {
-        Set<String> nodes =
-            recordingNodesBySet.computeIfAbsent(site.replicaSet(), _ -> new HashSet<>());
+      if (replicaSet != null) {
+        Set<String> nodes = recordingNodesBySet.computeIfAbsent(replicaSet, _ -> new HashSet<>());
         nodes.add(link.getPeerName());
         if (nodes.size() > message.getGenerationReport().getReplicaSetNodeCount() / 2) {
-          recordingSets.add(site.replicaSet());
+          recordingSets.add(replicaSet);
         }
       }
     } else if (recorded.getGeneration() >= Histories.MAX_GENERATION) {
@@ -134,9 +144,9 @@ public final class GenerationClaimant implements MessageLink.Handler {
 
   private void checkQuorum() {
     List<String> missingSets =
-        catalog.getSites().stream()
-            .map(SiteRecord::replicaSet)
+        replicaSetsBySite.values().stream()
             .distinct()
+            .sorted()
             .filter(set -> !recordingSets.contains(set))
             .toList();
     if (!missingSets.isEmpty() && recordingSets.size() <= missingSets.size()) {

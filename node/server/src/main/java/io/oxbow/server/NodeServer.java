@@ -80,7 +80,7 @@ public final class NodeServer {
 
     /** Starts work that must precede {@link #createRole}. The node accepts links meanwhile. */
     default CompletableFuture<Void> prepareRole(
-        Environment environment, Disk disk, Topology.Node self) {
+        Environment environment, Disk disk, Topology.Node self, Topology topology) {
       return CompletableFuture.completedFuture(null);
     }
   }
@@ -164,7 +164,7 @@ public final class NodeServer {
     InetSocketAddress linkAddress =
         new InetSocketAddress(httpAddress.getAddress(), self.nodePort());
     CompletableFuture<Void> preparation =
-        callOnMainLoop(() -> roleFactory.prepareRole(environment, disk, self));
+        callOnMainLoop(() -> roleFactory.prepareRole(environment, disk, self, topology.get()));
     if (!preparation.isDone()) {
       Channel listener = network.bind(linkAddress);
       preparation.join();

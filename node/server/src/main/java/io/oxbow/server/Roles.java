@@ -16,6 +16,7 @@ import io.oxbow.storage.Disk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Creates the role that the topology gives a node. */
 record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
@@ -30,9 +31,13 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
 
   @Override
   public CompletableFuture<Void> prepareRole(
-      Environment environment, Disk disk, Topology.Node self) {
+      Environment environment, Disk disk, Topology.Node self, Topology topology) {
     return self.isCommitNode()
-        ? GenerationClaimant.completeRestore(environment, disk)
+        ? GenerationClaimant.completeRestore(
+            environment,
+            disk,
+            topology.sites().stream()
+                .collect(Collectors.toMap(Topology.Site::name, Topology.Site::replicaSet)))
         : CompletableFuture.completedFuture(null);
   }
 

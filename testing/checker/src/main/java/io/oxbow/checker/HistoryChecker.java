@@ -117,7 +117,7 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
       case HistoryEvent.Link link -> linkCheck.addLink(link);
       case HistoryEvent.Requirement requirement -> linkCheck.addRequirement(requirement);
       case HistoryEvent.Restore restore -> restoreCheck.addRestore(restore);
-      case HistoryEvent.FirstRecoveryRound round -> restoreCheck.addFirstRound(round);
+      case HistoryEvent.LateWrite write -> restoreCheck.addLateWrite(write);
       case HistoryEvent.ListedWrite write -> restoreCheck.addListedWrite(write);
       case HistoryEvent.Skip skip -> linkCheck.addSkip(skip);
       case HistoryEvent.SessionSite site -> commitOrderCheck.addSessionSite(site);

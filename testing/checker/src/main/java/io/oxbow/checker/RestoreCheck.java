@@ -1,17 +1,13 @@
 package io.oxbow.checker;
 
-import io.oxbow.checker.history.HistoryEvent.FirstRecoveryRound;
+import io.oxbow.checker.history.HistoryEvent.LateWrite;
 import io.oxbow.checker.history.HistoryEvent.ListedWrite;
 import io.oxbow.checker.history.HistoryEvent.Restore;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RestoreCheck {
   private final CheckResult result;
   private final List<Restore> restores = new ArrayList<>();
-  private final NavigableMap<Long, FirstRecoveryRound> firstRoundsByStartCsn = new TreeMap<>();
+  private final Set<LateWrite> lateWrites = new HashSet<>();
   private final Set<ListedWrite> listedWrites = new HashSet<>();
 
   RestoreCheck(CheckResult result) {
@@ -32,8 +28,8 @@ final class RestoreCheck {
     restores.add(restore);
   }
 
-  void addFirstRound(FirstRecoveryRound round) {
-    firstRoundsByStartCsn.put(round.startCsn(), round);
+  void addLateWrite(LateWrite write) {
+    lateWrites.add(write);
   }
 
   void addListedWrite(ListedWrite write) {
@@ -50,20 +46,9 @@ final class RestoreCheck {
     return restores.stream().anyMatch(restore -> restore.startCsn() < csn);
   }
 
-  /**
-   * Returns whether the write missed the first round after a restore that lost it, and may thus
-   * have run after its successors. A further restore keeps that order.
-   */
-  boolean isRecoveredLate(List<Verdict> lostVerdicts, Verdict surviving) {
-    for (Verdict lost : lostVerdicts) {
-      Map.Entry<Long, FirstRecoveryRound> next = firstRoundsByStartCsn.higherEntry(lost.csn());
-      if (next != null
-          && Stream.concat(lostVerdicts.stream(), Stream.of(surviving))
-              .noneMatch(verdict -> next.getValue().containsCsn(verdict.csn()))) {
-        return true;
-      }
-    }
-    return false;
+  /** Returns whether the write may have run after its successors. A further restore keeps that. */
+  boolean isRecoveredLate(Verdict verdict) {
+    return lateWrites.contains(new LateWrite(verdict.session(), verdict.sequence()));
   }
 
   void checkRecovery(Verdict lost, @Nullable Verdict surviving) {

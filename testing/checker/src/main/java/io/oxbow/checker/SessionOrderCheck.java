@@ -192,7 +192,7 @@ final class SessionOrderCheck implements AutoCloseable {
 
     private void addExecution(EncodedEvent write, Verdict verdict, EncodedEvent encoded) {
       if (!linkCheck.isSkipped(session.name, lastSequence)
-          && !restoreCheck.isRecoveredLate(lostVerdicts, verdict)) {
+          && !restoreCheck.isRecoveredLate(verdict)) {
         if (verdict.csn() <= lastCsn) {
           result.addViolation(
               Check.SESSION_GUARANTEES, verdict + " precedes its predecessor at CSN " + lastCsn);

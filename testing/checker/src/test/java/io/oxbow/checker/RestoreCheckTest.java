@@ -68,12 +68,12 @@ final class RestoreCheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "3, 1"})
-  void onlyALateReportRunsAWriteAfterItsSuccessor(long firstRoundLength, int violationCount) {
+  @CsvSource({"ann, 0", "bob, 1"})
+  void onlyALateReportRunsAWriteAfterItsSuccessor(String lateSession, int violationCount) {
     Operation noop = new Operation("noop", Map.of());
     assertThat(
             checkEvents(
-                new HistoryEvent.FirstRecoveryRound(START_CSN, START_CSN + firstRoundLength),
+                new HistoryEvent.LateWrite(lateSession, 1),
                 new HistoryEvent.Write("ann", 2, noop, List.of(), false),
                 new Verdict(
                     "ann", 2, START_CSN + 1, true, RecordedOutcome.APPLIED, Map.of(), false),

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -167,7 +168,10 @@ final class SimulatedCluster {
 
   private void startService(SimulatedNode node, Environment environment) {
     CompletableFuture<Void> restore =
-        GenerationClaimant.completeRestore(environment, node.getDisk());
+        GenerationClaimant.completeRestore(
+            environment,
+            node.getDisk(),
+            SITES.stream().collect(Collectors.toMap(site -> site, this::getReplicaSet)));
     if (restore.isDone()) {
       services.put(node.getName(), createService(node, environment));
     } else {

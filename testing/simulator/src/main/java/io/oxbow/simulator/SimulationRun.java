@@ -21,6 +21,7 @@ import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +87,25 @@ public final class SimulationRun {
   private final RunContext run;
   private final RetentionSettings retention;
 
-  private SimulationRun(long seed, boolean hasRestores, Recorder recorder, Consumer<String> trace) {
+  private final Scenario scenario;
+
+  /** Has the backups and the archive. */
+  private final Path directory;
+
+  /** What a cluster goes through. */
+  enum Scenario {
+    FAULTS,
+    /** A {@link RestoreScenario}. */
+    RESTORES,
+    /** A {@link RecoveryEquivalence}. */
+    EQUIVALENCE
+  }
+
+  private SimulationRun(
+      long seed, Scenario scenario, Path directory, Recorder recorder, Consumer<String> trace) {
+    this.scenario = scenario;
+    this.directory = directory;
+    boolean hasRestores = scenario != Scenario.FAULTS;
     simulation = new Simulation(seed);
     this.recorder = recorder;
     this.trace = line -> trace.accept(simulation.getNowMillis() + " ms: " + line);
@@ -103,6 +122,9 @@ public final class SimulationRun {
         && siteSettings.siteRetainedWriteBytes() < SiteSettings.DEFAULTS.siteRetainedWriteBytes()) {
       siteSettings = settings.drawSiteSettings();
     }
+    if (scenario == Scenario.EQUIVALENCE) {
+      commitSettings = RecoveryEquivalence.addArchive(commitSettings, directory);
+    }
     retention = commitSettings.retention();
     cluster =
         new SimulatedCluster(
@@ -114,25 +136,27 @@ public final class SimulationRun {
   }
 
   /**
-   * Runs {@code seed} on the calling thread. {@code trace} gets a line for each fault. Every fourth
-   * seed then runs a second cluster, through a {@link RestoreScenario}.
+   * Runs {@code seed} on the calling thread. {@code trace} gets a line for each fault. Every second
+   * seed then runs another cluster, through one of the two scenarios with restores.
    */
   public static RunResult runSeed(long seed, Consumer<String> trace) {
-    RunResult first = runCluster(seed, /* hasRestores= */ false, trace);
-    if (seed % 4 != 1 || !first.violations().isEmpty()) {
+    RunResult first = runCluster(seed, Scenario.FAULTS, trace);
+    if (seed % 2 == 0 || !first.violations().isEmpty()) {
       return first;
     }
-    RunResult second = runCluster(seed, /* hasRestores= */ true, trace);
+    RunResult second =
+        runCluster(seed, seed % 4 == 1 ? Scenario.RESTORES : Scenario.EQUIVALENCE, trace);
     first.counts().forEach((name, count) -> second.counts().merge(name, count, Long::sum));
     return new RunResult(
         seed, second.violations(), second.counts(), 31 * first.traceHash() + second.traceHash());
   }
 
-  static RunResult runCluster(long seed, boolean hasRestores, Consumer<String> trace) {
-    try (Recorder recorder = new Recorder()) {
-      SimulationRun run = new SimulationRun(seed, hasRestores, recorder, trace);
+  static RunResult runCluster(long seed, Scenario scenario, Consumer<String> trace) {
+    try (Recorder recorder = new Recorder();
+        TemporaryDirectory directory = new TemporaryDirectory()) {
+      SimulationRun run = new SimulationRun(seed, scenario, directory.getPath(), recorder, trace);
       try {
-        run.runPhases(hasRestores);
+        run.runPhases();
       } catch (RuntimeException | AssertionError e) {
         StringWriter stackTrace = new StringWriter();
         e.printStackTrace(new PrintWriter(stackTrace));
@@ -153,11 +177,11 @@ public final class SimulationRun {
     }
   }
 
-  private void runPhases(boolean hasRestores) {
+  private void runPhases() {
     trace.accept(retention.toString());
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
     Administrator administrator = new Administrator(cluster);
-    if (!hasRestores) {
+    if (scenario != Scenario.RESTORES) {
       administrator.addDepots();
     }
     SimulatedCluster.SITES.forEach(site -> administrator.putSite(site, false));
@@ -173,8 +197,12 @@ public final class SimulationRun {
       return;
     }
 
-    if (hasRestores) {
+    if (scenario == Scenario.RESTORES) {
       runRestores();
+      return;
+    }
+    if (scenario == Scenario.EQUIVALENCE) {
+      new RecoveryEquivalence(run, administrator, directory).runRecoveries();
       return;
     }
     ViewOracle oracle = new ViewOracle(recorder, run.ledger());
@@ -211,15 +239,15 @@ public final class SimulationRun {
   }
 
   private void runRestores() {
-    RestoreScenario scenario = new RestoreScenario(run);
-    scenario.runRestores();
+    RestoreScenario restores = new RestoreScenario(run, directory);
+    restores.runRestores();
     trace.accept("all faults end");
-    scenario.stop();
-    if (!waitUntil(() -> hasConverged(0) && scenario.isFinished())) {
+    restores.stop();
+    if (!waitUntil(() -> hasConverged(0) && restores.isFinished())) {
       reportStatuses("the cluster did not converge after a restore");
       return;
     }
-    scenario.checkFinalState();
+    restores.checkFinalState();
     cluster.getNodes().forEach(this::recordDigests);
     simulation.runFor(FINAL_REQUEST_MILLIS);
     recorder.finishCheck();

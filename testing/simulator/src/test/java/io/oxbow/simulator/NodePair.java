@@ -71,7 +71,7 @@ final class NodePair implements AutoCloseable {
   void restoreFleet(Path backup) {
     long historyId = CommitNode.restoreGroup(commitDisk, backup, MEMBERS, 2, 1).historyId();
     SimulatedNode node = simulation.getNode(COMMIT_NODE);
-    assertThat(GenerationClaimant.completeRestore(node.start(), commitDisk)).isDone();
+    assertThat(GenerationClaimant.completeRestore(node.start(), commitDisk, Map.of())).isDone();
     node.kill();
     startCommitNode(CommitSettings.DEFAULTS);
     submitWrite(

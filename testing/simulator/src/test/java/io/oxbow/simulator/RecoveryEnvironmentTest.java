@@ -1,10 +1,12 @@
 package io.oxbow.simulator;
 
 import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.NODE_B;
 import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
+import static io.oxbow.simulator.RestoreRunbook.createRecovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
@@ -89,6 +91,47 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
         .containsExactly(2L);
   }
 
+  /** In the first restored history, the revocation's own CSN precedes the receipt's. */
+  @Test
+  void secondRestoreOfOneBackupKeepsThePositionOfARepeatedRevocation() {
+    startFleet(SETTINGS);
+    Map<String, Object> revocation = Map.of("principal", "ana", "all_pending_writes", true);
+    submitAsAna(createReceipt("a", 1, 50), 10_000);
+    commitCall("hq-1", "revoke", revocation);
+
+    for (int count = 0; count < 2; count++) {
+      waitForConvergence();
+      PendingRestore restore = restoreGroup();
+      commitCall("hq-1", "revoke", revocation);
+      recoverHistory(restore, 600);
+    }
+
+    assertThat(waitForConvergence()).isEqualTo(150);
+    assertThat(listExceptions(NODE_A)).isEmpty();
+  }
+
+  /** Node a accepts the count first, and sees 100. Node b's copy, which sees 150, commits. */
+  @Test
+  void recoveryRunsTheCopyThatRanBefore() {
+    startFleet(SETTINGS);
+    WriteRequest count =
+        WriteRequest.createCall(
+            "a", 1, "count_stock", Map.of("partition", "global", "sku", "bolt", "counted", 120));
+    network.isolate(List.of(NODE_A));
+    fleet.simulation.runFor(10_000);
+    fleet.submitWrite(NODE_A, count, 0);
+    fleet.commitWrite(NODE_B, createReceipt("b", 1, 50));
+    fleet.commitWrite(NODE_B, count);
+    network.healAll();
+    assertThat(waitForConvergence()).isEqualTo(120);
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      recoverGroup(600);
+
+      assertThat(waitForConvergence()).isEqualTo(120);
+    }
+  }
+
   @Test
   void writeKeepsARightThatWasGrantedAndRemovedAfterTheBackup() {
     startFleet(SETTINGS);
@@ -141,6 +184,32 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     waitForConvergence();
     assertThat(getVerdict(call).isRejected()).isFalse();
     assertThat(listExceptions(NODE_A)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayWaitsUntilEveryLostProcedureVersionIsRegistered(boolean skipsFirstVersion) {
+    startFleet(SETTINGS);
+    registerNote(1);
+    WriteRequest call = commitNote();
+    registerNote(2);
+    waitForConvergence();
+    fleet.commitWrite("hq-1", createRecovery(restoreGroup(), 3));
+    fleet.simulation.runFor(20_000);
+    assertThat((List<?>) getStatus().get("blockers")).hasSize(2);
+
+    if (!skipsFirstVersion) {
+      registerNote(1);
+    }
+    registerNote(2);
+
+    fleet.simulation.runFor(5000);
+    assertThat(getStatus()).containsEntry("authorized", !skipsFirstVersion);
+    if (skipsFirstVersion) {
+      assertThat(getStatus().get("blockers").toString()).contains("another definition");
+    } else {
+      assertThat(getVerdict(call).isRejected()).isFalse();
+    }
   }
 
   /** The second expiry waits for a later round of the seal than the first. */

@@ -10,7 +10,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Write;
+import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.VerdictRun;
@@ -24,6 +24,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -213,9 +214,11 @@ public final class VerdictExpiry {
     Cutoff anyCutoff = computeCutoff(settings.verdictMillis(), heldCsn);
     Cutoff acknowledgedCutoff = computeCutoff(settings.acknowledgedVerdictMillis(), heldCsn);
     if (afterKey == null || !afterKey.startsWith(set.getVerdictPrefix())) {
-      RecordKey lastRunKey = addExpiredScheduledRuns(view, set, acknowledgedCutoff, payload);
-      if (lastRunKey != null) {
-        return new Step(payload.toByteArray(), lastRunKey);
+      RecordKey runs = new ScheduledRuns(set.getReplicaSet()).getPrefix();
+      RecordKey copies = new LaterCopies(set.getReplicaSet()).getPrefix();
+      if (addOldestRecords(view, runs, ScheduledRuns::decodeTime, acknowledgedCutoff, payload)
+          || addOldestRecords(view, copies, LaterCopies::decodeTime, acknowledgedCutoff, payload)) {
+        return new Step(payload.toByteArray(), runs);
       }
     }
     KeyRange allRuns = KeyRange.ofPrefix(set.getVerdictPrefix());
@@ -259,27 +262,26 @@ public final class VerdictExpiry {
     return new Step(payload.toByteArray(), position);
   }
 
-  /** Returns the last key that it added if more may follow, and otherwise null. */
-  private @Nullable RecordKey addExpiredScheduledRuns(
-      StateView view, SetRecords set, Cutoff cutoff, ByteWriter payload) {
-    KeyRange range = KeyRange.ofPrefix(new ScheduledRuns(set.getReplicaSet()).getPrefix());
-    try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
-      int budget = settings.sweepRecordCount();
-      for (Effect record; (record = cursor.readNextLive()) != null; ) {
-        Write write =
-            Write.wrap(ScheduledRuns.decodeRun(record.getLiveValue()).getWrite().toByteArray());
+  /** Adds expired records that only a recovery reads. Returns true if more may follow. */
+  private boolean addOldestRecords(
+      StateView view,
+      RecordKey prefix,
+      ToLongFunction<byte[]> decodeTime,
+      Cutoff cutoff,
+      ByteWriter payload) {
+    int budget = settings.sweepRecordCount();
+    try (StateCursor cursor =
+        view.openCursor(KeyRange.ofPrefix(prefix), StateCursor.Direction.ASCENDING)) {
+      for (Effect record; budget > 0 && (record = cursor.readNextLive()) != null; budget--) {
         if (record.version() > cutoff.version()
-            || write.getAcceptTimeMillis() > cutoff.commitTimeMillis()) {
+            || decodeTime.applyAsLong(record.getLiveValue()) > cutoff.commitTimeMillis()) {
           break;
         }
         payload.writeBytes(record.key().getEncoded());
         payload.writeBytes(new byte[0]);
-        if (--budget == 0) {
-          return record.key();
-        }
       }
     }
-    return null;
+    return budget == 0;
   }
 
   private Cutoff computeCutoff(long ageMillis, long heldCsn) {

@@ -373,7 +373,9 @@ final class CommandPass {
       visitedCount++;
       PendingWrite pending = recovered.pending();
       SessionRecord record = sessions.getRecord(pending.session);
-      if (recovered.report().getListedCsn() != 0) {
+      boolean isHeld =
+          rules != null && !record.isDecided(pending.sequence) && rules.isHeld(recovered, sessions);
+      if (recovered.report().getListedCsn() != 0 && !isHeld) {
         csn++;
         if (writer != null) {
           writer.addListedDuplicate(recorder.getCatalog(), recovered, record, csn);
@@ -384,9 +386,11 @@ final class CommandPass {
         if (writer != null) {
           writer.addDuplicate(recorder.getCatalog(), recovered, record, csn);
         }
-      } else if (writer != null && writer.tryPostponeWrite(recovered, csn + 1)) {
+      } else if (writer != null
+          && recovered.report().getListedCsn() == 0
+          && writer.tryPostponeWrite(recovered, csn + 1)) {
         csn++;
-      } else if (rules == null || !rules.isHeld(recovered, sessions)) {
+      } else if (!isHeld) {
         if (rules != null) {
           record.suspendGapLimit();
         }

@@ -3,6 +3,7 @@ package io.oxbow.commit.execution;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.commit.log.Command;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
@@ -77,13 +78,27 @@ sealed interface DecodedSection {
             "an admin undid the write in a restore",
             Map.of("previous_csn", report.getOrderCsn()));
       }
+      if (previousVerdict == null && report.getWasRejected()) {
+        return Execution.createConflict(
+            "rejected_before_restore",
+            "the write had been rejected before a restore, and its reason has expired",
+            Map.of());
+      }
       if (previousVerdict == null || previousVerdict.outcome() != Outcome.CONFLICT) {
         return null;
       }
       pending.execution =
-          Execution.createConflict(Objects.requireNonNull(previousVerdict.detail()));
+          addChangeCause(
+              Execution.createConflict(Objects.requireNonNull(previousVerdict.detail())));
       pending.partitions = previousVerdict.partitions();
       return pending.execution;
+    }
+
+    /** Keeps the write listed if an earlier recovery changed its verdict. */
+    Execution addChangeCause(Execution execution) {
+      return report.getChangeCause().isEmpty()
+          ? execution
+          : execution.withCause(new ExceptionCause(null, report.getChangeCause().toByteArray()));
     }
   }
 
@@ -145,6 +160,7 @@ sealed interface DecodedSection {
     for (ReportedWrite report : step.getReplay().getWritesList()) {
       PendingWrite pending = prepare.apply(Write.wrap(report.getWrite().toByteArray()));
       pending.isRecovered = true;
+      pending.isLaterCopy = report.getLaterCopy();
       pending.previousVerdict = ReportCodec.decodeVerdict(pending.sequence, report.getVerdict());
       writes.add(
           new RecoveredWrite(

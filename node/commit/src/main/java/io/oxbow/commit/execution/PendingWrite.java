@@ -50,6 +50,9 @@ final class PendingWrite extends CommandWrite {
   /** Whether a site reported the write after a restore. */
   boolean isRecovered;
 
+  /** Whether it is reported as one of the {@code LaterCopies}. */
+  boolean isLaterCopy;
+
   /** Set if the write committed before a restore. */
   RecoveryRules.@Nullable Rerun rerun;
 

@@ -12,6 +12,7 @@ import io.oxbow.engine.WriteExecutor;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.ReplayRules;
+import io.oxbow.replication.wire.ReportedWrite;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -46,22 +47,28 @@ final class RecoveryRules {
     if (previous == null || previous.outcome() == Outcome.CONFLICT) {
       return;
     }
+    long orderCsn = Math.max(previous.csn(), recovered.report().getOrderCsn());
     pending.rerun =
         (executor, catalog, storeReader) -> {
           RecordReader reader = ExceptionRetry.createRecoveryReader(pending.write, storeReader);
           Write write = RecoveredExecutor.resolveScheduledCall(pending.write, reader);
-          return recovered.report().getArchived()
-              ? executor.execute(catalog, write, reader)
-              : formerCatalogs.repeatCommit(
-                  executor, catalog, write, previous.csn(), previous.partitions(), reader);
+          return recovered.addChangeCause(
+              recovered.report().getArchived()
+                  ? executor.execute(catalog, write, reader)
+                  : formerCatalogs.repeatCommit(
+                      executor, catalog, write, orderCsn, previous.partitions(), reader));
         };
   }
 
-  /** Returns whether the write stays staged, since a missing node may report its predecessor. */
+  /**
+   * Returns whether the write stays staged, since a missing node may report its predecessor, or the
+   * write of which it is a listed duplicate.
+   */
   boolean isHeld(RecoveredWrite recovered, CommandSessions sessions) {
-    return !recovered.report().getArchived()
-        && !recovered.report().getFollowsOtherSet()
+    ReportedWrite report = recovered.report();
+    return !report.getArchived()
+        && !report.getFollowsOtherSet()
         && incompleteSets.contains(recovered.source().replicaSet())
-        && sessions.lacksPredecessor(recovered.pending());
+        && (report.getListedCsn() != 0 || sessions.lacksPredecessor(recovered.pending()));
   }
 }

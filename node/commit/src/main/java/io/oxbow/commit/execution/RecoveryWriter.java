@@ -11,6 +11,7 @@ import io.oxbow.engine.Execution;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
@@ -164,6 +165,9 @@ final class RecoveryWriter {
       write(keys.createRangesKey(csn), csn, ranges.build().toByteArray());
     }
     Catalog result = catalog;
+    for (String change : step.getReachedChangesList()) {
+      result = applyCatalogEffect(result, RecoveredExecutor.markPosition(change), csn);
+    }
     if (step.hasFinish()) {
       totals.setFinishedCsn(csn);
       totals.clearHeldReplicaSets().addAllHeldReplicaSets(step.getHeldReplicaSetsList());
@@ -171,8 +175,7 @@ final class RecoveryWriter {
         totals.setAuthorizedCsn(csn);
         Execution authorization =
             Objects.requireNonNull(catalog.getRestores().findLatest()).authorize().createUpdate();
-        write(authorization.getEffectKey(0), csn, authorization.getEffectValue(0));
-        result = catalog.withEffects(authorization, csn);
+        result = applyCatalogEffect(result, authorization, csn);
       }
     }
     if (!totals.build().equals(RecoveryTotals.getDefaultInstance())) {
@@ -267,8 +270,14 @@ final class RecoveryWriter {
     write(key, csn, new ExceptionRecord(recovered.pending().write, verdict, causes).encode());
   }
 
+  private Catalog applyCatalogEffect(Catalog catalog, Execution change, long csn) {
+    write(change.getEffectKey(0), csn, change.getEffectValue(0));
+    return catalog.withEffects(change, csn);
+  }
+
   private void stageCatalogChange(CatalogChange change, long csn) {
-    RecordKey key = keys.createCatalogChangeKey(change.getKey());
+    RecordKey key =
+        keys.createCatalogChangeKey(Histories.getGeneration(change.getCsn()), change.getKey());
     byte[] stored = read(key);
     if (stored == null
         || change.getCsn() < RecoveryRecords.decodeValue(CatalogChange.parser(), stored).getCsn()) {

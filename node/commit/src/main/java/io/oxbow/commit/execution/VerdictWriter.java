@@ -9,6 +9,7 @@ import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
@@ -185,6 +186,14 @@ final class VerdictWriter {
       if (complete != null) {
         exceptions.addCopyException(catalog, source, pending, record, complete, verdict, csn);
       }
+    }
+    // A recovery also meets a write's first copy as a duplicate, if the archive has it too.
+    if (commandVersion >= 3
+        && ownRun != null
+        && first != null
+        && (!pending.isRecovered || pending.isLaterCopy)) {
+      RecordKey key = new LaterCopies(source.replicaSet()).createKey(pending.write, first.csn());
+      writeRecord(key, csn, LaterCopies.encodeTime(timeMillis));
     }
     if (ownRun == null) {
       OpenRun run = extendRun(source, pending, verdict == null, csn);

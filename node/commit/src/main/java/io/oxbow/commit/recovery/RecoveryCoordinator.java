@@ -169,10 +169,22 @@ final class RecoveryCoordinator {
     if (isRoundOpen
         && reportingCount + stagingCount == 0
         && (hasTimedOut || haveExpectedNodesReported(catalog, restore.authorized()))) {
-      LOG.info("replaying the reports of {} site nodes", unreplayedNodes.size());
-      phase = Phase.REPLAYING;
-      replayAfter(new ReplayPlanner(keys, incompleteSets), List.of());
+      startReplay(restore, incompleteSets);
     }
+  }
+
+  private void startReplay(RestoreRecord restore, Set<String> incompleteSets) {
+    phase = Phase.REPLAYING;
+    readState(
+        view -> RecoveryBlockers.listBlockers(view, restore),
+        blockers -> {
+          if (blockers.isEmpty()) {
+            LOG.info("replaying the reports of {} site nodes", unreplayedNodes.size());
+            replayAfter(new ReplayPlanner(keys, incompleteSets), List.of());
+          } else {
+            phase = Phase.COLLECTING;
+          }
+        });
   }
 
   private boolean haveExpectedNodesReported(Catalog catalog, boolean isLateRound) {
@@ -241,7 +253,9 @@ final class RecoveryCoordinator {
                   if (step.hasFinish()) {
                     finishRound(step.getHeldReplicaSetsList());
                   } else {
-                    replayAfter(planner, step.getReplay().getWritesList());
+                    replayAfter(
+                        planner,
+                        step.hasReplay() ? step.getReplay().getWritesList() : previousStep);
                   }
                 }));
   }

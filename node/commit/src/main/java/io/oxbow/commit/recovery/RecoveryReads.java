@@ -152,6 +152,7 @@ public final class RecoveryReads {
         "incomplete_nodes",
         selectNodes(nodeRecords, record -> decodeReport(record).getIncomplete()));
     status.put("held_replica_sets", List.copyOf(totals.getHeldReplicaSetsList()));
+    status.put("blockers", RecoveryBlockers.listBlockers(view, restore));
     return status;
   }
 

@@ -3,11 +3,10 @@ package io.oxbow.commit.recovery;
 import com.google.protobuf.ByteString;
 import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.commit.state.StoredVerdicts;
-import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Histories;
-import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.CatalogChanges;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
@@ -33,14 +32,48 @@ record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets) {
 
   /** Returns the step that follows the one with the writes {@code previousStep}, which has run. */
   RecoveryStep.Builder planStep(StateView view, List<ReportedWrite> previousStep) {
-    ReportedWrites writes = readStagedWrites(view, previousStep);
-    if (writes.getWritesCount() == 0) {
-      return RecoveryStep.newBuilder().setFinish(true).addAllHeldReplicaSets(findHeldSets(view));
-    }
+    List<ReportedWrite> writes = readStagedWrites(view, previousStep).getWritesList();
+    long nextCsn =
+        writes.isEmpty() ? Long.MAX_VALUE : RecoveryRecords.getSortCsn(writes.getFirst());
     ReplayRules.Builder rules =
         ReplayRules.newBuilder().addAllIncompleteReplicaSets(incompleteSets);
-    addCatalogChanges(view, rules);
-    return RecoveryStep.newBuilder().setReplay(writes).setRules(rules);
+    RecoveryStep.Builder positions = RecoveryStep.newBuilder();
+    // An undo runs the changes in order, and a late round follows them all anyway.
+    boolean marksPositions =
+        keys.readTotals(view).getAuthorizedCsn() == 0 && view.get(keys.getUndoKey()) == null;
+    long endCsn = Long.MAX_VALUE;
+    for (CatalogChange change :
+        CatalogChanges.readChanges(view, csn -> Histories.getGeneration(csn) > 0)) {
+      long oldCsn = findOldCsn(view, change, Histories.getGeneration(nextCsn));
+      rules.addCatalogChanges(CatalogChange.newBuilder().setKey(change.getKey()).setCsn(oldCsn));
+      if (marksPositions && isUnmarked(view, change)) {
+        if (oldCsn < nextCsn) {
+          positions.addReachedChanges(change.getKey());
+        } else {
+          endCsn = Math.min(endCsn, oldCsn);
+        }
+      }
+    }
+    if (positions.getReachedChangesCount() > 0) {
+      return positions;
+    }
+    if (writes.isEmpty()) {
+      return RecoveryStep.newBuilder().setFinish(true).addAllHeldReplicaSets(findHeldSets(view));
+    }
+    ReportedWrites.Builder replay = ReportedWrites.newBuilder();
+    for (ReportedWrite write : writes) {
+      if (RecoveryRecords.getSortCsn(write) <= endCsn) {
+        replay.addWrites(write);
+      }
+    }
+    return RecoveryStep.newBuilder().setReplay(replay).setRules(rules);
+  }
+
+  /** Returns whether an admin repeated the change in this history, and it has no position yet. */
+  private boolean isUnmarked(StateView view, CatalogChange change) {
+    Effect position = view.get(RecoveredExecutor.createPositionKey(change.getKey()));
+    return Histories.getGeneration(change.getCsn()) == keys.generation()
+        && (position == null || position.version() < change.getCsn());
   }
 
   /**
@@ -85,23 +118,15 @@ record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets) {
     return Histories.getGeneration(RecoveryRecords.getSortCsn(write));
   }
 
-  /**
-   * Lists the records that were written since a restore. One that no node has reported follows all
-   * of their verdicts.
-   */
-  private void addCatalogChanges(StateView view, ReplayRules.Builder rules) {
-    RecordKey prefix = RecordKey.of(Catalog.SYSTEM_PARTITION, "");
-    for (Effect record : view.scan(prefix, null, Integer.MAX_VALUE)) {
-      if (Histories.getGeneration(record.version()) > 0
-          && RecoveredExecutor.isOrderedRecord(record.key())) {
-        String key = record.key().getKey();
-        byte[] reported = view.readValue(keys.createCatalogChangeKey(key));
-        rules.addCatalogChanges(
-            reported == null
-                ? CatalogChange.newBuilder().setKey(key).setCsn(record.version()).build()
-                : RecoveryRecords.decodeValue(CatalogChange.parser(), reported));
-      }
-    }
+  /** A change that no node of {@code generation} has reported follows all of their verdicts. */
+  private long findOldCsn(StateView view, CatalogChange change, int generation) {
+    byte[] reported =
+        generation >= keys.generation()
+            ? null
+            : view.readValue(keys.createCatalogChangeKey(generation, change.getKey()));
+    return reported == null
+        ? change.getCsn()
+        : RecoveryRecords.decodeValue(CatalogChange.parser(), reported).getCsn();
   }
 
   /**

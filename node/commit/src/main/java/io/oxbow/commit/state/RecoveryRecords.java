@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code 'e' replicaSet 0x00 session}: the highest {@code SessionEnd} that the set reported.
  *   <li>{@code 'g' session 0x00 sequence generation}: the CSN, as a varint, of a staged write's
  *       verdict in a generation above 0. Sequence 0 has that to which the session was postponed.
- *   <li>{@code 'k' key}: the earliest {@code CatalogChange} that a node reported for that key.
+ *   <li>{@code 'k' generation key}: the earliest {@code CatalogChange} that a node reported for
+ *       that key.
  *   <li>{@code 'l' session 0x00 sequence}: a {@code ListedWrite}.
  *   <li>{@code 'n' node}: a {@code NodeReport}.
  *   <li>{@code 't'}: the {@code RecoveryTotals}.
@@ -94,8 +95,17 @@ public record RecoveryRecords(int generation) {
     return createKey('u', _ -> {});
   }
 
-  public RecordKey createCatalogChangeKey(String catalogKey) {
-    return createKey('k', key -> key.writeRaw(catalogKey.getBytes(StandardCharsets.UTF_8)));
+  public RecordKey getCatalogChangePrefix() {
+    return createKey('k', _ -> {});
+  }
+
+  public RecordKey createCatalogChangeKey(int changeGeneration, String catalogKey) {
+    return createKey(
+        'k',
+        key -> {
+          key.writeByte(changeGeneration);
+          key.writeRaw(catalogKey.getBytes(StandardCharsets.UTF_8));
+        });
   }
 
   /** Without {@code session}, returns the prefix of the set's keys. */

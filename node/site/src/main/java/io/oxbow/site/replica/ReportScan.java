@@ -1,6 +1,7 @@
 package io.oxbow.site.replica;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.SessionKey;
@@ -8,6 +9,7 @@ import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
 import io.oxbow.replication.Entry;
+import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
@@ -62,6 +64,8 @@ public final class ReportScan implements AutoCloseable {
   private final CommittedPrefix prefix;
   private final VersionVector committedVector;
   private final StoreReport storeReport;
+  private final FormerExceptions exceptions;
+  private final LaterCopies laterCopies;
   private final ArrayDeque<RetainedWrites.Batch> batches = new ArrayDeque<>();
   private final SegmentLog.Cursor tailCursor;
   private final long tailEndPosition;
@@ -81,6 +85,8 @@ public final class ReportScan implements AutoCloseable {
     prefix = CommittedPrefix.load(storage.getStore().openView());
     committedVector = prefix.getSetReader().readCommittedVector();
     storeReport = new StoreReport(prefix.getState(), prefix.getSetRecords(), this::isLost);
+    exceptions = new FormerExceptions(prefix.getSetReader(), this::isLost);
+    laterCopies = new LaterCopies(prefix.getSetRecords().getReplicaSet());
     retained.pinBatches().stream().filter(batch -> isLost(batch.csn())).forEach(batches::add);
     isIncomplete = isLost(retained.getDroppedCsn());
     SegmentLog tail = storage.getTailSegments();
@@ -170,16 +176,26 @@ public final class ReportScan implements AutoCloseable {
       if (verdict.contentHash() != write.getContentHash() || !isLost(verdict.csn())) {
         return null;
       }
+      boolean isLaterCopy =
+          prefix.getState().get(laterCopies.createKey(write, verdict.csn())) != null;
       report
           .setVerdict(ReportCodec.encodeVerdict(verdict))
           .setOrderCsn(verdict.csn())
-          .setRunVersion(stored.version())
+          .setRunVersion(2 * stored.version() + (isLaterCopy ? 1 : 0))
+          .setLaterCopy(isLaterCopy)
+          .setChangeCause(exceptions.findChangeCause(verdict.csn()))
           .setFollowsOtherSet(followsOtherSet(write, stored.run()));
     } else if (scope.discardedVector().covers(stamp.originId(), stamp.timestamp())) {
       // An earlier restore was authorized without a recovery, which gave the write up.
       return null;
     } else if (isCommitted) {
-      report.setOrderCsn(lastCsnsByOrigin.getOrDefault(stamp.originId(), 0L));
+      Verdict listed = exceptions.findExpiredVerdict(write);
+      // A write that is no exception got its predicted outcome.
+      report
+          .setVerdict(ReportCodec.encodeVerdict(listed))
+          .setWasRejected(listed == null && write.getPredictedOutcome() == Outcome.CONFLICT)
+          .setOrderCsn(lastCsnsByOrigin.getOrDefault(stamp.originId(), 0L))
+          .setRunVersion(Long.MAX_VALUE);
     } else {
       VersionVector uploaded = scope.uploadedVector();
       hasTentativeWrites |= uploaded != null;

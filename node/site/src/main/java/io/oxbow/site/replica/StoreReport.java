@@ -1,17 +1,15 @@
 package io.oxbow.site.replica;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.CatalogChanges;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
-import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
 import io.oxbow.replication.wire.SessionEnd;
@@ -56,7 +54,7 @@ final class StoreReport {
   long readItem(ReportedWrites.Builder chunk) {
     if (!hasListedCatalog) {
       hasListedCatalog = true;
-      addCatalogChanges(chunk);
+      chunk.addAllCatalogChanges(CatalogChanges.readChanges(state, isLost));
       return 0;
     }
     if (lastExceptionKey != null) {
@@ -65,16 +63,6 @@ final class StoreReport {
     return lastRunKey != null
         ? readScheduledRun(chunk, lastRunKey)
         : readSessionEnd(chunk, Objects.requireNonNull(lastVerdictKey));
-  }
-
-  private void addCatalogChanges(ReportedWrites.Builder chunk) {
-    RecordKey prefix = RecordKey.of(Catalog.SYSTEM_PARTITION, "");
-    for (Effect record : state.scan(prefix, null, Integer.MAX_VALUE)) {
-      if (RecoveredExecutor.isOrderedRecord(record.key()) && isLost.test(record.version())) {
-        chunk.addCatalogChanges(
-            CatalogChange.newBuilder().setKey(record.key().getKey()).setCsn(record.version()));
-      }
-    }
   }
 
   /** A duplicate has no verdict of its own, so only its exception shows that it was lost. */

@@ -61,7 +61,7 @@ public final class EventCodec {
   private static final int EXACT_DIGEST = 22;
   private static final int RESTORE = 40;
   private static final int LISTED_WRITE = 41;
-  private static final int FIRST_RECOVERY_ROUND = 42;
+  private static final int LATE_WRITE = 43;
   private static final List<RecordedOutcome> OUTCOMES =
       List.of(
           RecordedOutcome.APPLIED,
@@ -163,10 +163,8 @@ public final class EventCodec {
         writeHeader(output, RESTORE, "", restore.forkCsn());
         output.writeVarint(restore.startCsn());
       }
-      case HistoryEvent.FirstRecoveryRound round -> {
-        writeHeader(output, FIRST_RECOVERY_ROUND, "", round.startCsn());
-        output.writeVarint(round.endCsn());
-      }
+      case HistoryEvent.LateWrite write ->
+          writeHeader(output, LATE_WRITE, write.session(), write.sequence());
       case HistoryEvent.ListedWrite write ->
           writeHeader(output, LISTED_WRITE, write.session(), write.sequence());
       case FinalStatus status -> {
@@ -195,8 +193,7 @@ public final class EventCodec {
       case REQUIREMENT ->
           new Requirement(name, input.readVarint(), input.readString(), input.readVarint());
       case RESTORE -> new HistoryEvent.Restore(input.readVarint(), input.readVarint());
-      case FIRST_RECOVERY_ROUND ->
-          new HistoryEvent.FirstRecoveryRound(input.readVarint(), input.readVarint());
+      case LATE_WRITE -> new HistoryEvent.LateWrite(name, input.readVarint());
       case LISTED_WRITE -> new HistoryEvent.ListedWrite(name, input.readVarint());
       case SKIP -> new Skip(name, input.readVarint());
       case ACKNOWLEDGEMENT -> new Acknowledgement(name, input.readVarint());

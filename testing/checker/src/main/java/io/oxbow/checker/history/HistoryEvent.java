@@ -134,12 +134,11 @@ public sealed interface HistoryEvent {
   /** The final history stems from a restore, which lost the CSNs between these two. */
   record Restore(long forkCsn, long startCsn) implements HistoryEvent {}
 
-  /** A recovery ran the reports that came in time after {@code startCsn}, up to {@code endCsn}. */
-  record FirstRecoveryRound(long startCsn, long endCsn) implements HistoryEvent {
-    public boolean containsCsn(long csn) {
-      return startCsn < csn && csn <= endCsn;
-    }
-  }
+  /**
+   * The operator told a recovery not to wait for missing nodes, and this write is listed as having
+   * run after a later one of its session.
+   */
+  record LateWrite(String session, long sequence) implements HistoryEvent {}
 
   /** The report of a recovery lists this write's verdict as changed or unknown. */
   record ListedWrite(String session, long sequence) implements HistoryEvent {}

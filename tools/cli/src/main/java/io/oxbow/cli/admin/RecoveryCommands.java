@@ -3,6 +3,7 @@ package io.oxbow.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
@@ -64,6 +65,9 @@ final class RecoveryCommands {
             printReport(client, output);
             return ExitCode.OK;
           }
+          if (!status.path("blockers").isEmpty()) {
+            throw new CommandException(describeBlockers(status));
+          }
           line = describeProgress(status);
         } catch (OxbowException e) {
           line = "The recovery continues, but its progress is unknown: " + e.getMessage();
@@ -87,6 +91,14 @@ final class RecoveryCommands {
     public void run() {
       printReport(connection.createClient(), output);
     }
+  }
+
+  private static String describeBlockers(JsonNode status) {
+    return status
+        .path("blockers")
+        .valueStream()
+        .map(JsonNode::asText)
+        .collect(Collectors.joining("\n  ", "the recovery cannot run the writes yet:\n  ", ""));
   }
 
   private static String describeProgress(JsonNode status) {
@@ -144,6 +156,9 @@ final class RecoveryCommands {
               + formatNames(report.path("held_replica_sets"))
               + " work as if cut off, because their missing nodes may hold earlier writes."
               + " Start or replace those nodes, or repeat `recover` with --wait-seconds 0.");
+    }
+    if (!report.path("blockers").isEmpty()) {
+      throw new CommandException(describeBlockers(report));
     }
     lines.add(
         report.path("missing_nodes").isEmpty()

@@ -1,0 +1,39 @@
+package io.oxbow.replication;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.CatalogChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** Reads when a replica's catalog changed, for a recovery. */
+public final class CatalogChanges {
+  private CatalogChanges() {}
+
+  /** Returns the changes whose positions in the order of the verdicts pass {@code isSelected}. */
+  public static List<CatalogChange> readChanges(StateView state, LongPredicate isSelected) {
+    List<CatalogChange> changes = new ArrayList<>();
+    RecordKey prefix = RecordKey.of(Catalog.SYSTEM_PARTITION, "");
+    for (Effect record : state.scan(prefix, null, Integer.MAX_VALUE)) {
+      RecoveredExecutor.listChanges(record.key(), record.version(), record.getLiveValue())
+          .forEach(
+              (key, csn) -> {
+                Effect position = state.get(RecoveredExecutor.createPositionKey(key));
+                CatalogChange.Builder change =
+                    CatalogChange.newBuilder()
+                        .setKey(key)
+                        .setCsn(position == null ? csn : Math.max(csn, position.version()));
+                if (isSelected.test(change.getCsn())) {
+                  RecoveredExecutor.findDefinitionHash(record.key(), record.getLiveValue())
+                      .ifPresent(change::setDefinitionHash);
+                  changes.add(change.build());
+                }
+              });
+    }
+    return changes;
+  }
+}

@@ -1,0 +1,65 @@
+package io.oxbow.commit.recovery;
+
+import io.oxbow.commit.state.RecoveryRecords;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Histories;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.RestoreRecord;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.CatalogChange;
+import io.oxbow.replication.wire.NodeReport;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds what the reports show to be wrong with a restore, before its replay loses writes by it. */
+final class RecoveryBlockers {
+  private RecoveryBlockers() {}
+
+  /** Returns a message for the operator about each reason not to start the first replay. */
+  static List<String> listBlockers(StateView view, RestoreRecord restore) {
+    List<String> blockers = new ArrayList<>();
+    if (restore.authorized()) {
+      return blockers;
+    }
+    RecoveryRecords keys = new RecoveryRecords(restore.generation());
+    int newestGeneration = 0;
+    for (Effect record : keys.readNodeRecords(view).values()) {
+      long csn = RecoveryRecords.decodeValue(NodeReport.parser(), record.value()).getOfferedCsn();
+      newestGeneration = Math.max(newestGeneration, Histories.getGeneration(csn));
+    }
+    if (newestGeneration >= restore.generation()) {
+      blockers.add(
+          "a site node follows another history of generation %d; restore again with --generation %d"
+              .formatted(newestGeneration, newestGeneration + 1));
+    }
+    // An undo registers the archived versions during its replay.
+    if (restore.recoveryTimeoutSeconds() != 0 && view.get(keys.getUndoKey()) == null) {
+      addMissingProcedures(view, keys, blockers);
+    }
+    return blockers;
+  }
+
+  private static void addMissingProcedures(
+      StateView view, RecoveryRecords keys, List<String> blockers) {
+    for (Effect record : view.scan(keys.getCatalogChangePrefix(), null, Integer.MAX_VALUE)) {
+      CatalogChange change = RecoveryRecords.decodeValue(CatalogChange.parser(), record.value());
+      if (!change.hasDefinitionHash()) {
+        continue;
+      }
+      RecordKey key = RecordKey.of(Catalog.SYSTEM_PARTITION, change.getKey());
+      byte[] registered = view.readValue(key);
+      if (registered == null) {
+        blockers.add(
+            "the sites hold %s, which the history lacks; register the missing versions in order"
+                .formatted(key));
+      } else if (RecoveredExecutor.findDefinitionHash(key, registered).orElse(0)
+          != change.getDefinitionHash()) {
+        blockers.add(
+            "the sites hold another definition as %s; restore again, and register every version in order"
+                .formatted(key));
+      }
+    }
+  }
+}

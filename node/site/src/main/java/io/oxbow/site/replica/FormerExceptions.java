@@ -1,0 +1,82 @@
+package io.oxbow.site.replica;
+
+import com.google.protobuf.ByteString;
+import io.oxbow.engine.Histories;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.SetReader;
+import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.Verdict;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the exception list adds to a {@link ReportScan}: it outlives the verdicts, and has the
+ * changes of earlier recoveries. It has the owner of its scan.
+ */
+final class FormerExceptions {
+  private record WriteKey(SessionKey session, long sequence, long contentHash) {
+    static WriteKey fromWrite(Write write) {
+      return new WriteKey(write.getSessionKey(), write.getSequence(), write.getContentHash());
+    }
+  }
+
+  private final SetReader set;
+  private final LongPredicate isLost;
+
+  /** The CSNs of the lost entries whose verdicts have expired. Loaded at the first use. */
+  private @Nullable Map<WriteKey, Long> expiredCsns;
+
+  FormerExceptions(SetReader set, LongPredicate isLost) {
+    this.set = set;
+    this.isLost = isLost;
+  }
+
+  /** Returns the verdict of {@code write} if that has expired, and a lost entry still shows it. */
+  @Nullable Verdict findExpiredVerdict(Write write) {
+    expiredCsns = expiredCsns == null ? readExpiredCsns() : expiredCsns;
+    Long csn = expiredCsns.get(WriteKey.fromWrite(write));
+    ExceptionRecord listed = csn == null ? null : findEntry(csn);
+    return listed == null ? null : listed.verdict();
+  }
+
+  /** Returns the cause {@code verdict_changed} of the entry at {@code csn}, or no bytes. */
+  ByteString findChangeCause(long csn) {
+    ExceptionRecord listed = Histories.getGeneration(csn) == 0 ? null : findEntry(csn);
+    return listed == null
+        ? ByteString.EMPTY
+        : listed.causes().stream()
+            .filter(cause -> "verdict_changed".equals(Values.toJavaMap(cause).get("code")))
+            .findFirst()
+            .map(ByteString::copyFrom)
+            .orElse(ByteString.EMPTY);
+  }
+
+  private @Nullable ExceptionRecord findEntry(long csn) {
+    byte[] stored = set.state().readValue(set.records().createExceptionKey(csn));
+    return stored == null ? null : ExceptionRecord.decode(stored);
+  }
+
+  private Map<WriteKey, Long> readExpiredCsns() {
+    Map<WriteKey, Long> csns = new HashMap<>();
+    KeyRange range = KeyRange.ofPrefix(set.records().getExceptionPrefix());
+    try (StateCursor cursor = set.state().openCursor(range, StateCursor.Direction.ASCENDING)) {
+      for (Effect record; (record = cursor.readNextLive()) != null; ) {
+        if (isLost.test(record.version())) {
+          Write write = ExceptionRecord.decode(record.getLiveValue()).write();
+          if (set.findVerdict(write.getSessionKey(), write.getSequence()) == null) {
+            csns.putIfAbsent(WriteKey.fromWrite(write), SetRecords.getKeyNumber(record.key()));
+          }
+        }
+      }
+    }
+    return csns;
+  }
+}

@@ -1,0 +1,297 @@
+package io.oxbow.simulator;
+
+import io.oxbow.api.LogFilter;
+import io.oxbow.checker.Check;
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.PendingRestore;
+import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.commit.archive.UndoneCsns;
+import io.oxbow.commit.settings.WriteLogSettings;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.IndexRecord;
+import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.LoggedWrite;
+import io.oxbow.service.LogPage;
+import io.oxbow.service.LogRequest;
+import io.oxbow.service.NodeService;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the ordinary clients and operators, loses the commit group once they have ended, and
+ * requires the recovered fleet to equal the lost one apart from CSNs. Every node reports in time,
+ * so nothing is exempt. Cuts and power losses accompany both the workload and the recovery.
+ */
+final class RecoveryEquivalence {
+  /** Without an archive, headquarters' data writes would be lost, so the workload has none. */
+  enum Mode {
+    BACKUP,
+    ARCHIVE,
+    UNDO
+  }
+
+  private static final String MISTAKEN_SKU = "mistake";
+  private static final String RETIRED_SITE = SimulatedCluster.SITES.getLast();
+
+  private final RunContext run;
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final Administrator administrator;
+  private final RestoreOperator operator;
+  private final Path archive;
+  private final Mode mode;
+  private final int restoreCount;
+
+  /** {@code directory} is the archive, and takes the backup too. */
+  RecoveryEquivalence(RunContext run, Administrator administrator, Path directory) {
+    this.run = run;
+    this.administrator = administrator;
+    archive = directory;
+    cluster = run.cluster();
+    random = run.getRandom();
+    mode = run.drawElement(List.of(Mode.BACKUP, Mode.BACKUP, Mode.ARCHIVE, Mode.UNDO, Mode.UNDO));
+    restoreCount = random.nextInt(3) == 0 ? 2 : 1;
+    operator = new RestoreOperator(run, directory);
+  }
+
+  /** Also keeps the whole write log, which the comparison reads. */
+  static CommitSettings addArchive(CommitSettings settings, Path directory) {
+    WriteLogSettings defaults = WriteLogSettings.DEFAULTS;
+    return new CommitSettings(
+        settings.log(),
+        new WriteLogSettings(
+            defaults.retentionBytes(),
+            defaults.retentionMillis(),
+            settings.writeLog().minRunBytes(),
+            directory.toString()),
+        settings.admission(),
+        settings.pipeline(),
+        settings.feed(),
+        settings.snapshot(),
+        settings.retention(),
+        settings.requests(),
+        settings.consensus(),
+        settings.link(),
+        settings.digest());
+  }
+
+  void runRecoveries() {
+    run.trace().accept("recovery mode " + mode);
+    run.recorder().incrementCount("equivalence_" + mode.name().toLowerCase(Locale.ROOT));
+    Path backup = operator.takeBackup();
+    long backupCsn = operator.findLatestMember().getStatus().csn();
+    long mistakeCsn = runWorkload();
+    List<LoggedWrite> lostLog = readLog(backupCsn);
+    Set<String> partitions = new TreeSet<>();
+    lostLog.forEach(
+        logged ->
+            partitions.addAll(
+                Objects.requireNonNullElse(logged.verdict().partitions(), List.of())));
+    Supplier<Map<String, String>> readState =
+        () ->
+            operator
+                .findLatestMember()
+                .readState(view -> RecoveredState.describeState(view, partitions));
+    Map<String, String> lostState = readState.get();
+    if (mode == Mode.UNDO) {
+      Objects.requireNonNull(
+          lostState.remove(
+              "record " + SimulatedCluster.SHARED_PARTITION + "/stock/" + MISTAKEN_SKU));
+    }
+    for (int index = 0; index < restoreCount; index++) {
+      // A second restore with an archive replays the first recovery from that.
+      recoverFleet(backup, lostLog, index == 0 ? mistakeCsn : 0);
+      compareLogs(lostLog, readLog(backupCsn), mistakeCsn);
+      compareStates(lostState, readState.get());
+    }
+  }
+
+  /** Returns the CSN of the write to undo, or 0. */
+  private long runWorkload() {
+    operator.startFaults();
+    List<Participant> participants = startParticipants();
+    cluster.getSimulation().runFor(random.nextInt(4000));
+    long mistakeCsn = 0;
+    if (mode == Mode.UNDO) {
+      Map<String, ?> receipt =
+          Map.of(
+              "partition", SimulatedCluster.SHARED_PARTITION, "sku", MISTAKEN_SKU, "quantity", 9);
+      mistakeCsn = operator.commitCall("receive_stock", Values.fromJava(receipt));
+    }
+    cluster.getSimulation().runFor(random.nextInt(4000, 12_000));
+    operator.stopFaults();
+    participants.forEach(Participant::stop);
+    operator.waitUntil(
+        () ->
+            administrator.isIdle()
+                && run.api().isIdle()
+                && participants.stream().allMatch(Participant::isFinished),
+        "the workload does not end");
+    waitUntilSettled();
+    // A retired site follows no recovery, so its writes would be late in a second one.
+    if (random.nextInt(3) == 0 && !recoversTwiceFromSites()) {
+      run.recorder().incrementCount("recovered_retirements");
+      operator.commitCall("remove_site", Values.fromJava(Map.of("site", RETIRED_SITE)));
+      waitUntilSettled();
+    }
+    return mistakeCsn;
+  }
+
+  private boolean recoversTwiceFromSites() {
+    return mode == Mode.BACKUP && restoreCount > 1;
+  }
+
+  private List<Participant> startParticipants() {
+    List<Participant> participants = new ArrayList<>();
+    OperationAudit audit = new OperationAudit(run);
+    participants.add(audit);
+    for (String site : SimulatedCluster.SITES) {
+      participants.add(new GatewayClient(run, site));
+      participants.add(ScannerDevice.startDevice(run, audit, "scanner-" + site, site, false));
+    }
+    participants.add(ScannerDevice.startDevice(run, audit, "roamer-0", run.drawSite(), true));
+    // These name exceptions by CSN alone, which only the first recovery follows.
+    if (!recoversTwiceFromSites()) {
+      participants.addAll(ExceptionResolver.startResolvers(run));
+    }
+    participants.add(new PermissionChanges(run, administrator));
+    participants.add(new ExpiringHolds(run));
+    if (mode != Mode.BACKUP) {
+      participants.add(new HeadquartersSupervisor(run));
+      participants.add(new LargeRecordEditor(run, administrator));
+      participants.add(new QueueConsumer(run, administrator));
+      participants.add(new IndexAudit(run, administrator));
+      participants.addAll(OwnedWriter.startWriters(run, administrator));
+    }
+    return participants;
+  }
+
+  private void recoverFleet(Path backup, List<LoggedWrite> lostLog, long mistakeCsn) {
+    ArchiveReplay replay =
+        mode == Mode.BACKUP
+            ? null
+            : mistakeCsn == 0
+                ? new ArchiveReplay(archive, 0)
+                : ArchiveReplay.createUndo(archive, UndoneCsns.parse(List.of("" + mistakeCsn)));
+    PendingRestore restore = operator.restoreGroup(backup, replay, _ -> {});
+    operator.startFaults();
+    for (LoggedWrite logged : lostLog) {
+      if (mode == Mode.BACKUP && isOperatorCall(logged.write())) {
+        operator.commitCall(logged.write().getProcedure(), logged.write().getArgs());
+      }
+    }
+    operator.startRecovery(restore, /* timeoutSeconds= */ 600);
+    cluster.getSimulation().runFor(random.nextInt(8000));
+    operator.stopFaults();
+    waitUntilSettled();
+  }
+
+  /** Waits until the history is authorized, and no node has changed for five seconds. */
+  private void waitUntilSettled() {
+    operator.waitUntil(
+        () -> {
+          long csn = operator.findLatestMember().getStatus().csn();
+          cluster.getSimulation().runFor(5000);
+          Catalog catalog = operator.findLatestMember().getCatalog();
+          return !catalog.getRestores().awaitsAuthorization()
+              && catalog.getIndexes().stream()
+                  .allMatch(index -> index.state() == IndexRecord.State.READY)
+              && cluster.getNodes().stream()
+                  .filter(node -> catalog.getRetiredSite(node.getSite()) == null)
+                  .allMatch(node -> isSettledAt(cluster.findService(node.getName()), csn));
+        },
+        "the fleet does not settle");
+  }
+
+  private static boolean isSettledAt(@Nullable NodeService node, long csn) {
+    return node != null && node.getStatus().csn() == csn && node.getStatus().tentativeCount() == 0;
+  }
+
+  private List<LoggedWrite> readLog(long afterCsn) {
+    List<LoggedWrite> writes = new ArrayList<>();
+    long endCsn = operator.findLatestMember().getStatus().csn();
+    for (long csn = afterCsn; csn < endCsn; ) {
+      LogRequest request = new LogRequest(csn, 1000, 0, LogFilter.ALL);
+      LogPage page =
+          operator.<LogPage>repeatRequest(
+              (member, responder) ->
+                  member.readLog(RestoreOperator.CONTEXT, request, each -> each, responder),
+              _ -> true);
+      writes.addAll(page.writes());
+      csn = page.toCsn();
+    }
+    return writes;
+  }
+
+  private static boolean isOperatorCall(Write write) {
+    return write.getSite().equals(Catalog.HEADQUARTERS) && !RecoveredExecutor.isScheduledRun(write);
+  }
+
+  /** Each lost write has its verdict and its position, and only new markers follow. */
+  private void compareLogs(List<LoggedWrite> lostLog, List<LoggedWrite> log, long mistakeCsn) {
+    List<String> expected = describeWrites(lostLog, mistakeCsn);
+    List<String> actual = describeWrites(log, 0);
+    for (int index = 0; index < Math.max(expected.size(), actual.size()); index++) {
+      String lost = index < expected.size() ? expected.get(index) : "nothing";
+      String recovered = index < actual.size() ? actual.get(index) : "nothing";
+      if (!lost.equals(recovered)
+          && !(index >= expected.size() && recovered.contains("_mark_applied"))) {
+        run.recorder()
+            .addViolation(
+                Check.COMMIT_IS_DURABLE,
+                "a recovery ran %s in place of %s".formatted(recovered, lost));
+        return;
+      }
+    }
+    run.recorder()
+        .getCounts()
+        .merge("compared_recovered_writes", (long) expected.size(), Long::sum);
+  }
+
+  private List<String> describeWrites(List<LoggedWrite> log, long undoneCsn) {
+    List<String> descriptions = new ArrayList<>();
+    for (LoggedWrite logged : log) {
+      Write write = logged.write();
+      byte[] detail = logged.verdict().detail();
+      String json = detail == null ? "" : Values.toJson(detail);
+      // A run without a result is a second leader's, and found its call gone.
+      boolean isRepeatable =
+          mode == Mode.BACKUP
+              ? !isOperatorCall(write)
+                  && !(RecoveredExecutor.isScheduledRun(write) && detail == null)
+              : !write.getProcedure().equals("recover_history");
+      if (logged.verdict().csn() == undoneCsn || json.contains("\"undone\"")) {
+        descriptions.add(write + " undone");
+      } else if (isRepeatable) {
+        descriptions.add(write + " " + logged.verdict().outcome() + " " + json);
+      }
+    }
+    return descriptions;
+  }
+
+  private void compareStates(Map<String, String> lost, Map<String, String> recovered) {
+    Set<String> names = new TreeSet<>(lost.keySet());
+    names.addAll(recovered.keySet());
+    for (String name : names) {
+      boolean listsUndo = name.startsWith("exception hq of admin/operator-") && mode == Mode.UNDO;
+      if (!listsUndo && !Objects.equals(lost.get(name), recovered.get(name))) {
+        run.recorder()
+            .addViolation(
+                Check.SERIAL_EXECUTION,
+                "a recovery changed %s from %s to %s"
+                    .formatted(name, lost.get(name), recovered.get(name)));
+      }
+    }
+  }
+}

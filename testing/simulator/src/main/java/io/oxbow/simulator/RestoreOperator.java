@@ -1,0 +1,183 @@
+package io.oxbow.simulator;
+
+import io.oxbow.commit.Backups;
+import io.oxbow.commit.CommitNode;
+import io.oxbow.commit.PendingRestore;
+import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.Invariants;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responder;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.SimulatedNode;
+import io.oxbow.testkit.Simulation;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the runbook's steps, under cuts and power losses. Each runs the simulation until it ends.
+ */
+final class RestoreOperator {
+  static final RequestContext CONTEXT =
+      new RequestContext(Administrator.CALLER, SessionToken.EMPTY);
+
+  private static final List<String> MEMBERS = SimulatedCluster.COMMIT_NODES;
+  private static final long STEP_TIMEOUT_MILLIS = 120_000;
+
+  private final RunContext run;
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final Path directory;
+  private final int meanFaultGapMillis;
+  private FaultActions actions;
+  private boolean areMemberFaultsPaused;
+  private int callCount;
+
+  /** {@code directory} takes the backups. */
+  RestoreOperator(RunContext run, Path directory) {
+    this.run = run;
+    this.directory = directory;
+    cluster = run.cluster();
+    simulation = cluster.getSimulation();
+    random = run.getRandom();
+    actions = new FaultActions(run);
+    meanFaultGapMillis = random.nextInt(300, 2500);
+  }
+
+  void startFaults() {
+    actions = new FaultActions(run);
+    injectFault();
+  }
+
+  void stopFaults() {
+    actions.stop();
+  }
+
+  Path takeBackup() {
+    List<Path> attempts = new ArrayList<>();
+    this.<Map<String, Object>>repeatRequest(
+        (member, responder) -> {
+          attempts.add(directory.resolve(simulation.getNowMillis() + "-" + attempts.size()));
+          member.runAdminCommand(
+              "backup", Map.of("directory", attempts.getLast().toString()), responder);
+        },
+        _ -> true);
+    return attempts.getLast();
+  }
+
+  /** Replaces the group. {@code beforeLoss} gets a member that has executed every verdict. */
+  PendingRestore restoreGroup(
+      Path backup, @Nullable ArchiveReplay replay, Consumer<CommitNode> beforeLoss) {
+    // A ready group has executed every command whose verdict a site may have.
+    areMemberFaultsPaused = true;
+    waitUntil(() -> MEMBERS.stream().allMatch(cluster::isReady), "the members are not ready");
+    beforeLoss.accept(findLatestMember());
+    for (String name : MEMBERS) {
+      simulation.getNode(name).kill();
+      simulation.getNode(name).getDisk().wipe();
+      // A crash that is still armed would hit the restore, which runs outside the node.
+      simulation.getNode(name).getDisk().clearFaults();
+    }
+    PendingRestore restore =
+        Backups.restoreBackup(
+            backup, replay, simulation.getNode("hq-1").getDisk(), MEMBERS, random.nextLong(), 0);
+    run.trace().accept("RESTORE to CSN " + restore.forkCsn());
+    run.recorder().incrementCount("restores");
+    MEMBERS.forEach(cluster::startNode);
+    waitUntil(
+        () -> MEMBERS.stream().allMatch(cluster::isReady), "the restored group does not start");
+    areMemberFaultsPaused = false;
+    return restore;
+  }
+
+  void startRecovery(PendingRestore restore, long timeoutSeconds) {
+    String historyId = Long.toHexString(restore.historyId());
+    commitCall(
+        "recover_history",
+        Values.fromJava(Map.of("history_id", historyId, "timeout_seconds", timeoutSeconds)));
+  }
+
+  /** Returns the call's CSN. */
+  long commitCall(String procedure, byte[] arguments) {
+    run.trace().accept("the operator calls " + procedure);
+    WriteRequest request =
+        WriteRequest.createCall("operator-" + ++callCount, 1, procedure, arguments);
+    List<WriteResult> verdicts =
+        repeatRequest(
+            (member, responder) ->
+                member.submitWrites(CONTEXT, List.of(new WriteSubmission(request)), 0, responder),
+            results -> results.getFirst() instanceof WriteStatus status && !status.isRejected());
+    return ((WriteStatus) verdicts.getFirst()).csn();
+  }
+
+  <T> T repeatRequest(BiConsumer<CommitNode, Responder<T>> request, Predicate<T> isSuccess) {
+    List<T> successes = new ArrayList<>();
+    waitUntil(
+        () -> {
+          List<SimulatedCluster.Answer<T>> answers = new ArrayList<>();
+          cluster.<T>sendRequest(
+              run.drawElement(MEMBERS),
+              2000,
+              (service, responder) -> request.accept((CommitNode) service, responder),
+              answers::add);
+          simulation.runUntil(() -> !answers.isEmpty(), STEP_TIMEOUT_MILLIS);
+          T value = answers.getFirst().value();
+          return value != null && isSuccess.test(value) && successes.add(value);
+        },
+        "no member runs the admin's request");
+    return successes.getFirst();
+  }
+
+  void waitUntil(BooleanSupplier condition, String failure) {
+    long endMillis = simulation.getNowMillis() + STEP_TIMEOUT_MILLIS;
+    while (!condition.getAsBoolean()) {
+      Invariants.check(
+          simulation.getNowMillis() < endMillis, "%s after %s ms", failure, STEP_TIMEOUT_MILLIS);
+      simulation.runFor(50);
+    }
+  }
+
+  CommitNode findLatestMember() {
+    return (CommitNode)
+        MEMBERS.stream()
+            .map(cluster::findService)
+            .filter(Objects::nonNull)
+            .max(Comparator.comparingLong(service -> service.getStatus().csn()))
+            .orElseThrow();
+  }
+
+  private void injectFault() {
+    SimulatedNode node = run.drawElement(cluster.getNodes());
+    int kind = random.nextInt(6);
+    if (!(areMemberFaultsPaused && FaultActions.isMember(node))) {
+      run.trace().accept("fault " + kind + " at " + node.getName());
+      switch (kind) {
+        case 0, 1 -> actions.isolateNodes(actions.getSiteNodeNames(node));
+        case 2 -> actions.isolateNodes(List.of(node.getName()));
+        case 3 -> actions.cutPower(areMemberFaultsPaused ? node : actions.findLeader());
+        case 4 -> actions.cutPower(node);
+        default -> {
+          node.getDisk()
+              .crashAfterOperations(FaultActions.isMember(node) ? 1 : random.nextInt(1, 30));
+          actions.scheduleNodeRepair(node);
+        }
+      }
+    }
+    actions.scheduleStep(random.nextInt(2 * meanFaultGapMillis), this::injectFault);
+  }
+}

@@ -1,0 +1,66 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.engine.Outcome;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What a recovery needs outlives a site's disks, the verdicts and an earlier recovery. */
+final class RecoveryRetentionTest extends RecoveryTestBase {
+  /** Headquarters' reservation is lost, so both of the site's would now find the stock. */
+  @Test
+  void rejectionsOutliveTheirVerdicts() {
+    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
+    RetentionSettings retention =
+        SettingsRecords.replaceComponents(
+            settings.retention(),
+            Map.of("verdictMillis", 5000L, "acknowledgedVerdictMillis", 5000L, "sweepMillis", 100));
+    runbook =
+        RestoreRunbook.startFleetAndBackUp(
+            1,
+            SETTINGS,
+            SettingsRecords.replaceComponents(settings, Map.of("retention", retention)),
+            backup);
+    fleet = runbook.fleet();
+    network = fleet.simulation.getNetwork();
+    fleet.cutSite(SITE);
+    fleet.commitWrite("hq-1", createReservation("hq", 1, 100));
+    assertThat(fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 0).outcome())
+        .isEqualTo(Outcome.APPLIED);
+    network.healAll();
+    runbook.waitForCommonStock();
+    assertThat(fleet.submitWrite(NODE_A, createReservation("a", 2, 30), 0).outcome())
+        .isEqualTo(Outcome.CONFLICT);
+    fleet.simulation.runFor(120_000);
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+    assertThat(listWrites()).contains("unknown a 2");
+  }
+
+  @Test
+  void changedVerdictStaysListedThroughASecondRestore() {
+    startFleet(SETTINGS);
+    fleet.commitWrite("hq-1", createReceipt("hq", 1, 50));
+    runbook.waitForCommonStock();
+    fleet.commitWrite(NODE_A, createReservation("a", 1, 120));
+
+    for (int count = 0; count < 2; count++) {
+      recoverGroup(600);
+
+      assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+      assertThat(listExceptions(NODE_A))
+          .singleElement()
+          .extracting(RecoveredState::listCauseCodes)
+          .isEqualTo(List.of("verdict_changed"));
+    }
+  }
+}

@@ -52,6 +52,37 @@ final class ReadTokenTest extends SessionTestBase {
     assertRefused(sendRead(NODE_A).refusal(), ErrorCode.SESSION_AHEAD);
   }
 
+  /**
+   * Node c lacks write 1, whose verdict the scanner has, and node b has it as a tentative write.
+   */
+  @Test
+  void viewWithADeferredCopyDoesNotCoverAReaderOfTheOtherCopy() {
+    startCluster(CommitSettings.DEFAULTS);
+    isolateNodes(List.of(NODE_C));
+    cluster.getSimulation().getNetwork().isolate(SITE_NODES);
+    scanner.logWrite(NODE_A, createReceipt("s", 1, 1));
+    isolateNodes(List.of(NODE_B));
+    SimulatedCluster.COMMIT_NODES.forEach(
+        member -> cluster.getSimulation().getNetwork().heal(NODE_A, member));
+    scanner.awaitVerdict(NODE_A, createReceipt("s", 1, 1));
+    scanner.logWrite(NODE_C, createReceipt("s", 2, 10));
+    scanner.logWrite(NODE_B, createReceipt("s", 2, 10));
+    scanner = new ScriptedScanner(cluster);
+    assertThat(readStock(NODE_B)).isEqualTo(11L);
+
+    cluster.getSimulation().getNetwork().heal(NODE_B, NODE_C);
+    cluster.getSimulation().runFor(5000);
+
+    assertRefused(sendRead(NODE_B).refusal(), ErrorCode.SESSION_AHEAD);
+    assertRefused(sendRead(NODE_C).refusal(), ErrorCode.SESSION_AHEAD);
+    ScriptedScanner laterReader = new ScriptedScanner(cluster);
+    for (String node : List.of(NODE_B, NODE_C)) {
+      assertThat(laterReader.readRecord(node, PARTITION, "stock/A")).containsEntry("available", 1L);
+    }
+    healNetwork();
+    assertThat(readStock(NODE_C)).isEqualTo(11L);
+  }
+
   @Test
   void tokenNamesAWriteThatARebaseReplayedWithinItsAppend() {
     SiteSettings settings =

@@ -46,6 +46,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private final int maxInsertionCount;
   private final PublicationListener listener;
   private final ViewChanges viewChanges = new ViewChanges();
+  private final DisplacedCopies displacedCopies = new DisplacedCopies();
 
   /** What the tail held at start-up, less what has committed, which a restore may lose again. */
   private VersionVector recoveredVector;
@@ -241,6 +242,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return publishedVector.dominates(subtractCommitted(vector));
   }
 
+  /** Returns whether the view defers a write of which a view of {@code vector} ran another copy. */
+  boolean defersCopyRunBy(VersionVector vector) {
+    return displacedCopies.isAnyRunBy(vector, view);
+  }
+
   /** Returns whether this replica holds the causal past of entries that build on {@code base}. */
   public boolean canReceiveEntries(VersionVector base) {
     return hasState() && tail.getReceivedVector().dominates(subtractCommitted(base));
@@ -377,7 +383,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
           view.appendPredicted(lastStamp, write);
           session.putStamp(write.getSequence(), lastStamp);
         } else {
-          session.markOtherCopy(write.getSequence());
+          noteOtherCopy(session, lastStamp, write);
         }
       }
       publishedVector = publishedVector.advance(entry.originId(), entry.timestamp());
@@ -389,9 +395,9 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return writeCount > 0;
   }
 
-  /** Returns whether neither a rebase nor one of its scans of the sessions is running. */
+  /** Returns false during a rebase or its scans, and while only the log shows a displaced copy. */
   boolean canTransferState() {
-    return pass == null && sessions.stepScans(1);
+    return pass == null && displacedCopies.isEmpty() && sessions.stepScans(1);
   }
 
   /** Saves or loads the state that goes with a view of the entries in {@code vector}. */
@@ -419,6 +425,22 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       if (write.getAwaitedCsn() > getCsn()) {
         runner.watchCsn(write.getAwaitedCsn());
       }
+    }
+  }
+
+  /** Notes a received {@code write}, if the session already has a copy of it. */
+  private void noteOtherCopy(SessionState session, Stamp stamp, Write write) {
+    Stamp knownStamp = session.findStamp(write.getSequence());
+    if (knownStamp == null
+        || knownStamp.timestamp() <= prefix.readTimestamp(knownStamp.originId())) {
+      return;
+    }
+    session.markOtherCopy(write.getSequence());
+    Write known = tail.readWrite(knownStamp);
+    if (knownStamp.compareTo(stamp) < 0) {
+      displacedCopies.addCopy(knownStamp, known, stamp, write);
+    } else {
+      displacedCopies.addCopy(stamp, write, knownStamp, known);
     }
   }
 
@@ -515,9 +537,9 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         Stamp stamp = entry.getStamp(index);
         SessionState session = sessions.getSession(write.getSessionKey());
         Stamp otherCopy = session.findStamp(write.getSequence());
+        noteOtherCopy(session, stamp, write);
         if (write.getSequence() <= session.getNextVerdictSequence()
             || (otherCopy != null && otherCopy.compareTo(stamp) < 0)) {
-          session.markOtherCopy(write.getSequence());
           continue;
         }
         if (otherCopy != null) {
@@ -556,6 +578,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       prefix.close();
       prefix = batch.prefix();
       tail.removeCommitted(prefix.readVector(tail.getReceivedVector()));
+      displacedCopies.retainHeld(tail.getReceivedVector(), prefix.getVector());
       recoveredVector = recoveredVector.subtract(prefix.getVector());
       lastCommittedTimestamp =
           Math.max(lastCommittedTimestamp, prefix.getVector().getMaxTimestamp());

@@ -115,10 +115,11 @@ public final class SessionGuarantees {
     return token.addCommitVector(published.getPublishedVector());
   }
 
-  /** Returns whether {@code token} may cover a write that ran before a subscription was removed. */
+  /** Returns whether {@code token} may have read a write that the view no longer runs. */
   private boolean mayHaveReadSuspendedWrite(SessionToken token) {
     return !published.subtractCommitted(token.readVector()).isEmpty()
-        && token.suspensionVersion() < published.findSuspensionVersion();
+        && (token.suspensionVersion() < published.findSuspensionVersion()
+            || published.defersCopyRunBy(token.readVector()));
   }
 
   /**

@@ -30,6 +30,7 @@ import java.util.List;
  */
 public final class PostgresMirror {
   private static final int PAGE_SIZE = 1000;
+  private static final long CSNS_PER_GENERATION = 1L << 45;
   private static final Duration PAGE_WAIT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -75,7 +76,8 @@ public final class PostgresMirror {
         if (e instanceof RefusedException refusal && refusal.getProblem().forkCsn() != null) {
           // Otherwise only this copy's session token is old: another copy has moved the cursor on.
           if ("after".equals(refusal.getProblem().field())) {
-            rewindToFork(database, csn, Math.min(csn, refusal.getProblem().forkCsn()));
+            long forkCsn = refusal.getProblem().forkCsn();
+            rewindToFork(database, csn, forkCsn > 0 ? forkCsn : findGenerationBase(database, csn));
           }
           client.dropReadGuarantees();
         } else if (e instanceof RefusedException refusal && !refusal.getProblem().retrySafe()) {
@@ -94,6 +96,18 @@ public final class PostgresMirror {
       long csn = row.getLong(1);
       database.commit();
       return csn;
+    }
+  }
+
+  /** Returns the CSN of the last stored write that precedes the generation of {@code csn}, or 0. */
+  private static long findGenerationBase(Connection database, long csn) throws SQLException {
+    try (PreparedStatement query =
+        database.prepareStatement("SELECT coalesce(max(csn), 0) FROM oxbow_writes WHERE csn < ?")) {
+      query.setLong(1, csn - csn % CSNS_PER_GENERATION);
+      try (ResultSet row = query.executeQuery()) {
+        row.next();
+        return row.getLong(1);
+      }
     }
   }
 
@@ -131,6 +145,14 @@ public final class PostgresMirror {
           insert.addBatch();
         }
         insert.executeBatch();
+      }
+      // A restore to a later fork point brings back writes that an earlier one lost.
+      try (PreparedStatement delete =
+          database.prepareStatement(
+              "DELETE FROM oxbow_lost_writes USING oxbow_writes AS live"
+                  + " WHERE live.csn > ? AND live.csn = oxbow_lost_writes.csn")) {
+        delete.setLong(1, afterCsn);
+        delete.executeUpdate();
       }
     }
     database.commit();

@@ -12,6 +12,7 @@ import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.LoggedWrite;
 import io.oxbow.replication.Verdict;
@@ -22,12 +23,14 @@ import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteStatus;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -235,6 +238,71 @@ final class ArchiveTest {
   }
 
   @Test
+  void restoreReachesTheRecordsOfAMemberWhoseEndFileIsMissing() throws IOException {
+    startGroup(11);
+    Path backup = writeBackup("backup", null);
+    waitUntilArchived();
+    restartLeader();
+    addReceipts(group, site, 41, 20);
+    waitUntilArchived();
+    try (Stream<Path> paths = Files.walk(archive)) {
+      for (Path file : paths.filter(path -> path.endsWith(group.getLeader() + "/end")).toList()) {
+        Files.delete(file);
+      }
+    }
+
+    restoreGroup(backup, 0, 1);
+
+    assertThat(readVerdicts()).hasSize(60);
+  }
+
+  @Test
+  void interruptedUndoIsRepeatedAndNotReplayedInto() throws IOException {
+    startGroup(12);
+    Path backup = writeBackup("backup", null);
+    long mistakeCsn = receiveStock(1000);
+    receiveStock(5);
+    waitUntilArchived();
+    long expectedStock = readStock() - 1000;
+    ArchiveReplay undo =
+        ArchiveReplay.createUndo(archive, UndoneCsns.parse(List.of(Long.toString(mistakeCsn))));
+    startRecovery(restoreGroup(backup, undo, 1), 3600);
+    waitUntilArchived();
+
+    assertThatThrownBy(() -> restoreGroup(backup, 0, 2))
+        .hasMessageContaining("generation 1 was never authorized");
+    startRecovery(restoreGroup(backup, undo, 2), 0);
+    group.waitUntil(
+        () -> !group.getMember("hq-2").getCatalog().getRestores().awaitsAuthorization());
+    assertThat(readStock()).isEqualTo(expectedStock);
+
+    waitUntilArchived();
+    assertThatThrownBy(() -> restoreGroup(backup, undo, 3))
+        .hasMessageContaining("is not in the archive's latest generation");
+    restoreGroup(backup, 0, 3);
+    assertThat(readStock()).isEqualTo(expectedStock);
+  }
+
+  private long receiveStock(long quantity) {
+    return group
+        .runAdminWrite(
+            "receive_stock", Map.of("partition", "global", "sku", "A", "quantity", quantity))
+        .csn();
+  }
+
+  private void startRecovery(PendingRestore restore, long timeoutSeconds) {
+    String historyId = HexFormat.of().toHexDigits(restore.historyId());
+    WriteRequest request =
+        WriteRequest.createCall(
+            historyId,
+            1,
+            "recover_history",
+            Map.of("history_id", historyId, "timeout_seconds", timeoutSeconds));
+    assertThat(group.submit("hq-2", TestGroup.ADMIN, List.of(request)).value())
+        .hasOnlyElementsOfType(WriteStatus.class);
+  }
+
+  @Test
   void incrementalBackupSharesIntactFilesAndRestoresWithoutItsBase() throws IOException {
     startGroup(7);
     Path base = writeBackup("base", null);
@@ -304,6 +372,10 @@ final class ArchiveTest {
   }
 
   private PendingRestore restoreGroup(Path backup, long toCsn, int generation) {
+    return restoreGroup(backup, new ArchiveReplay(archive, toCsn), generation);
+  }
+
+  private PendingRestore restoreGroup(Path backup, ArchiveReplay replay, int generation) {
     for (String name : TestGroup.MEMBERS) {
       if (group.simulation.getNode(name).isRunning()) {
         group.simulation.getNode(name).kill();
@@ -313,12 +385,7 @@ final class ArchiveTest {
     Disk disk = group.simulation.getNode("hq-1").getDisk();
     PendingRestore restore =
         Backups.restoreBackup(
-            backup,
-            new ArchiveReplay(archive, toCsn),
-            disk,
-            TestGroup.MEMBERS,
-            0x60 + generation,
-            generation);
+            backup, replay, disk, TestGroup.MEMBERS, 0x60 + generation, generation);
     restore.startHistory(disk, generation);
     TestGroup.MEMBERS.forEach(group::startMember);
     group.waitUntilReady();

@@ -29,8 +29,9 @@ final class HistoryForkTest extends FleetTestBase {
     service.addRestore(new RestoreRecord(3, 0x53, GENERATION_CSNS + 5, true));
   }
 
+  /** Generation 2 is no ancestor, and may have left this history at any CSN. */
   @ParameterizedTest
-  @CsvSource({"0, 11, 0, 10", "1, 6, 1, 5", "2, 0, 1, 5"})
+  @CsvSource({"0, 11, 0, 10", "1, 6, 1, 5", "2, 0, 0, 0"})
   void refusesACursorOrTokenBeyondAForkPoint(
       long generation, long offset, long forkGeneration, long forkOffset) throws Exception {
     long csn = generation * GENERATION_CSNS + offset;

@@ -5,6 +5,7 @@ import static io.oxbow.systemtests.Commands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.WriteBody;
 import io.oxbow.client.Freight;
 import io.oxbow.client.View;
@@ -94,21 +95,7 @@ class PostgresMirrorTest {
 
       List<Long> lostCsns = List.copyOf(csns.subList(csns.size() - BATCH_SIZE - 7, csns.size()));
       csns.removeAll(lostCsns);
-      cluster.kill("hq");
-      cluster.wipe("hq");
-      assertThat(
-              runForJson(
-                      "admin restore %s --archive %s --to-csn %s --generation 1 --topology %s --data %s --node hq-1",
-                      directory.resolve("increment"),
-                      archive,
-                      csns.getLast(),
-                      cluster.getTopologyFile(),
-                      data)
-                  .path("fork_csn")
-                  .asLong())
-          .isEqualTo(csns.getLast());
-      cluster.restart("hq");
-      cluster.waitUntilReady("hq", Commands.TIMEOUT);
+      restoreToLastCsn(archive, data, 1);
       commitBatch();
 
       waitUntil(
@@ -121,6 +108,19 @@ class PostgresMirrorTest {
       waitUntil("the paused copy goes on", () -> postgres.queryLongs(MIRRORED_CSNS).equals(csns));
       assertThat(postgres.queryLongs("SELECT csn FROM oxbow_lost_writes ORDER BY csn"))
           .isEqualTo(lostCsns);
+
+      // The second restore has a later fork point, so it brings back five of the lost writes.
+      List<Long> expectedLostCsns = new ArrayList<>(lostCsns.subList(5, lostCsns.size()));
+      csns.stream().filter(csn -> csn > lostCsns.getLast()).forEach(expectedLostCsns::add);
+      csns.removeAll(expectedLostCsns);
+      csns.addAll(lostCsns.subList(0, 5));
+      restoreToLastCsn(archive, data, 2);
+      commitBatch();
+      waitUntil(
+          "the mirror follows the second restore",
+          () -> postgres.queryLongs(MIRRORED_CSNS).equals(csns));
+      assertThat(postgres.queryLongs(MIRRORED_CSNS.replace("oxbow_writes", "oxbow_lost_writes")))
+          .isEqualTo(expectedLostCsns);
       assertThat(
               postgres.queryLongs(
                   "SELECT sum((args->>'quantity')::int) FROM oxbow_writes WHERE committed"))
@@ -134,6 +134,26 @@ class PostgresMirrorTest {
                   .asLong());
       assertThat(consumers).allMatch(Process::isAlive);
     }
+  }
+
+  private void restoreToLastCsn(Path archive, Path data, int generation) {
+    cluster.kill("hq");
+    cluster.wipe("hq");
+    JsonNode restore =
+        runForJson(
+            "admin restore %s --archive %s --to-csn %s --generation %s --topology %s --data %s --node hq-1",
+            directory.resolve("increment"),
+            archive,
+            csns.getLast(),
+            generation,
+            cluster.getTopologyFile(),
+            data);
+    assertThat(restore.path("fork_csn").asLong()).isEqualTo(csns.getLast());
+    cluster.restart("hq");
+    cluster.waitUntilReady("hq", Commands.TIMEOUT);
+    runForJson(
+        "admin authorize-history %s --dir %s --timeout 60s",
+        restore.path("history_id").asText(), data);
   }
 
   /**

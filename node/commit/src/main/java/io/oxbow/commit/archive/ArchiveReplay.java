@@ -1,5 +1,6 @@
 package io.oxbow.commit.archive;
 
+import io.oxbow.commit.archive.ArchivedHistory.End;
 import io.oxbow.commit.execution.CommandReplayer;
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.settings.PipelineSettings;
@@ -14,7 +15,10 @@ import io.oxbow.storage.UnusableDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +53,13 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
    */
   public void replayOnto(Disk disk, Position backup) {
     try (Disk archive = LocalDisk.openReadOnly(directory)) {
-      List<Leg> legs = planLegs(archive, backup);
+      Map<ArchivedHistory, End> ends = new LinkedHashMap<>();
+      for (ArchivedHistory history :
+          ArchivedHistory.listHistories(archive, backup.getHistoryId())) {
+        ends.put(history, history.findEnd(archive));
+      }
+      ends.values().removeIf(end -> end.csn() == 0);
+      List<Leg> legs = planLegs(ends, selectTargetCsn(archive, ends, backup), backup);
       for (Leg leg : legs) {
         if (leg.restore() != null) {
           try (CommittedStore store = CommitState.openStore(disk, PipelineSettings.DEFAULTS)) {
@@ -73,7 +83,7 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
           readRecords(
               archive,
               history,
-              history.readEnd(archive).csn(),
+              ends.getOrDefault(history, End.EMPTY).csn(),
               staging::getCsn,
               staging::stageRecord);
           staging.finishStaging();
@@ -82,43 +92,74 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
     }
   }
 
-  /** Follows the fork points back from the target to the backup. */
-  private List<Leg> planLegs(Disk archive, Position backup) {
-    List<ArchivedHistory> histories = ArchivedHistory.listHistories(archive, backup.getHistoryId());
-    long endCsn =
-        histories.stream().mapToLong(history -> history.readEnd(archive).csn()).max().orElse(0);
-    long csn = toCsn;
+  private long selectTargetCsn(Disk archive, Map<ArchivedHistory, End> ends, Position backup) {
+    long endCsn = ends.values().stream().mapToLong(End::csn).max().orElse(0);
     if (undoneCsns != null) {
-      if (csn >= endCsn || Histories.getGeneration(csn) != Histories.getGeneration(endCsn)) {
+      // Nothing builds on a generation that was never authorized, such as an interrupted undo.
+      int generation = Histories.getGeneration(toCsn);
+      if (toCsn >= findEndCsn(ends, generation)
+          || ends.keySet().stream()
+              .anyMatch(
+                  later -> later.generation() > generation && later.hasAuthorization(archive))) {
         throw new UnusableDirectoryException(
             "CSN %d is not in the archive's latest generation, which ends at CSN %d"
                 .formatted(undoneCsns.getFirstCsn(), endCsn));
       }
-    } else if (csn == 0) {
-      if (endCsn == 0) {
-        throw new UnusableDirectoryException(
-            directory + " holds no archive of this backup's fleet");
-      }
-      csn = Math.max(endCsn, backup.getCsn());
+      return toCsn;
     }
-    long targetCsn = csn;
+    if (toCsn != 0) {
+      return toCsn;
+    }
+    if (endCsn == 0) {
+      throw new UnusableDirectoryException(directory + " holds no archive of this backup's fleet");
+    }
+    ends.forEach(
+        (history, end) -> {
+          if (end.csn() == endCsn && history.generation() > 0) {
+            checkNoWritesAreDropped(archive, ends, history, end);
+          }
+        });
+    return Math.max(endCsn, backup.getCsn());
+  }
+
+  /** An undo stages the archived writes after its fork point in the store, and in no archive. */
+  private static void checkNoWritesAreDropped(
+      Disk archive, Map<ArchivedHistory, End> ends, ArchivedHistory latest, End end) {
+    long parentEndCsn = findEndCsn(ends, Histories.getGeneration(end.forkCsn()));
+    if (parentEndCsn > end.forkCsn() && !latest.hasAuthorization(archive)) {
+      throw new UnusableDirectoryException(
+          ("generation %d was never authorized, and lacks the archived commits after CSN %d. Repeat its"
+                  + " --undo or --to-csn; or pass --to-csn %d to keep those commits, or --to-csn %d to"
+                  + " continue that generation without them")
+              .formatted(latest.generation(), end.forkCsn(), parentEndCsn, end.csn()));
+    }
+  }
+
+  private static long findEndCsn(Map<ArchivedHistory, End> ends, int generation) {
+    return ends.values().stream()
+        .mapToLong(End::csn)
+        .filter(csn -> Histories.getGeneration(csn) == generation)
+        .max()
+        .orElse(0);
+  }
+
+  /** Follows the fork points back from the target to the backup. */
+  private static List<Leg> planLegs(
+      Map<ArchivedHistory, End> ends, long targetCsn, Position backup) {
+    long csn = targetCsn;
     List<Leg> legs = new ArrayList<>();
     int backupGeneration = Histories.getGeneration(backup.getCsn());
     while (Histories.getGeneration(csn) > backupGeneration) {
       int generation = Histories.getGeneration(csn);
       List<ArchivedHistory> candidates =
-          histories.stream()
-              .filter(
-                  history ->
-                      history.generation() == generation && history.readEnd(archive).csn() > 0)
-              .toList();
+          ends.keySet().stream().filter(history -> history.generation() == generation).toList();
       if (candidates.size() != 1) {
         throw new UnusableDirectoryException(
             "the archive has %d histories of generation %d, expected 1"
                 .formatted(candidates.size(), generation));
       }
       ArchivedHistory history = candidates.getFirst();
-      long forkCsn = history.readEnd(archive).forkCsn();
+      long forkCsn = Objects.requireNonNull(ends.get(history)).forkCsn();
       legs.addFirst(
           new Leg(
               history,

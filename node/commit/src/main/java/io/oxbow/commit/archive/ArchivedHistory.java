@@ -1,12 +1,22 @@
 package io.oxbow.commit.archive;
 
+import io.oxbow.commit.log.Command;
+import io.oxbow.commit.log.LoggedSection;
+import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.engine.Histories;
+import io.oxbow.engine.Outcome;
+import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.Disk;
+import io.oxbow.storage.UnusableDirectoryException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -67,6 +77,69 @@ record ArchivedHistory(int generation, long historyId) {
       }
     }
     return latest;
+  }
+
+  /** Like {@link #readEnd}, but also counts the intact records that no {@code end} file covers. */
+  End findEnd(Disk archive) {
+    End recorded = readEnd(archive);
+    long csn = recorded.csn();
+    for (String member : listMemberDirectories(archive)) {
+      // A member's last file may be empty after a crash, so earlier ones are read until one is not.
+      List<ArchiveFile> files = new ArrayList<>(ArchiveFile.listFiles(archive, member));
+      files.sort(Comparator.comparingLong(ArchiveFile::fromCsn));
+      AtomicLong memberCsn = new AtomicLong();
+      while (!files.isEmpty() && memberCsn.get() == 0) {
+        files
+            .removeLast()
+            .readRecords(
+                archive,
+                record -> {
+                  memberCsn.set(record.toCsn());
+                  return true;
+                });
+      }
+      csn = Math.max(csn, memberCsn.get());
+    }
+    if (generation > 0 && recorded.csn() == 0 && csn > 0) {
+      throw new UnusableDirectoryException(
+          "the archive's directory %s has no end file, which holds its fork point; move that directory away to restore without it"
+              .formatted(getDirectory()));
+    }
+    return new End(csn, recorded.forkCsn());
+  }
+
+  /**
+   * Returns whether an intact record ends this history's recovery, or authorizes it without one.
+   */
+  boolean hasAuthorization(Disk archive) {
+    AtomicBoolean isFound = new AtomicBoolean();
+    for (ArchiveFile file : listFiles(archive)) {
+      file.readRecords(
+          archive,
+          record -> {
+            isFound.set(
+                record.decodeSections().stream().anyMatch(ArchivedHistory::isAuthorization));
+            return !isFound.get();
+          });
+      if (isFound.get()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isAuthorization(LoggedSection logged) {
+    Command.Section section = logged.getCommand().sections().getFirst();
+    if (section.kind() == Command.Kind.RECOVERY) {
+      return RecoveryRecords.decodeValue(RecoveryStep.parser(), section.payload()).hasFinish();
+    }
+    return section.kind() == Command.Kind.DIRECT
+        && logged.listWrites().stream()
+            .anyMatch(
+                write ->
+                    write.verdict().outcome() != Outcome.CONFLICT
+                        && !write.write().isInline()
+                        && write.write().getProcedure().equals("authorize_history"));
   }
 
   List<ArchiveFile> listFiles(Disk archive) {

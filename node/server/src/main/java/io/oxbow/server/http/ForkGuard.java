@@ -2,6 +2,7 @@ package io.oxbow.server.http;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
 import io.oxbow.service.ForkCheck;
@@ -70,12 +71,14 @@ final class ForkGuard {
     if (cursorFork != null) {
       return createViolation(
           cursorFork,
+          cursorCsn,
           "after",
           "after=" + cursorCsn + " names a lost commit; read the current state again");
     }
     return tokenFork != null && requiresReadGuarantees
         ? createViolation(
             tokenFork,
+            forkedTokenCsn,
             Protocol.SESSION_TOKEN_HEADER,
             "the session token may cover lost writes; send drop_read_guarantees=true to continue")
         : null;
@@ -98,12 +101,16 @@ final class ForkGuard {
             token.suspensionVersion());
   }
 
-  private static Violation createViolation(RestoreRecord fork, String field, String consequence) {
+  private static Violation createViolation(
+      RestoreRecord fork, long csn, String field, String consequence) {
     String message =
         "the commit group was restored from a backup at CSN "
             + fork.forkCsn()
             + ", so "
             + consequence;
-    return new Violation(new Refusal(ErrorCode.HISTORY_FORKED, message, field, 0), fork.forkCsn());
+    // A generation that this history does not descend from may have left it at any CSN.
+    boolean isAncestor = Histories.getGeneration(csn) == Histories.getGeneration(fork.forkCsn());
+    return new Violation(
+        new Refusal(ErrorCode.HISTORY_FORKED, message, field, 0), isAncestor ? fork.forkCsn() : 0);
   }
 }

@@ -153,8 +153,8 @@ final class ChunkUploader {
   private CommandException createStopError(PendingChunk pending, String cause) {
     String format =
         plan.isCallPerRow()
-            ? "the call on line %1$d was %2$s. Only the rows before it have run: run the same command"
-                + " to resume, or correct the file and delete those rows from it"
+            ? "the call on line %1$d was %2$s. The rows before it have their verdicts: remove the cause"
+                + " and run the same command to resume, since a changed file repeats every call"
             : "the chunk that starts on line %1$d was %2$s. Other chunks may have committed: the same"
                 + " command skips them, but a changed file is a new import";
     return new CommandException(

@@ -22,6 +22,7 @@ export interface StoredOutbox {
 export interface OutboxChange {
   /** Replaces the previous state. */
   state: string;
+  /** A write can come a second time. Replace the stored one, or list the new one after it. */
   addedWrites: [sequence: number, write: string][];
   /** Deletes the writes through this sequence. */
   finishedSequence: number;

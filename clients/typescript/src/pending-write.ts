@@ -42,6 +42,8 @@ export class PendingWrite {
   unanswered: readonly Destination[] = [];
   /** Whether the write was read from the outbox, so that a copy of that may have sent it. */
   isResumed = false;
+  /** Those of its first acknowledgement, which every later send carries. They are stored. */
+  observations: string | undefined;
   prediction: WriteReply | undefined;
   /** The verdict of this id. It becomes the outcome once the id is known to be this write's. */
   verdict: WriteReply | undefined;
@@ -71,7 +73,10 @@ export class PendingWrite {
   static parseRecord(record: string): PendingWrite {
     const textIndex = record.indexOf("{");
     if (textIndex > 0) {
-      return new PendingWrite(Number(record.slice(0, textIndex)), record.slice(textIndex));
+      const [key, observations] = record.slice(0, textIndex).split(" ");
+      const write = new PendingWrite(Number(key), record.slice(textIndex));
+      write.observations = observations ? decodeURIComponent(observations) : undefined;
+      return write;
     }
     // Format version 1 used the sequence as key, and stored a field that is now added at each send.
     const { acknowledged_sequence: _, ...body } = parseJson<Record<string, Json>>(record);
@@ -79,7 +84,7 @@ export class PendingWrite {
   }
 
   formatRecord(): string {
-    return `${this.key} ${this.text}`;
+    return `${this.key} ${encodeURIComponent(this.observations ?? "")}${this.text}`;
   }
 
   /** Returns whether the write may take effect even if this outbox never sends it again. */

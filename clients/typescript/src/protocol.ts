@@ -27,6 +27,7 @@ export const ORDERING_FIELDS = [
   "acknowledged_sequence",
   "attempt",
   "read_token",
+  "observations",
 ];
 
 export interface WriteId {
@@ -52,6 +53,8 @@ export interface WriteReply<Result = Json> {
   csn?: number;
   result?: Result;
   reason?: Reason;
+  /** In a tentative acknowledgement: opaque text, which a session sends with every retry. */
+  observations?: string;
 }
 
 export interface Reason {

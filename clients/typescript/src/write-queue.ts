@@ -165,6 +165,16 @@ export class WriteQueue {
     });
   }
 
+  /** Stores `writes` again, after they have received their observations. */
+  storeObservations(writes: readonly PendingWrite[]): Promise<void> {
+    return this.outbox.runExclusively(() =>
+      this.outbox.commitChange(
+        this.state,
+        writes.filter((write) => this.writes.has(write.sequence)),
+      ),
+    );
+  }
+
   hasBindingConflict({ sequence }: PendingWrite): boolean {
     return this.state.bindingConflicts?.[sequence] === true;
   }

@@ -156,6 +156,7 @@ export class WriteWindow {
       batch[index]!.possiblyAccepted ||=
         !("error" in result) || result.error.code === "outcome_unknown";
     }
+    await this.#keepObservations(batch, results);
     if (conflicts.length > 0) {
       // After a failure, the application is told that the writes are deferred.
       await this.queue
@@ -269,6 +270,24 @@ export class WriteWindow {
     this.changes.notify();
   }
 
+  /** Precedes the acknowledgements, since the application may act on them and stop. */
+  async #keepObservations(batch: PendingWrite[], results: BatchResult[]): Promise<void> {
+    const changed: PendingWrite[] = [];
+    for (const [index, result] of results.entries()) {
+      const write = batch[index]!;
+      if (!("error" in result) && result.observations && !write.observations) {
+        write.observations = result.observations;
+        changed.push(write);
+      }
+    }
+    if (changed.length > 0) {
+      // After a failure, this opening still sends them.
+      await this.queue
+        .storeObservations(changed)
+        .catch((error) => this.callbacks.reportError(error));
+    }
+  }
+
   /** Returns the JSON of `write` with its ordering fields. */
   #formatWrite(write: PendingWrite): string {
     const { finishedSequence, previous: lastFinished } = this.chain!;
@@ -294,6 +313,7 @@ export class WriteWindow {
       skip: skip.length > 0 ? skip : undefined,
       acknowledged_sequence: finishedSequence || undefined,
       attempt: this.queue.hasBindingConflict(write) ? "after_conflict" : undefined,
+      observations: write.observations,
     };
     write.sentAsNoop = write.verdict !== undefined && this.#findNoopRefusal(write) !== undefined;
     const text = write.sentAsNoop

@@ -16,6 +16,7 @@ export const CALL = new Freight("p").receiveStock({ sku: "a", quantity: 1 });
 
 export type SentWrite = WriteBody & {
   attempt?: string;
+  observations?: string;
   read_token?: string;
   first?: true;
   previous?: WriteId;

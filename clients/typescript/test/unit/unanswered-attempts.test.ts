@@ -95,6 +95,29 @@ test("the conflict of the only copy is binding, and every resend says so", async
   );
 });
 
+test("a resend from a reopened outbox has the first observations", async (context) => {
+  const site = new MockSite(context);
+  site.answerBatch = (writes) =>
+    answerWrites(writes, (write) => ({
+      ...createReply(write, "tentative"),
+      observations: `seen {${site.sentWrites.length}}`,
+    }));
+  let store = new MemoryStore();
+  const { session } = await site.openSession({ store });
+  await (
+    await session.submitWrite(CALL)
+  ).acknowledgement;
+  for (const sentCount of [2, 3]) {
+    store = store.createCopy();
+    await site.openSession({ store });
+    await waitUntil(() => site.sentWrites.length === sentCount);
+  }
+  assert.deepEqual(
+    site.sentWrites.map((sent) => sent.observations),
+    [undefined, "seen {1}", "seen {1}"],
+  );
+});
+
 test("a conflict is deferred after an unanswered attempt", async (context) => {
   const site = new MockSite(context);
   site.answerBatch = () => {

@@ -21,6 +21,7 @@ public record BatchReply(List<Result> results) {
         @JsonProperty("result") @Nullable JsonNode result,
         @JsonProperty("reason") @Nullable Reason reason,
         @JsonProperty("conflict_scope") WriteReply.@Nullable ConflictScope conflictScope,
+        @JsonProperty("observations") @Nullable String observations,
         @JsonProperty("error") @Nullable Problem error) {
       return error != null
           ? new Result(null, error)
@@ -34,7 +35,8 @@ public record BatchReply(List<Result> results) {
                   outcome,
                   result,
                   reason,
-                  conflictScope),
+                  conflictScope,
+                  observations),
               null);
     }
   }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param durability present while the status is tentative
  * @param reason present if the outcome is a conflict
  * @param conflictScope present while the status is tentative
+ * @param observations in a tentative acknowledgement, opaque text that a retry should send
  */
 public record WriteReply(
     String session,
@@ -20,7 +21,22 @@ public record WriteReply(
     Outcome outcome,
     @Nullable JsonNode result,
     @Nullable Reason reason,
-    @Nullable ConflictScope conflictScope) {
+    @Nullable ConflictScope conflictScope,
+    @Nullable String observations) {
+  /** Creates a reply without observations. */
+  public WriteReply(
+      String session,
+      long sequence,
+      Status status,
+      @Nullable Long csn,
+      @Nullable Durability durability,
+      Outcome outcome,
+      @Nullable JsonNode result,
+      @Nullable Reason reason,
+      @Nullable ConflictScope conflictScope) {
+    this(session, sequence, status, csn, durability, outcome, result, reason, conflictScope, null);
+  }
+
   /** Who can make the verdict differ from the prediction. */
   public enum ConflictScope {
     /** Only this site, or an operator: the write depends only on partitions that the site owns. */

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * content:    flags, requires (distances back), [required ids], procedure name (empty if inline),
  *             arguments
  * acceptance: procedure version, compiled program, sequence, accept time
- * context:    presence flags, [accepted CSN], [awaited CSN], [link], [retry], [observed values]
+ * context:    presence flags, [accepted CSN], [awaited CSN], [link], [retry],
+ *             [first site], [observed values]
  * prediction: 0 or outcome code + 1, then the result or the binding reason
  * </pre>
  *
@@ -52,6 +53,8 @@ public final class Write {
   private static final int HAS_LINK = 4;
   private static final int HAS_OBSERVED = 8;
   private static final int HAS_RETRY = 16;
+  private static final int HAS_FIRST_SITE = 32;
+  private static final int WAS_FIRST_COPY_DEFERRED = 64;
 
   private static final Role[] ROLES_BY_RANK = {Role.SCANNER, Role.SUPERVISOR, Role.ADMIN};
   private static final long[] NO_SEQUENCES = {};
@@ -71,6 +74,7 @@ public final class Write {
   private final int contextStart;
   private final int contextFlags;
   private final long acceptedCsn;
+  private final int firstSiteStart;
   private final int predictionStart;
 
   final int siteStart;
@@ -132,6 +136,12 @@ public final class Write {
     if (hasField(HAS_RETRY)) {
       var _ = ExceptionRetry.readFrom(reader);
     }
+    firstSiteStart = reader.getPosition();
+    if (hasField(HAS_FIRST_SITE)) {
+      int siteLength = reader.readLength();
+      checkRange("first site length", siteLength, SessionKey.MAX_NAME_BYTES);
+      reader.skip(siteLength);
+    }
     observedStart =
         hasField(HAS_OBSERVED) ? reader.skip(reader.readLength()) : reader.getPosition();
     predictionStart = reader.getPosition();
@@ -141,7 +151,9 @@ public final class Write {
     checkRange(
         "flags", flags, REJECT_ON_PREDICTED_CONFLICT | (formatVersion == 1 ? 0 : HAS_REQUIRED_IDS));
     checkRange(
-        "context flags", contextFlags, 2 * (formatVersion < 3 ? HAS_OBSERVED : HAS_RETRY) - 1);
+        "context flags",
+        contextFlags,
+        2 * (formatVersion < 3 ? HAS_OBSERVED : WAS_FIRST_COPY_DEFERRED) - 1);
     checkRange("accepted CSN", acceptedCsn, Long.MAX_VALUE);
     checkRange("procedure version", version, Integer.MAX_VALUE);
     checkRange("sequence - 1", sequence - 1, Long.MAX_VALUE - 1);
@@ -169,6 +181,7 @@ public final class Write {
     contextStart = source.contextStart - source.start;
     contextFlags = newObservedBytes > 0 ? source.contextFlags | HAS_OBSERVED : source.contextFlags;
     acceptedCsn = source.acceptedCsn;
+    firstSiteStart = source.firstSiteStart - source.start;
     observedStart =
         source.observedStart
             - source.start
@@ -251,6 +264,33 @@ public final class Write {
   /** Returns a copy with {@code observed}, a canonical value. This write must have none yet. */
   public Write withObserved(byte[] observed) {
     return copyWith(observed, buffer[predictionStart], readPredictionPayload());
+  }
+
+  /** Returns a copy with the facts of a {@link FirstAcceptance}. This write is newly created. */
+  Write withFirstCopy(String firstSite, boolean wasDeferred) {
+    Invariants.check(firstSiteStart == predictionStart, "%s cannot take a first site", this);
+    boolean isOtherSite = !firstSite.equals(getSite());
+    ByteWriter writer = new ByteWriter(getLength() + firstSite.length() + 1);
+    writer.writeRaw(buffer, start, predictionStart - start);
+    writer.getBuffer()[contextStart - start] =
+        (byte)
+            (contextFlags
+                | (isOtherSite ? HAS_FIRST_SITE : 0)
+                | (wasDeferred ? WAS_FIRST_COPY_DEFERRED : 0));
+    if (isOtherSite) {
+      writer.writeString(firstSite);
+    }
+    writer.writeRaw(buffer, predictionStart, end - predictionStart);
+    return wrap(writer.getBuffer(), 0, writer.getLength());
+  }
+
+  /** Returns the site that first acknowledged the write, as far as its client has said. */
+  String getFirstSite() {
+    return hasField(HAS_FIRST_SITE) ? createReader(firstSiteStart).readString() : getSite();
+  }
+
+  boolean wasFirstCopyDeferred() {
+    return hasField(WAS_FIRST_COPY_DEFERRED);
   }
 
   /** Returns a copy with another prediction, and with {@code observed} unless that is null. */

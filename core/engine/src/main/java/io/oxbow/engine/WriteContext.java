@@ -57,8 +57,9 @@ final class WriteContext implements WriteAccess {
     write = currentWrite;
     nextObservation = currentWrite.observedStart;
     isObserved =
-        currentWrite.getPredictedOutcome() != Outcome.DEFERRED
-            || !DeferredObservations.isEnabled(currentCatalog, currentWrite);
+        !currentWrite.wasFirstCopyDeferred()
+            && (currentWrite.getPredictedOutcome() != Outcome.DEFERRED
+                || !DeferredObservations.isEnabled(currentCatalog, currentWrite));
     ruleObservations = null;
     isObserving = false;
     newObservations.truncate(0);
@@ -128,6 +129,11 @@ final class WriteContext implements WriteAccess {
   }
 
   @Override
+  public int appendFirstSite(Frame frame) {
+    return frame.appendString(getWrite().getFirstSite().getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Override
   public int appendRole(Frame frame) {
     return frame.appendString(
         getWrite().getRole().name().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.US_ASCII));
@@ -158,8 +164,7 @@ final class WriteContext implements WriteAccess {
       nextObservation = Encoding.getEnd(buffer, start);
       return frame.appendEncoded(buffer, start, nextObservation);
     }
-    // Only a write's first execution lacks a prediction. At a commit node, that is the verdict's.
-    if (current.getPredictedOutcome() != null) {
+    if (!isFirstExecution(current)) {
       int unobserved = value.evaluate(frame);
       isObserved = false;
       return unobserved;
@@ -193,7 +198,7 @@ final class WriteContext implements WriteAccess {
           current.getBuffer(), offset, Encoding.getEnd(current.getBuffer(), offset));
     }
     int observed = value.evaluate(frame);
-    if (current.getPredictedOutcome() != null) {
+    if (!isFirstExecution(current)) {
       isObserved = false;
     } else if (!current.getSite().equals(Catalog.HEADQUARTERS)) {
       byte[] idBytes = Values.fromJava(id);
@@ -296,6 +301,16 @@ final class WriteContext implements WriteAccess {
     return !write.getSite().equals(Catalog.HEADQUARTERS)
         || write.getFormatVersion() == 1
         || catalog.hasPartition(name);
+  }
+
+  /**
+   * Only a write's first execution lacks a prediction. At a commit node, that is the verdict's. A
+   * copy that has the observations of an earlier one makes no others.
+   */
+  private static boolean isFirstExecution(Write write) {
+    return write.getPredictedOutcome() == null
+        && write.observedStart == write.getObservedEnd()
+        && !write.wasFirstCopyDeferred();
   }
 
   private @Nullable String findReplicaSet(String site) {

@@ -2,6 +2,7 @@ package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
 import io.oxbow.replication.Verdict;
 import java.util.Map;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail an encoded value: the reason if the outcome is a conflict, else the result
  * @param singleDisk whether only one disk is known to hold the tentative write
  * @param hasSiteScope whether the prediction depends only on partitions that its site owns
+ * @param firstAcceptance what a retry of the tentative write should carry, if anything
  */
 public record WriteStatus(
     String session,
@@ -23,7 +25,8 @@ public record WriteStatus(
     byte @Nullable [] detail,
     long contentHash,
     boolean singleDisk,
-    boolean hasSiteScope)
+    boolean hasSiteScope,
+    @Nullable FirstAcceptance firstAcceptance)
     implements WriteResult {
   /** Creates a verdict, or a prediction of fleet scope. */
   public WriteStatus(
@@ -34,7 +37,7 @@ public record WriteStatus(
       byte @Nullable [] detail,
       long contentHash,
       boolean singleDisk) {
-    this(session, sequence, csn, outcome, detail, contentHash, singleDisk, false);
+    this(session, sequence, csn, outcome, detail, contentHash, singleDisk, false, null);
   }
 
   public static WriteStatus fromVerdict(String session, Verdict verdict) {
@@ -52,7 +55,15 @@ public record WriteStatus(
     return value == singleDisk
         ? this
         : new WriteStatus(
-            session, sequence, csn, outcome, detail, contentHash, value, hasSiteScope);
+            session,
+            sequence,
+            csn,
+            outcome,
+            detail,
+            contentHash,
+            value,
+            hasSiteScope,
+            firstAcceptance);
   }
 
   /**

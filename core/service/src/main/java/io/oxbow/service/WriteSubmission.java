@@ -1,6 +1,9 @@
 package io.oxbow.service;
 
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
 import java.util.List;
@@ -14,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param minCopies 2 if a node that is alone must refuse the write
  * @param writesFollowReads whether the write must follow everything that the token has read
  * @param readTokens the tokens at the write's first submission; covering them suffices for that
+ * @param firstAcceptance what the acknowledgement of an earlier submission returned
  */
 public record WriteSubmission(
     WriteRequest request,
     int minCopies,
     boolean writesFollowReads,
     Attempt attempt,
-    @Nullable List<SessionToken> readTokens) {
+    @Nullable List<SessionToken> readTokens,
+    @Nullable FirstAcceptance firstAcceptance) {
   /** The reason code of a copy that was sent as {@link Attempt#AFTER_CONFLICT}. */
   public static final String CONFLICT_REPORTED = "conflict_reported";
 
@@ -53,12 +58,28 @@ public record WriteSubmission(
     this(request, minCopies, writesFollowReads, attempt, null);
   }
 
+  public WriteSubmission(
+      WriteRequest request,
+      int minCopies,
+      boolean writesFollowReads,
+      Attempt attempt,
+      @Nullable List<SessionToken> readTokens) {
+    this(request, minCopies, writesFollowReads, attempt, readTokens, null);
+  }
+
   public WriteSubmission withRequest(WriteRequest newRequest) {
-    return new WriteSubmission(newRequest, minCopies, writesFollowReads, attempt, readTokens);
+    return new WriteSubmission(
+        newRequest, minCopies, writesFollowReads, attempt, readTokens, firstAcceptance);
   }
 
   public WriteSubmission withAttempt(Attempt newAttempt) {
-    return new WriteSubmission(request, minCopies, writesFollowReads, newAttempt, readTokens);
+    return new WriteSubmission(
+        request, minCopies, writesFollowReads, newAttempt, readTokens, firstAcceptance);
+  }
+
+  /** Returns {@code write}, the validated request, with the observations of an earlier copy. */
+  public Write addFirstAcceptance(Write write, Catalog catalog, Caller caller) {
+    return firstAcceptance == null ? write : firstAcceptance.applyTo(write, catalog, caller);
   }
 
   /** Returns {@code write}, the validated request, with any conflict that already binds it. */

@@ -136,6 +136,8 @@ final class WriteApiTest extends FleetTestBase {
       {call + "\"on_predicted_conflict\": \"ignore\"}", "on_predicted_conflict"},
       {call + "\"on_predicted_conflict\": \"reject\", \"attempt\": \"second\"}", "attempt"},
       {call + "\"attempt\": \"after_conflict\"}", "attempt"},
+      {call + "\"observations\": \"?\"}", "observations"},
+      {call + "\"observations\": \"AQ\"}", "observations"},
       {call + "\"writes_follow_reads\": 1}", "writes_follow_reads"},
     };
     for (String[] bodyAndField : bodiesAndFields) {

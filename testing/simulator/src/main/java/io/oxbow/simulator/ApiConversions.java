@@ -10,6 +10,7 @@ import io.oxbow.api.SessionReply;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
 import io.oxbow.api.WriteReply;
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
@@ -63,6 +64,7 @@ final class ApiConversions {
         status.singleDisk() ? WriteReply.Durability.SINGLE_DISK : WriteReply.Durability.REPLICATED;
     WriteReply.ConflictScope scope =
         status.hasSiteScope() ? WriteReply.ConflictScope.SITE : WriteReply.ConflictScope.FLEET;
+    FirstAcceptance acceptance = status.firstAcceptance();
     return new WriteReply(
         status.session(),
         status.sequence(),
@@ -72,7 +74,8 @@ final class ApiConversions {
         WriteReply.Outcome.valueOf(status.outcome().name()),
         isConflict ? null : detail,
         isConflict ? ApiJson.MAPPER.convertValue(detail, Reason.class) : null,
-        status.isTentative() ? scope : null);
+        status.isTentative() ? scope : null,
+        acceptance == null ? null : acceptance.encode());
   }
 
   static BatchReply toBatchReply(List<WriteResult> results) {

@@ -8,6 +8,7 @@ import io.oxbow.client.core.Request;
 import io.oxbow.client.core.Response;
 import io.oxbow.client.core.Scheduler;
 import io.oxbow.client.core.Transport;
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.WriteId;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.RequestContext;
@@ -175,11 +176,14 @@ final class SimulatedTransport implements Transport, Scheduler {
   private static WriteSubmission toSubmission(OutgoingWrite write) {
     // The checker's model cannot explain the reason conflict_reported of an after_conflict copy.
     boolean isFirst = BindingConflicts.FIRST_ATTEMPT.equals(write.attempt());
+    String observations = write.write().observations();
     return new WriteSubmission(
         ApiConversions.toRequest(write.toBody()),
         1,
         false,
-        isFirst ? WriteSubmission.Attempt.FIRST : WriteSubmission.Attempt.UNKNOWN);
+        isFirst ? WriteSubmission.Attempt.FIRST : WriteSubmission.Attempt.UNKNOWN,
+        null,
+        observations == null ? null : FirstAcceptance.decode(observations));
   }
 
   private <T> void sendRead(

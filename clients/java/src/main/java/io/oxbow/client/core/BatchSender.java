@@ -220,6 +220,7 @@ final class BatchSender {
 
   private void handleReply(Batch batch, List<BatchReply.Result> results, Result<BatchReply> result)
       throws IOException {
+    keepObservations(batch, results);
     int firstErrorIndex = -1;
     for (int index = 0; index < batch.writes().size(); index++) {
       ChainedWrite write = chain.findUnresolvedWrite(batch.writes().get(index).sequence);
@@ -258,6 +259,23 @@ final class BatchSender {
     budget.recordRefusedWrite();
     if (chain.findUnresolvedWrite(write.sequence) != null) {
       handleProblem(write, Objects.requireNonNull(results.get(firstErrorIndex).error()), result);
+    }
+  }
+
+  /** Precedes the acknowledgements, since the application may act on them and stop. */
+  private void keepObservations(Batch batch, List<BatchReply.Result> results) {
+    List<StoredWrite> changed = new ArrayList<>();
+    for (int index = 0; index < batch.writes().size(); index++) {
+      ChainedWrite write = chain.findUnresolvedWrite(batch.writes().get(index).sequence);
+      WriteReply reply = results.get(index).write();
+      String observations = reply == null ? null : reply.observations();
+      if (write != null && observations != null && write.stored.observations() == null) {
+        write.stored = write.stored.withObservations(observations);
+        changed.add(write.stored);
+      }
+    }
+    if (!changed.isEmpty()) {
+      queue.storeObservations(changed);
     }
   }
 

@@ -36,7 +36,8 @@ public final class BindingConflicts {
             WriteReply.Outcome.DEFERRED,
             null,
             null,
-            WriteReply.ConflictScope.FLEET)
+            WriteReply.ConflictScope.FLEET,
+            reply.observations())
         : reply;
   }
 }

@@ -32,6 +32,10 @@ public record OutgoingWrite(
     if (attempt != null) {
       json.append(",\"attempt\":\"").append(attempt).append('"');
     }
+    if (write.observations() != null) {
+      json.append(",\"observations\":")
+          .append(new String(Json.encodeValue(write.observations()), UTF_8));
+    }
     ChainPosition link = write.link();
     WriteReference previous = link.previous();
     if (previous == null) {

@@ -12,7 +12,13 @@ final class Refusals {
   /** Fields that this client adds. A node that refuses one is of an older release. */
   private static final List<String> CLIENT_FIELDS =
       Arrays.asList(
-          "session", "first", "previous", "skip", "read_token", BindingConflicts.ATTEMPT_FIELD);
+          "session",
+          "first",
+          "previous",
+          "skip",
+          "read_token",
+          "observations",
+          BindingConflicts.ATTEMPT_FIELD);
 
   private Refusals() {}
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param refusal set once the write has left its chain, and only its callback is outstanding
  * @param noopCause why a client of release 0.1.0 may have sent a {@code noop} with the same id
  * @param hasBindingConflict whether the application may have been told that a conflict is final
+ * @param observations those of its first acknowledgement, which every later send carries
  */
 public record StoredWrite(
     String principal,
@@ -30,7 +31,8 @@ public record StoredWrite(
     String body,
     @Nullable Problem refusal,
     @Nullable Problem noopCause,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasBindingConflict) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasBindingConflict,
+    @Nullable String observations) {
   /** Encodes {@code body}, which must have a session and a sequence. */
   public static StoredWrite create(
       String principal, ChainPosition link, WriteBody body, @Nullable Problem noopCause) {
@@ -49,7 +51,8 @@ public record StoredWrite(
         new String(Json.encodeValue(body), UTF_8),
         null,
         noopCause,
-        false);
+        false,
+        null);
   }
 
   public WriteReference toReference() {
@@ -68,7 +71,16 @@ public record StoredWrite(
 
   public StoredWrite withRefusal(Problem problem) {
     return new StoredWrite(
-        principal, session, sequence, link, requires, body, problem, noopCause, hasBindingConflict);
+        principal,
+        session,
+        sequence,
+        link,
+        requires,
+        body,
+        problem,
+        noopCause,
+        hasBindingConflict,
+        observations);
   }
 
   /** Returns whether the write asks for a predicted conflict to be binding. */
@@ -90,12 +102,27 @@ public record StoredWrite(
         extended,
         refusal,
         noopCause,
-        hasBindingConflict);
+        hasBindingConflict,
+        observations);
   }
 
   StoredWrite withBindingConflict() {
     return new StoredWrite(
-        principal, session, sequence, link, requires, body, refusal, noopCause, true);
+        principal, session, sequence, link, requires, body, refusal, noopCause, true, observations);
+  }
+
+  StoredWrite withObservations(String text) {
+    return new StoredWrite(
+        principal,
+        session,
+        sequence,
+        link,
+        requires,
+        body,
+        refusal,
+        noopCause,
+        hasBindingConflict,
+        text);
   }
 
   StoredWrite withLink(ChainPosition changed) {
@@ -108,6 +135,7 @@ public record StoredWrite(
         body,
         refusal,
         noopCause,
-        hasBindingConflict);
+        hasBindingConflict,
+        observations);
   }
 }

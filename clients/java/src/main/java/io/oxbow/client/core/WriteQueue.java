@@ -130,6 +130,16 @@ final class WriteQueue {
     }
   }
 
+  /** Makes the observations that {@code writes} have just received durable, with one record. */
+  void storeObservations(List<StoredWrite> writes) {
+    try {
+      storeChange(state.getNextSequence(), state.getNextLink(), 0, writes, List.of());
+    } catch (IOException e) {
+      // This opening still sends them.
+      core.observer.onError(Failure.ofCause(e));
+    }
+  }
+
   void markHeld(long sequence) {
     heldSequence = Math.max(heldSequence, sequence);
   }

@@ -49,6 +49,7 @@ final class ScriptedSite implements Transport, Scheduler {
   final List<List<String>> receivedTokens = new ArrayList<>();
 
   WriteReply.Outcome predictedOutcome = WriteReply.Outcome.APPLIED;
+  String observations;
   boolean isReachable = true;
   boolean hasExpiredVerdicts;
   boolean isTokenForked;
@@ -272,7 +273,8 @@ final class ScriptedSite implements Transport, Scheduler {
             predictedOutcome,
             null,
             null,
-            null),
+            null,
+            observations),
         null);
   }
 

@@ -99,6 +99,23 @@ class UnansweredAttemptTest {
   }
 
   @Test
+  void resendFromAReopenedOutboxHasTheFirstObservations() throws IOException {
+    device.core.submitWrites(List.of(BINDING_CALL));
+    for (String observations : List.of("first", "second", "third")) {
+      site.observations = observations;
+      site.runMillis(10);
+      device.restartWith(device.outbox);
+    }
+
+    assertThat(site.receivedWrites)
+        .extracting(write -> write.write().observations())
+        .containsExactly(null, "first", "first");
+    StringBuilder json = new StringBuilder();
+    site.receivedWrites.get(2).appendJson(json);
+    assertThat(json).contains("\"observations\":\"first\"");
+  }
+
+  @Test
   void conflictIsDeferredAfterAnUnansweredAttempt() throws IOException {
     site.predictedOutcome = WriteReply.Outcome.CONFLICT;
     site.replyDroppingNodes.add(0);

@@ -49,6 +49,7 @@ final class CelEnvironment {
               "overlapping", ListType.create(DYN), ListType.create(DYN), STRING, STRING),
           declareFunction("principal", STRING),
           declareFunction("site", STRING),
+          declareFunction("first_site", STRING),
           declareFunction("role", STRING),
           declareFunction("write_id", INT),
           declareFunction("is_observed", BOOL),

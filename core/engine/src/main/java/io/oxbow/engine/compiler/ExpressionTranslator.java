@@ -110,6 +110,7 @@ final class ExpressionTranslator {
           "overlapping",
           "principal",
           "site",
+          "first_site",
           "role",
           "write_id",
           "is_observed",

@@ -14,7 +14,7 @@ enum Inputs {
   RECORD;
 
   private static final Set<String> STATE_FUNCTIONS =
-      Set.of("read", "scan", "lookup", "accept_time", "is_observed");
+      Set.of("read", "scan", "lookup", "accept_time", "is_observed", "first_site");
   private static final Set<String> CALLER_FUNCTIONS =
       Set.of("principal", "site", "role", "write_id");
 

@@ -17,6 +17,7 @@ final class FunctionCall extends Expression {
     ACCEPT_TIME(0),
     PRINCIPAL(0),
     SITE(0),
+    FIRST_SITE(0),
     ROLE(0),
     WRITE_ID(0),
     IS_OBSERVED(0),
@@ -61,6 +62,7 @@ final class FunctionCall extends Expression {
       case ACCEPT_TIME -> formatAcceptTime(frame);
       case PRINCIPAL -> frame.getWrite().appendPrincipal(frame);
       case SITE -> frame.getWrite().appendSite(frame);
+      case FIRST_SITE -> frame.getWrite().appendFirstSite(frame);
       case ROLE -> frame.getWrite().appendRole(frame);
       case WRITE_ID -> frame.appendInt(frame.getWrite().computeId());
       case IS_OBSERVED -> toReference(frame.getWrite().isObserved());

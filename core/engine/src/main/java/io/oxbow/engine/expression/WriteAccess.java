@@ -8,6 +8,8 @@ public interface WriteAccess {
 
   int appendSite(Frame frame);
 
+  int appendFirstSite(Frame frame);
+
   int appendRole(Frame frame);
 
   /** Returns a positive hash of the principal, the session and the sequence. */

@@ -2,6 +2,7 @@ package io.oxbow.commit.requests;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.admission.Admission;
+import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.engine.Catalog;
@@ -217,14 +218,16 @@ public final class CommitWrites {
           ErrorCode.OVERLOADED,
           "checking the batch's earlier writes took " + MAX_VALIDATION_STEPS + " steps");
     }
-    Write write =
+    // A later CSN than the catalog's would close the version that this catalog resolves.
+    AppliedState applied = state.getApplied();
+    Write validated =
         validator.validate(
-            state.getApplied().catalog(),
-            removeDecidedPredecessor(context, submission.request())
-                .withCsns(state.getApplied().csn(), 0),
+            applied.catalog(),
+            removeDecidedPredecessor(context, submission.request()).withCsns(applied.csn(), 0),
             context.caller(),
             Catalog.HEADQUARTERS,
             clock.getWallClockMillis());
+    Write write = submission.addFirstAcceptance(validated, applied.catalog(), context.caller());
     if (payload.getLength() + Integer.BYTES + write.getLength() > Admission.MAX_SECTION_BYTES) {
       return new Refusal(
           payload.getLength() == 0 ? ErrorCode.TOO_LARGE : ErrorCode.OVERLOADED,

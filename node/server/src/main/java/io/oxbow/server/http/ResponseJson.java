@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
@@ -42,6 +43,7 @@ final class ResponseJson {
   private static final SerializableString DEFERRED = new SerializedString("deferred");
   private static final SerializableString RESULT = new SerializedString("result");
   private static final SerializableString REASON = new SerializedString("reason");
+  private static final SerializableString OBSERVATIONS = new SerializedString("observations");
   private static final SerializableString PRINCIPAL = new SerializedString("principal");
   private static final SerializableString ACCEPTED_AT = new SerializedString("accepted_at");
 
@@ -72,6 +74,11 @@ final class ResponseJson {
       json.writeString(status.hasSiteScope() ? SITE : FLEET);
     }
     writeOutcomeFields(json, status.outcome(), status.detail());
+    FirstAcceptance acceptance = status.firstAcceptance();
+    if (acceptance != null && isAcknowledgement) {
+      json.writeFieldName(OBSERVATIONS);
+      json.writeString(acceptance.encode());
+    }
     json.writeEndObject();
   }
 

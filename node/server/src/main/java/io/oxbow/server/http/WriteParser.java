@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.api.WriteReference;
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
@@ -67,6 +68,7 @@ final class WriteParser {
   private long acknowledgedSequence;
   private boolean writesFollowReads;
   private @Nullable List<SessionToken> readTokens;
+  private @Nullable FirstAcceptance firstAcceptance;
 
   /** The fields of a write, named in JSON in lower case. */
   enum Field {
@@ -85,6 +87,7 @@ final class WriteParser {
     MIN_COPIES,
     ACKNOWLEDGED_SEQUENCE,
     WRITES_FOLLOW_READS,
+    OBSERVATIONS,
     READ_TOKEN,
     FIRST,
     PREVIOUS,
@@ -249,6 +252,7 @@ final class WriteParser {
       case ACKNOWLEDGED_SEQUENCE ->
           acknowledgedSequence = readInteger(name, 0, SessionEndpoints.MAX_SEQUENCE);
       case WRITES_FOLLOW_READS -> writesFollowReads = readBoolean(name);
+      case OBSERVATIONS -> firstAcceptance = FirstAcceptance.decode(readString(name));
       case READ_TOKEN -> readTokens = readSessionTokens(name);
     }
   }
@@ -298,7 +302,8 @@ final class WriteParser {
         minCopies,
         writesFollowReads,
         session == null && attempt == Attempt.UNKNOWN ? Attempt.FIRST : attempt,
-        readTokens);
+        readTokens,
+        firstAcceptance);
   }
 
   private @Nullable WriteLink createLink() {

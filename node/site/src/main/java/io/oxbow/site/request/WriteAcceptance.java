@@ -1,8 +1,10 @@
 package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.DeferredObservations;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
@@ -321,7 +323,7 @@ public final class WriteAcceptance {
     WriteRequest request = submission.request();
     Write write =
         submission.bindReportedConflict(
-            validateWrite(request, order.getAwaitedCsn(session, request)));
+            validateWrite(submission, order.getAwaitedCsn(session, request)));
     boolean isBound = write.getBindingReason() != null;
     // Below a later sequence, the view might show the write twice or out of order.
     boolean isOvertaken = SessionOrder.isOvertaken(session, request);
@@ -350,11 +352,12 @@ public final class WriteAcceptance {
         long awaitedCsn =
             Math.max(context.token().csn(), order.getPredecessorsAwaitedCsn(session, request));
         write =
-            validateWrite(request, Math.max(awaitedCsn, published.getCsn()))
+            validateWrite(submission, Math.max(awaitedCsn, published.getCsn()))
                 .withPrediction(deferExecution(write, execution));
         execution = acceptor.predictWrite(write);
       }
     }
+    FirstAcceptance acceptance = FirstAcceptance.fromWrite(write.withPrediction(execution));
     entryFull = queue.appendWrite(session, write, execution, followsInsertion);
     if (execution.getOutcome() == Outcome.CONFLICT
         && request.rejectOnPredictedConflict()
@@ -373,7 +376,8 @@ public final class WriteAcceptance {
             execution.getDetail(),
             0,
             /* singleDisk= */ false,
-            execution.getOutcome() != Outcome.DEFERRED && published.hasSiteScope(write)));
+            execution.getOutcome() != Outcome.DEFERRED && published.hasSiteScope(write),
+            acceptance));
   }
 
   private Execution deferExecution(Write write, Execution execution) {
@@ -381,12 +385,16 @@ public final class WriteAcceptance {
         published.getPrefix().getCatalog(), write, execution);
   }
 
-  private Write validateWrite(WriteRequest request, long awaitedCsn) throws WriteRefusedException {
-    return validator.validate(
-        published.getPrefix().getCatalog(),
-        request.withCsns(published.getCsn(), awaitedCsn),
-        context.caller(),
-        support.identity().siteName(),
-        support.environment().getClock().getWallClockMillis());
+  private Write validateWrite(WriteSubmission submission, long awaitedCsn)
+      throws WriteRefusedException {
+    Catalog catalog = published.getPrefix().getCatalog();
+    Write write =
+        validator.validate(
+            catalog,
+            submission.request().withCsns(published.getCsn(), awaitedCsn),
+            context.caller(),
+            support.identity().siteName(),
+            support.environment().getClock().getWallClockMillis());
+    return submission.addFirstAcceptance(write, catalog, context.caller());
   }
 }

@@ -2,6 +2,7 @@ package io.oxbow.site.request;
 
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
@@ -117,6 +118,7 @@ public final class WriteLookup {
         write.getContentHash(),
         durability.getEntryLevel(stamp.originId(), stamp.timestamp())
             != Durability.Level.REPLICATED,
-        prediction.outcome() != Outcome.DEFERRED && published.hasSiteScope(write));
+        prediction.outcome() != Outcome.DEFERRED && published.hasSiteScope(write),
+        FirstAcceptance.fromWrite(write));
   }
 }

@@ -1,0 +1,121 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.FreightFleetTestBase.encodeArguments;
+import static io.oxbow.simulator.FreightFleetTestBase.getCode;
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.NODE_B;
+import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.FirstAcceptance;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.SimulatedProcess;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An isolated node acknowledges a write, and its copy at another node commits first. */
+class ResentObservationTest {
+  private static final String OTHER_NODE = OTHER_SITE + "-a";
+  private static final String RESERVE = "'sku':'red','reservation_id':'r','quantity':3";
+
+  private final RecoveryCluster fleet = new RecoveryCluster(1, SITE, OTHER_SITE);
+  private int sessionCount;
+
+  @BeforeEach
+  void receiveStock() {
+    fleet.startSite(SITE);
+    fleet.startSite(OTHER_SITE);
+    commitCall("hq-1", "receive_stock", "'sku':'red','quantity':10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NODE_B, OTHER_NODE, "hq-1"})
+  void pickThatWasAcknowledgedInTimeCommitsAfterTheExpiryTime(String node) {
+    long nowMillis = SimulatedProcess.WALL_CLOCK_START_MILLIS + fleet.simulation.getNowMillis();
+    commitCall(
+        NODE_A,
+        "reserve_stock",
+        RESERVE + ",'expires_at':'" + Instant.ofEpochMilli(nowMillis + 5000) + "'");
+    WriteSubmission pick = acknowledgeAtIsolatedNode("pick_stock", "'reservation_id':'r'");
+    fleet.simulation.runFor(10_000);
+    assertThat(resendWrite(node, pick, Caller.ANY_SITE).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
+  void pickDoesNotConsumeAReplacedReservation() {
+    commitCall("hq-1", "reserve_stock", RESERVE);
+    WriteSubmission pick = acknowledgeAtIsolatedNode("pick_stock", "'reservation_id':'r'");
+    commitCall("hq-1", "release_stock", "'reservation_id':'r'");
+    commitCall("hq-1", "reserve_stock", RESERVE);
+    assertThat(getCode(resendWrite(OTHER_NODE, pick, OTHER_SITE))).isEqualTo("holding_changed");
+  }
+
+  @Test
+  void countKeepsALaterReservation() {
+    WriteSubmission count = acknowledgeAtIsolatedNode("count_stock", "'sku':'red','counted':8");
+    commitCall("hq-1", "reserve_stock", RESERVE);
+    assertThat(Values.toJavaMap(resendWrite(OTHER_NODE, count, OTHER_SITE).detail()))
+        .containsEntry("difference", -2L);
+  }
+
+  @Test
+  void firstSiteNeedsACredentialThatIsValidThere() {
+    commitCall(NODE_A, "reserve_stock", RESERVE);
+    WriteSubmission pick = acknowledgeAtIsolatedNode("pick_stock", "'reservation_id':'r'");
+    assertThat(getCode(resendWrite(OTHER_NODE, pick, OTHER_SITE))).isEqualTo("not_holder");
+  }
+
+  /** Returns the submission of a retry. */
+  private WriteSubmission acknowledgeAtIsolatedNode(String procedure, String fields) {
+    fleet.simulation.getNetwork().isolate(List.of(NODE_A));
+    WriteRequest request = createCall(procedure, fields);
+    WriteStatus status = submitWrite(NODE_A, new WriteSubmission(request), SITE, 0);
+    assertThat(status.outcome()).isEqualTo(Outcome.APPLIED);
+    FirstAcceptance acceptance = FirstAcceptance.decode(status.firstAcceptance().encode());
+    return new WriteSubmission(
+        request, 1, false, WriteSubmission.Attempt.UNKNOWN, null, acceptance);
+  }
+
+  private WriteStatus resendWrite(String node, WriteSubmission submission, String audience) {
+    WriteStatus verdict = submitWrite(node, submission, audience, 20_000);
+    assertThat(verdict.isTentative()).isFalse();
+    return verdict;
+  }
+
+  private WriteStatus submitWrite(
+      String node, WriteSubmission submission, String audience, long waitMillis) {
+    RequestContext context =
+        new RequestContext(
+            new Caller("ana", "ana-token", Role.SCANNER, audience), SessionToken.EMPTY);
+    List<WriteResult> results =
+        fleet.sendRequest(
+            node,
+            (service, responder) ->
+                service.submitWrites(context, List.of(submission), waitMillis, responder));
+    return (WriteStatus) results.getFirst();
+  }
+
+  private void commitCall(String node, String procedure, String fields) {
+    fleet.commitWrite(node, createCall(procedure, fields));
+    fleet.simulation.runFor(1000);
+  }
+
+  private WriteRequest createCall(String procedure, String fields) {
+    return WriteRequest.createCall(
+        "s" + sessionCount++, 1, procedure, encodeArguments("'partition':'global'," + fields));
+  }
+}

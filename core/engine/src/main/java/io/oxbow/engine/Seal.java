@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param markerCsns the CSN that each node had applied when it logged its marker of this round
  * @param previousRoundCsn the least such CSN of the previous round
  * @param sealedCsn the set is sealed past this CSN
- * @param requestedRound the number of ended rounds that scheduled calls wait for
+ * @param requestedRound the number of ended rounds that scheduled calls or the expiry of session
+ *     marks wait for
  */
 public record Seal(
     long round,
@@ -43,7 +44,7 @@ public record Seal(
     return decode(reader.read(createKey(replicaSet)));
   }
 
-  /** Returns whether a catalog change or a scheduled call waits for further rounds. */
+  /** Returns whether a catalog change or a request waits for further rounds. */
   public boolean isPending(Catalog catalog, String replicaSet) {
     return round < requestedRound || catalog.getRequestedSealCsn(replicaSet) > sealedCsn;
   }
@@ -52,7 +53,7 @@ public record Seal(
    * Requests a seal past the current write, which does not know its CSN. The markers of the running
    * round may precede that write, so the two rounds that count are the next ones.
    */
-  Seal withRequest() {
+  public Seal withRequest() {
     return new Seal(round, markerCsns, previousRoundCsn, sealedCsn, round + 3);
   }
 
@@ -102,11 +103,24 @@ public record Seal(
             requestedRound);
   }
 
-  static RecordKey createKey(String replicaSet) {
+  public static RecordKey createKey(String replicaSet) {
     return RecordKey.of(Catalog.getSetPartition(replicaSet), "marker");
   }
 
-  byte[] encode() {
+  /** Returns the replica set whose seal has {@code key}, or null if it is no such key. */
+  public static @Nullable String findReplicaSet(RecordKey key) {
+    String prefix = Catalog.getSetPartition("");
+    String partition = key.getPartition();
+    String replicaSet = partition.startsWith(prefix) ? partition.substring(prefix.length()) : null;
+    return replicaSet != null && key.equals(createKey(replicaSet)) ? replicaSet : null;
+  }
+
+  /** Returns whether a round of {@code replicaSet} can end. */
+  public static boolean isPossible(Catalog catalog, String replicaSet) {
+    return !listNodes(catalog, replicaSet).isEmpty();
+  }
+
+  public byte[] encode() {
     return Values.fromJava(
         Map.of(
             "round",

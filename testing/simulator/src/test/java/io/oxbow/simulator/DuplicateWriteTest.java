@@ -16,6 +16,7 @@ import io.oxbow.service.RecordResult;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.node.SiteNode;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -165,6 +166,38 @@ final class DuplicateWriteTest extends SessionTestBase {
     assertThat(readStoredKeys()).hasSize(2);
     cluster.getSimulation().runFor(60_000);
     assertThat(readStoredKeys()).containsExactly(STOCK_KEY);
+  }
+
+  @Test
+  void marksOutliveTheRetentionWhileACutSiteMayHoldACopy() {
+    startCluster(ExpiredVerdictsTest.createSettings());
+    isolateNodes(SITE_NODES);
+    scanner.logWrite(NODE_A, receipt);
+    new ScriptedScanner(cluster).decideWrite(OTHER_SITE_NODE, receipt);
+    cluster.getSimulation().runFor(60_000);
+
+    blockUploads();
+    healNetwork();
+
+    assertThat(readStoredKeys()).contains(STOCK_KEY);
+    assertThat(SITE_NODES).map(this::readStock).containsOnly(5L);
+    unblockUploads();
+    cluster.getSimulation().runFor(60_000);
+    assertThat(readStoredKeys()).containsExactly(STOCK_KEY);
+  }
+
+  @Test
+  void retryThatFollowsTheExpiryOfItsMarksIsHiddenAtACutSite() {
+    startCluster(ExpiredVerdictsTest.createSettings());
+    new ScriptedScanner(cluster).decideWrite(OTHER_SITE_NODE, receipt);
+    cluster.getSimulation().runFor(60_000);
+    isolateNodes(SITE_NODES);
+
+    scanner.logWrite(NODE_A, receipt);
+
+    Object stock = readStock(NODE_A);
+    ExpectedFailure.expectFailure(
+        "roaming-write-shown-twice", () -> assertThat(stock).isEqualTo(5L));
   }
 
   @Test

@@ -222,6 +222,8 @@ public final class VerdictExpiry {
       }
     }
     KeyRange allRuns = KeyRange.ofPrefix(set.getVerdictPrefix());
+    MarkRetention marks =
+        new MarkRetention(view, state.getApplied().catalog(), set.getReplicaSet(), payload);
     RecordKey position = afterKey;
     for (int budget = settings.sweepRecordCount(); budget > 0; ) {
       try (StateCursor cursor =
@@ -241,7 +243,11 @@ public final class VerdictExpiry {
               anyCutoff.includes(record, run)
                   || (acknowledgedCutoff.includes(record, run)
                       && isAcknowledged(view, session, run));
-          if (due && !(isLast && run.isExpired())) {
+          if (due
+              && !(isLast
+                  && (run.isExpired()
+                      || !marks.checkExpirable(
+                          StoredVerdicts.readSession(view, session), record.version())))) {
             // The last run stays as a stub, from which the site knows the session's sequence.
             payload.writeBytes(record.key().getEncoded());
             payload.writeBytes(

@@ -6,6 +6,7 @@ import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.LockedRetry;
+import io.oxbow.engine.Seal;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.Effect;
@@ -29,6 +30,12 @@ final class MaintenanceSteps {
       }
       if (ExceptionResolution.isRetryLockKey(replacement.key())) {
         endLockedRetry(records, sessions, catalog, replacement, csn);
+        continue;
+      }
+      String sealedSet = Seal.findReplicaSet(replacement.key());
+      if (sealedSet != null) {
+        Seal seal = Seal.readFrom(key -> records.readNow(records.getSlot(key)), sealedSet);
+        records.write(records.getSlot(replacement.key()), csn, seal.withRequest().encode());
         continue;
       }
       records.write(records.getSlot(replacement.key()), csn, replacement.value());

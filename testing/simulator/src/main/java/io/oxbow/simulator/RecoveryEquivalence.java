@@ -139,6 +139,9 @@ final class RecoveryEquivalence {
                 && participants.stream().allMatch(Participant::isFinished),
         "the workload does not end");
     waitUntilSettled();
+    if (random.nextInt(3) == 0) {
+      replaceDisks(run.drawSite());
+    }
     // A retired site follows no recovery, so its writes would be late in a second one.
     if (random.nextInt(3) == 0 && !recoversTwiceFromSites()) {
       run.recorder().incrementCount("recovered_retirements");
@@ -146,6 +149,19 @@ final class RecoveryEquivalence {
       waitUntilSettled();
     }
     return mistakeCsn;
+  }
+
+  private void replaceDisks(String site) {
+    for (String name : SimulatedCluster.getNodeNames(site)) {
+      run.trace().accept("new disk at " + name);
+      run.recorder().incrementCount("disks_replaced_before_recovery");
+      cluster.getSimulation().getNode(name).kill();
+      cluster.getSimulation().getNode(name).getDisk().wipe();
+      cluster.getCsnMonitor().recordDiskLoss(name);
+      cluster.startNode(name);
+      operator.waitUntil(() -> cluster.isReady(name), name + " is not ready");
+      waitUntilSettled();
+    }
   }
 
   private boolean recoversTwiceFromSites() {

@@ -11,6 +11,8 @@ import io.oxbow.engine.Outcome;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recovery needs outlives a site's disks, the verdicts and an earlier recovery. */
 final class RecoveryRetentionTest extends RecoveryTestBase {
@@ -44,6 +46,31 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(100);
     assertThat(listWrites()).contains("unknown a 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesOutliveTheReplacementOfEveryDisk(boolean wereGivenUp) {
+    startFleet(SETTINGS);
+    for (int sequence = 1; sequence <= 200; sequence++) {
+      fleet.commitWrite(NODE_A, createReceipt("a", sequence, 1));
+    }
+    if (wereGivenUp) {
+      runbook.authorizeHistory(restoreGroup());
+      runbook.waitForCommonStock();
+    }
+    fleet.commitWrite(NODE_A, createReceipt("later", 1, 7));
+    for (String node : SimulatedCluster.getNodeNames(SITE)) {
+      fleet.wipeNode(node);
+      fleet.startNodes(List.of(node));
+      fleet.simulation.runFor(10_000);
+    }
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(wereGivenUp ? 107 : 307);
+    assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
+    assertThat(listWrites()).isEmpty();
   }
 
   @Test

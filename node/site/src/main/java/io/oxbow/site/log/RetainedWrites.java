@@ -5,9 +5,11 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.SegmentLog;
-import java.util.ArrayDeque;
+import io.oxbow.storage.SegmentLogOptions;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -16,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The segments that the tentative log has dropped because their entries committed. They are kept,
  * within a quota, so that the node can report the writes that a restore has lost. A segment is only
- * hard-linked, so no write is copied. Owned by the store's loop; every call blocks on the disk.
+ * hard-linked. A node with an empty disk copies its peers' instead. Owned by the store's loop;
+ * every call blocks on the disk.
  *
  * <p>Each truncation makes one directory, named as {@link Batch#getPath} shows. The file {@code
  * dropped-csn} has the highest CSN of a deleted one.
@@ -46,8 +49,12 @@ public final class RetainedWrites {
     }
   }
 
+  private static final Comparator<Batch> OLDEST_FIRST =
+      Comparator.comparingLong(Batch::csn).thenComparingLong(Batch::index);
+
   private final Disk disk;
-  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  private final PriorityQueue<Batch> batches = new PriorityQueue<>(OLDEST_FIRST);
+  private long nextIndex;
   private int readerCount;
 
   /** Volatile, like {@link #droppedCsn}, because any thread may read the gauges. */
@@ -62,13 +69,14 @@ public final class RetainedWrites {
         .filter(BATCH_NAME.asMatchPredicate())
         .map(Batch::parseName)
         .forEach(batches::add);
+    nextIndex = batches.stream().mapToLong(Batch::index).max().orElse(-1) + 1;
     sizeBytes = batches.stream().mapToLong(Batch::sizeBytes).sum();
     try {
       byte[] stored = disk.readSmallFile(DROPPED_CSN_FILE, FORMAT_VERSION);
       droppedCsn = stored == null ? 0 : new ByteReader(stored).readVarint();
     } catch (DamagedDataException e) {
       LOG.warn("assuming that all earlier writes were dropped: {}", e.getMessage());
-      droppedCsn = batches.isEmpty() ? 0 : batches.getFirst().csn();
+      droppedCsn = batches.isEmpty() ? 0 : batches.element().csn();
     }
   }
 
@@ -84,7 +92,7 @@ public final class RetainedWrites {
   /** Returns the batches, oldest first. They and the tentative log stay until {@link #unpin}. */
   public List<Batch> pinBatches() {
     readerCount++;
-    return List.copyOf(batches);
+    return batches.stream().sorted(OLDEST_FIRST).toList();
   }
 
   public void unpin() {
@@ -97,24 +105,44 @@ public final class RetainedWrites {
 
   /** Durably keeps the segments of {@code log} below {@code position}; there is at least one. */
   void retainSegments(SegmentLog log, long position, long csn) {
-    long linkedBytes = log.linkSegmentsBelow(position, INCOMING_DIRECTORY);
-    Batch batch =
-        new Batch(batches.isEmpty() ? 0 : batches.getLast().index() + 1, csn, linkedBytes);
+    addIncomingBatch(csn, log.linkSegmentsBelow(position, INCOMING_DIRECTORY));
+  }
+
+  /** Durably keeps records of a peer's tentative log; there is at least one. */
+  public void addCopiedRecords(List<byte[]> records, long csn) {
+    long recordBytes;
+    try (SegmentLog log =
+        SegmentLog.open(disk, INCOMING_DIRECTORY, new SegmentLogOptions(Long.MAX_VALUE, 0))) {
+      records.forEach(log::append);
+      log.sync();
+      recordBytes = log.getEndPosition() - log.getStartPosition();
+    }
+    addIncomingBatch(csn, recordBytes);
+  }
+
+  /** Durably records that writes through {@code csn} may be missing. */
+  public void advanceDroppedCsn(long csn) {
+    if (csn > droppedCsn) {
+      ByteWriter output = new ByteWriter(10);
+      output.writeVarint(csn);
+      disk.replaceSmallFile(DROPPED_CSN_FILE, FORMAT_VERSION, output.toByteArray());
+      droppedCsn = csn;
+    }
+  }
+
+  private void addIncomingBatch(long csn, long bytes) {
+    Batch batch = new Batch(nextIndex++, csn, bytes);
     disk.rename(INCOMING_DIRECTORY, batch.getPath());
     disk.syncDirectory(DIRECTORY);
     batches.add(batch);
-    addSizeBytes(linkedBytes);
+    addSizeBytes(bytes);
   }
 
   /** Deletes the oldest batches until at most {@code maxBytes} remain. */
   public void dropBatches(long maxBytes) {
     while (sizeBytes > Math.max(0, maxBytes) && !isPinned()) {
-      Batch batch = batches.removeFirst();
-      long csn = Math.max(droppedCsn, batch.csn());
-      ByteWriter output = new ByteWriter(10);
-      output.writeVarint(csn);
-      disk.replaceSmallFile(DROPPED_CSN_FILE, FORMAT_VERSION, output.toByteArray());
-      droppedCsn = csn;
+      Batch batch = batches.remove();
+      advanceDroppedCsn(batch.csn());
       disk.delete(batch.getPath());
       disk.syncDirectory(DIRECTORY);
       addSizeBytes(-batch.sizeBytes());

@@ -26,6 +26,7 @@ import io.oxbow.site.peer.QueryLink;
 import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.recovery.CatchUp;
 import io.oxbow.site.recovery.DirectoryOwnership;
+import io.oxbow.site.recovery.RetainedCopier;
 import io.oxbow.site.recovery.SiteRepair;
 import io.oxbow.site.recovery.TailSalvage;
 import io.oxbow.site.replica.CommittedPrefix;
@@ -165,6 +166,12 @@ final class Components implements AutoCloseable {
     fanOut = new FanOut(environment, peers, durability, tail, policy, requestRound);
     catchUp =
         new CatchUp(disk, replica, membership.getSitePeers(), peerLinks, durability, settings);
+    new RetainedCopier(
+            environment,
+            new RetainedCopier.Parts(disk, storeLoop, storage, replica, membership.getSitePeers()),
+            catchUp,
+            3 * settings.siteDiskReserveBytes())
+        .start();
     uplink =
         new Uplink(
             environment,

@@ -18,12 +18,9 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.ReportChunk;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
-import io.oxbow.site.log.RetainedWrites;
+import io.oxbow.site.log.RetainedCopy;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.storage.Disk;
-import io.oxbow.storage.LogPrefixReader;
-import io.oxbow.storage.SegmentLog;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -58,40 +55,31 @@ public final class ReportScan implements AutoCloseable {
   public record Scope(
       Restores restores, @Nullable VersionVector uploadedVector, VersionVector discardedVector) {}
 
-  private final Disk disk;
-  private final RetainedWrites retained;
+  private final RetainedScan records;
+  private final boolean hasDroppedWrites;
+  private final VersionVector discardedVector;
   private final Scope scope;
   private final CommittedPrefix prefix;
   private final VersionVector committedVector;
   private final StoreReport storeReport;
   private final FormerExceptions exceptions;
   private final LaterCopies laterCopies;
-  private final ArrayDeque<RetainedWrites.Batch> batches = new ArrayDeque<>();
-  private final SegmentLog.Cursor tailCursor;
-  private final long tailEndPosition;
   private final Map<SessionKey, StoredRun> runsBySession = new HashMap<>();
   private final Map<Long, Long> lastCsnsByOrigin = new HashMap<>();
-  private @Nullable LogPrefixReader batchReader;
   private Iterator<Map.Entry<Stamp, Write>> entryWrites = Collections.emptyIterator();
   private long cachedBytes;
-  private long batchEndPosition;
-  private boolean isIncomplete;
   private boolean hasTentativeWrites;
 
   public ReportScan(Disk disk, SiteStorage storage, Scope scope) {
-    this.disk = disk;
     this.scope = scope;
-    retained = storage.getRetainedWrites();
     prefix = CommittedPrefix.load(storage.getStore().openView());
     committedVector = prefix.getSetReader().readCommittedVector();
     storeReport = new StoreReport(prefix.getState(), prefix.getSetRecords(), this::isLost);
     exceptions = new FormerExceptions(prefix.getSetReader(), this::isLost);
     laterCopies = new LaterCopies(prefix.getSetRecords().getReplicaSet());
-    retained.pinBatches().stream().filter(batch -> isLost(batch.csn())).forEach(batches::add);
-    isIncomplete = isLost(retained.getDroppedCsn());
-    SegmentLog tail = storage.getTailSegments();
-    tailCursor = tail.scan(tail.getStartPosition());
-    tailEndPosition = tail.getEndPosition();
+    records = new RetainedScan(disk, storage, this::isLost);
+    hasDroppedWrites = isLost(storage.getRetainedWrites().getDroppedCsn());
+    discardedVector = scope.discardedVector().merge(RetainedCopy.read(disk).discardedVector());
   }
 
   public ReportChunk readChunk() {
@@ -104,11 +92,11 @@ public final class ReportScan implements AutoCloseable {
         continue;
       }
       if (!entryWrites.hasNext()) {
-        byte[] record = readRecord();
+        byte[] record = records.readRecord();
         if (record == null) {
           return ReportCodec.compressWrites(writes.build())
               .setLast(true)
-              .setIncomplete(isIncomplete)
+              .setIncomplete(hasDroppedWrites || records.getDamagedCsn() != 0)
               .setHasTentativeWrites(hasTentativeWrites)
               .build();
         }
@@ -132,35 +120,14 @@ public final class ReportScan implements AutoCloseable {
 
   @Override
   public void close() {
-    if (batchReader != null) {
-      batchReader.close();
-    }
+    records.close();
     prefix.close();
-    retained.unpin();
   }
 
   /** Returns false also for a commit that an admin gave up, by a restore without a recovery. */
   private boolean isLost(long csn) {
     RestoreRecord fork = scope.restores().findFork(csn);
     return fork != null && (fork.isRecovered() || !fork.authorized());
-  }
-
-  private byte @Nullable [] readRecord() {
-    while (batchReader != null || !batches.isEmpty()) {
-      if (batchReader == null) {
-        RetainedWrites.Batch batch = batches.removeFirst();
-        batchReader = new LogPrefixReader(disk, batch.getPath());
-        batchEndPosition = batchReader.getPosition() + batch.sizeBytes();
-      }
-      byte[] record = batchReader.readNext();
-      if (record != null) {
-        return record;
-      }
-      isIncomplete |= batchReader.getPosition() != batchEndPosition;
-      batchReader.close();
-      batchReader = null;
-    }
-    return tailCursor.getPosition() < tailEndPosition ? tailCursor.readNext() : null;
   }
 
   /** Returns null if the restored history needs no report of {@code write}. */
@@ -185,7 +152,7 @@ public final class ReportScan implements AutoCloseable {
           .setLaterCopy(isLaterCopy)
           .setChangeCause(exceptions.findChangeCause(verdict.csn()))
           .setFollowsOtherSet(followsOtherSet(write, stored.run()));
-    } else if (scope.discardedVector().covers(stamp.originId(), stamp.timestamp())) {
+    } else if (discardedVector.covers(stamp.originId(), stamp.timestamp())) {
       // An earlier restore was authorized without a recovery, which gave the write up.
       return null;
     } else if (isCommitted) {

@@ -1,0 +1,185 @@
+package io.oxbow.site.recovery;
+
+import com.google.protobuf.ByteString;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.Vectors;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.RecoveryMessage;
+import io.oxbow.replication.wire.RetainedChunk;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.site.log.RetainedCopy;
+import io.oxbow.site.log.RetainedWrites;
+import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.peer.PeerState;
+import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.SiteStorage;
+import io.oxbow.storage.Disk;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a node that had an empty disk the committed writes that the site's other nodes retain, one
+ * peer after another. Otherwise each replaced disk would leave fewer copies for a recovery. The
+ * node serves meanwhile. Owned by the main loop.
+ */
+public final class RetainedCopier implements MessageLink.Handler {
+  private static final long RETRY_MILLIS = 1000;
+
+  /** What both ends of a copy use of their node. */
+  public record Parts(
+      Disk disk,
+      Executor storeLoop,
+      SiteStorage storage,
+      Replica replica,
+      List<PeerState> sitePeers) {}
+
+  private final Environment environment;
+  private final Parts parts;
+  private final CatchUp catchUp;
+  private final long minFreeBytes;
+  private RetainedCopy progress;
+  private @Nullable MessageLink link;
+  private boolean isStoring;
+  private int attemptCount;
+
+  /**
+   * Blocks on the disk. Call it before the node can install a snapshot.
+   *
+   * @param minFreeBytes the free space below which the copy pauses
+   */
+  public RetainedCopier(Environment environment, Parts parts, CatchUp catchUp, long minFreeBytes) {
+    this.environment = environment;
+    this.parts = parts;
+    this.catchUp = catchUp;
+    this.minFreeBytes = minFreeBytes;
+    progress = RetainedCopy.read(parts.disk());
+    if (!parts.replica().hasState()) {
+      progress = progress.withPending(true);
+      progress.write(parts.disk());
+    }
+  }
+
+  public void start() {
+    MessageLink.listen(
+        environment,
+        environment.getMainLoop(),
+        MessageLink.Timeouts.DEFAULT,
+        Channel.RECOVERY,
+        _ -> new RetainedSender(environment.getMainLoop(), parts));
+    scheduleAttempt();
+  }
+
+  private void scheduleAttempt() {
+    if (progress.isPending()) {
+      environment.getMainLoop().schedule(RETRY_MILLIS, this::startAttempt);
+    }
+  }
+
+  /** Once the node has caught up, its own log gets every write that the peers' logs lack. */
+  private void startAttempt() {
+    scheduleAttempt();
+    if (!progress.isPending() || link != null || isStoring || !catchUp.isComplete()) {
+      return;
+    }
+    List<PeerState> remaining =
+        parts.sitePeers().stream()
+            .filter(peer -> progress.getNextCsn(peer.getIdentity().name()) != Long.MAX_VALUE)
+            .toList();
+    if (remaining.isEmpty()) {
+      storeProgress(progress.withPending(false), () -> {}, () -> {});
+      return;
+    }
+    PeerState source = remaining.get(attemptCount++ % remaining.size());
+    if (source.isAlive() && hasSpace()) {
+      link =
+          MessageLink.connect(
+              environment,
+              environment.getMainLoop(),
+              MessageLink.Timeouts.DEFAULT,
+              source.getIdentity().name(),
+              Channel.RECOVERY,
+              this);
+    }
+  }
+
+  @Override
+  public void onOpen(MessageLink opened) {
+    requestChunk(opened);
+  }
+
+  @Override
+  public void onMessage(MessageLink source, Envelope message) {
+    if (!message.getRecovery().hasRetained() || isStoring) {
+      throw new MalformedDataException(
+          "unexpected " + message.getRecovery().getBodyCase() + " in a copy of retained writes");
+    }
+    RetainedChunk chunk = message.getRecovery().getRetained();
+    List<byte[]> records = chunk.getRecordsList().stream().map(ByteString::toByteArray).toList();
+    records.forEach(TentativeLog::decodeEntry);
+    VersionVector discarded =
+        Vectors.readVector(new ByteReader(chunk.getDiscardedVector().toByteArray()));
+    // An entry that is still tentative at the peer may have committed here.
+    long csn = chunk.getCsn() != 0 ? chunk.getCsn() : parts.replica().getCommitLog().getCsn();
+    long previousCsn = progress.getNextCsn(source.getPeerName());
+    long nextCsn = chunk.getLast() ? Long.MAX_VALUE : Math.max(previousCsn, chunk.getCsn());
+    RetainedCopy withVector = progress.withProgress(source.getPeerName(), previousCsn, discarded);
+    RetainedWrites retained = parts.storage().getRetainedWrites();
+    storeProgress(
+        progress.withProgress(source.getPeerName(), nextCsn, discarded),
+        () -> {
+          if (!records.isEmpty()) {
+            // Without its vector, an entry that an admin gave up would be reported again.
+            withVector.write(parts.disk());
+            retained.addCopiedRecords(records, csn);
+          }
+          retained.advanceDroppedCsn(chunk.getDroppedCsn());
+        },
+        () -> {
+          if (chunk.getLast() || !hasSpace()) {
+            source.close();
+          } else {
+            requestChunk(source);
+          }
+        });
+  }
+
+  @Override
+  public void onClose(MessageLink closed) {
+    link = null;
+  }
+
+  private boolean hasSpace() {
+    return parts.storage().getFreeBytes() >= minFreeBytes;
+  }
+
+  private void requestChunk(MessageLink source) {
+    long csn = progress.getNextCsn(source.getPeerName());
+    source.send(
+        Envelope.newBuilder().setRecovery(RecoveryMessage.newBuilder().setCopyFromCsn(csn)));
+  }
+
+  /** Runs {@code storeChunk} on the store's loop, before the progress that depends on it. */
+  private void storeProgress(RetainedCopy next, Runnable storeChunk, Runnable onStored) {
+    isStoring = true;
+    parts
+        .storeLoop()
+        .execute(
+            () -> {
+              storeChunk.run();
+              next.write(parts.disk());
+              environment
+                  .getMainLoop()
+                  .execute(
+                      () -> {
+                        progress = next;
+                        isStoring = false;
+                        onStored.run();
+                      });
+            });
+  }
+}

@@ -1,0 +1,112 @@
+package io.oxbow.site.recovery;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.Vectors;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.RecoveryMessage;
+import io.oxbow.replication.wire.RetainedChunk;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.site.log.RetainedCopy;
+import io.oxbow.site.replica.RetainedScan;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one link of a peer's {@link RetainedCopier}. Owned by the main loop. */
+final class RetainedSender implements MessageLink.Handler {
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** The scan keeps the logs from being truncated, so a stalled peer must not hold it. */
+  private static final long REQUEST_TIMEOUT_MILLIS = 30_000;
+
+  private final EventLoop mainLoop;
+  private final RetainedCopier.Parts parts;
+  private EventLoop.@Nullable Timer timeout;
+
+  /** Owned by the store's loop. */
+  private @Nullable RetainedScan scan;
+
+  RetainedSender(EventLoop mainLoop, RetainedCopier.Parts parts) {
+    this.mainLoop = mainLoop;
+    this.parts = parts;
+  }
+
+  @Override
+  public void onOpen(MessageLink link) {
+    if (parts.sitePeers().stream()
+        .noneMatch(peer -> peer.getIdentity().name().equals(link.getPeerName()))) {
+      link.close();
+    }
+  }
+
+  @Override
+  public void onMessage(MessageLink link, Envelope message) {
+    RecoveryMessage request = message.getRecovery();
+    if (!request.hasCopyFromCsn()) {
+      throw new MalformedDataException("unexpected " + request.getBodyCase() + " from a peer");
+    }
+    cancelTimeout();
+    timeout = mainLoop.schedule(REQUEST_TIMEOUT_MILLIS, link::close);
+    VersionVector discarded = parts.storage().getDiscardedVector();
+    parts
+        .storeLoop()
+        .execute(
+            () -> {
+              RetainedChunk chunk = readChunk(request.getCopyFromCsn(), discarded);
+              mainLoop.execute(
+                  () ->
+                      link.send(
+                          Envelope.newBuilder()
+                              .setRecovery(RecoveryMessage.newBuilder().setRetained(chunk))));
+            });
+  }
+
+  @Override
+  public void onClose(MessageLink link) {
+    cancelTimeout();
+    parts
+        .storeLoop()
+        .execute(
+            () -> {
+              if (scan != null) {
+                scan.close();
+                scan = null;
+              }
+            });
+  }
+
+  private void cancelTimeout() {
+    if (timeout != null) {
+      timeout.cancel();
+    }
+  }
+
+  private RetainedChunk readChunk(long fromCsn, VersionVector discarded) {
+    RetainedScan records =
+        scan != null
+            ? scan
+            : new RetainedScan(parts.disk(), parts.storage(), csn -> csn >= fromCsn);
+    scan = records;
+    RetainedChunk.Builder chunk = RetainedChunk.newBuilder();
+    for (long bytes = 0; bytes < CHUNK_BYTES && !chunk.getLast(); ) {
+      byte[] record = records.readRecord();
+      if (record == null) {
+        chunk.setLast(true);
+      } else {
+        chunk.addRecords(UnsafeByteOperations.unsafeWrap(record));
+        chunk.setCsn(records.getBatchCsn() == Long.MAX_VALUE ? 0 : records.getBatchCsn());
+        bytes += record.length;
+      }
+    }
+    ByteWriter vector = new ByteWriter(64);
+    Vectors.writeVector(vector, discarded.merge(RetainedCopy.read(parts.disk()).discardedVector()));
+    long droppedCsn = parts.storage().getRetainedWrites().getDroppedCsn();
+    return chunk
+        .setDiscardedVector(ByteString.copyFrom(vector.toByteArray()))
+        .setDroppedCsn(Math.max(droppedCsn, records.getDamagedCsn()))
+        .build();
+  }
+}

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ReadView;
+import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,67 @@ final class RecoveryOrderTest extends RecoveryTestBase {
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(150);
     assertThat(getStatus()).containsEntry("missing_nodes", List.of());
+  }
+
+  /**
+   * Sequence 1 has a verdict only in generation 1, sequence 3 only in 0, and sequence 2 is lost.
+   */
+  @Test
+  void writeOfAnOlderGenerationFollowsAnEarlierWriteAcrossALostSequence() {
+    startFleet(SETTINGS);
+    WriteRequest last = createReservation("a", 3, 120);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    fleet.commitWrite("hq-1", createReceipt("a", 2, 1));
+    runbook.waitForCommonStock();
+    fleet.commitWrite(OTHER_NODE, last);
+    fleet.cutSite(OTHER_SITE);
+    recoverGroup(5);
+    fleet.simulation.runFor(10_000);
+    MEMBERS.forEach(fleet::wipeNode);
+    network.healAll();
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(30);
+    assertThat(getVerdict(RECEIPT).csn()).isLessThan(getVerdict(last).csn());
+  }
+
+  @Test
+  void roamingSessionKeepsItsOrderAlthoughASiteIsLate() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    runbook.waitForCommonStock();
+    fleet.commitWrite(OTHER_NODE, RESERVATION);
+    fleet.cutSite(SITE);
+    recoverGroup(3);
+    network.healAll();
+    runbook.waitForCommonStock();
+    long receiptCsn = getVerdict(RECEIPT).csn();
+    long reservationCsn = getVerdict(RESERVATION).csn();
+
+    ExpectedFailure.expectFailure(
+        "late-site-reorders-roaming-session",
+        () -> assertThat(receiptCsn).isLessThan(reservationCsn));
+  }
+
+  @Test
+  void nodeThatMissedTheRecoveryServesWhileItsSiteIsCut() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    runbook.waitForCommonStock();
+    fleet.killNodes(List.of(NODE_C));
+    recoverGroup(3);
+    fleet.simulation.runFor(10_000);
+    assertThat(fleet.getStatus(NODE_A).csn()).isGreaterThan(1L << 45);
+    fleet.cutSite(SITE);
+
+    fleet.cluster.startNode(NODE_C);
+    fleet.simulation.runFor(30_000);
+
+    ExpectedFailure.expectFailure(
+        "unreported-node-not-ready", () -> assertThat(fleet.cluster.isReady(NODE_C)).isTrue());
+    fleet.killNodes(List.of(NODE_A, NODE_B));
+    fleet.waitUntil(() -> fleet.cluster.isReady(NODE_C));
   }
 
   /** Nodes b and c get only the receipt's effects and verdict. Node a then goes down. */

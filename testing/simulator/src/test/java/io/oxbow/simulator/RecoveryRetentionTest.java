@@ -73,6 +73,31 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     assertThat(listWrites()).isEmpty();
   }
 
+  /** Only node a is up when the reservation is rejected, and its disk is lost with the group's. */
+  @Test
+  void verdictThatOnlyALostDiskKnewIsListedAsUnknown() {
+    startFleet(SETTINGS);
+    fleet.cutSite(SITE);
+    fleet.commitWrite("hq-1", createReservation("hq", 1, 100));
+    fleet.simulation.runFor(10_000);
+    fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 0);
+    fleet.simulation.runFor(10_000);
+    List<String> otherNodes = List.of(RecoveryCluster.NODE_B, RecoveryCluster.NODE_C);
+    fleet.killNodes(otherNodes);
+    network.healAll();
+    assertThat(fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 20_000).isRejected())
+        .isTrue();
+    fleet.wipeNode(NODE_A);
+    RestoreRunbook.MEMBERS.forEach(fleet::wipeNode);
+    fleet.startNodes(otherNodes);
+    fleet.cluster.startNode(NODE_A);
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(40);
+    assertThat(listWrites()).containsExactly("unknown a 1");
+  }
+
   @Test
   void changedVerdictStaysListedThroughASecondRestore() {
     startFleet(SETTINGS);

@@ -388,7 +388,7 @@ final class CommandPass {
         }
       } else if (writer != null
           && recovered.report().getListedCsn() == 0
-          && writer.tryPostponeWrite(recovered, csn + 1)) {
+          && writer.tryPostponeWrite(recovered, record, csn + 1)) {
         csn++;
       } else if (!isHeld) {
         if (rules != null) {

@@ -64,7 +64,7 @@ final class RecoveryWriter {
    * session's later writes of the older generation follow it, since they may require it. For the
    * same reason, a write also moves behind its predecessor's copy of a later generation.
    */
-  boolean tryPostponeWrite(RecoveredWrite recovered, long csn) {
+  boolean tryPostponeWrite(RecoveredWrite recovered, SessionRecord record, long csn) {
     ReportedWrite report = recovered.report();
     if (!report.hasOrderCsn() || report.getPostponed()) {
       return false;
@@ -78,6 +78,15 @@ final class RecoveryWriter {
       // Sequence 0 has the CSN to which the session was last postponed.
       for (long orderSequence : new long[] {0, sequence - 1, sequence}) {
         newestCsn = Math.max(newestCsn, readOrderCsn(session, orderSequence, generation));
+      }
+      // If no node reports the preceding sequence, an earlier one may have such a copy.
+      for (long earlier = sequence - 2;
+          step.hasRules()
+              && newestCsn == 0
+              && earlier >= Math.max(1, sequence - Write.MAX_REQUIRES_DISTANCE)
+              && !record.isDecided(earlier + 1);
+          earlier--) {
+        newestCsn = readOrderCsn(session, earlier, generation);
       }
     }
     if (newestCsn == 0) {

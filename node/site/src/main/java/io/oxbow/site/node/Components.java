@@ -177,7 +177,14 @@ final class Components implements AutoCloseable {
             environment,
             disk,
             identity,
-            new Uplink.Parts(membership, peerLinks, replica, handoff, watchdog, tracer),
+            new Uplink.Parts(
+                membership,
+                peerLinks,
+                replica,
+                handoff,
+                watchdog,
+                tracer,
+                catchUp::awaitsPeerWrites),
             settings,
             requestRound);
     queries =

@@ -71,6 +71,11 @@ public final class CatchUp {
     return state == State.COMPLETE;
   }
 
+  /** Returns whether the node has yet to get the writes that its lost disk may have held. */
+  public boolean awaitsPeerWrites() {
+    return state == State.AWAITING_PEER || state == State.SYNCING_PEER_WRITES;
+  }
+
   /** Says what the node waits for, while it is not {@link #isComplete complete}. */
   public String describeWait() {
     if (!replica.hasState()) {

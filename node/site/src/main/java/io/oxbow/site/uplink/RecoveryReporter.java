@@ -21,6 +21,7 @@ import io.oxbow.site.replica.ReportReader;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class RecoveryReporter implements MessageLink.Handler {
   private final UploadHorizon horizon;
   private final SnapshotHandoff handoff;
   private final Membership membership;
+  private final BooleanSupplier awaitsPeerWrites;
   private final List<PeerState> peers;
   private final ReconnectingLink connection;
   private final Metrics.Counter reportedBytes;
@@ -52,6 +54,7 @@ final class RecoveryReporter implements MessageLink.Handler {
     this.horizon = horizon;
     handoff = parts.handoff();
     membership = parts.membership();
+    awaitsPeerWrites = parts.awaitsPeerWrites();
     peers = membership.getPeers();
     connection =
         new ReconnectingLink(environment, Channel.RECOVERY, identity.commitNodeNames(), 0, this);
@@ -117,7 +120,9 @@ final class RecoveryReporter implements MessageLink.Handler {
   }
 
   private boolean shouldOffer() {
-    return membership.isRetired() ? handoff.isSettled() : handoff.awaitsRelease();
+    return membership.isRetired()
+        ? handoff.isSettled()
+        : handoff.awaitsRelease() && !awaitsPeerWrites.getAsBoolean();
   }
 
   private Map<String, Long> listPeerHistoryIds() {

@@ -18,6 +18,7 @@ import io.oxbow.site.trace.SiteTracer;
 import io.oxbow.storage.Disk;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -56,6 +57,7 @@ public final class Uplink {
   private final FeedSubscriber feed;
   private final Uploader uploader;
   private final LeaderWatch leaderWatch;
+  private final BooleanSupplier awaitsPeerWrites;
   private final UploadHorizon horizon;
   private final RecoveryReporter reporter;
   private long vacantMillis;
@@ -69,7 +71,8 @@ public final class Uplink {
       Replica replica,
       SnapshotHandoff handoff,
       DiskWatchdog watchdog,
-      SiteTracer tracer) {}
+      SiteTracer tracer,
+      BooleanSupplier awaitsPeerWrites) {}
 
   public Uplink(
       Environment environment,
@@ -87,6 +90,7 @@ public final class Uplink {
     this.watchdog = parts.watchdog();
     diagnosis = new UplinkDiagnosis(identity.commitNodeNames());
     feed = new FeedSubscriber(environment, disk, identity, parts, diagnosis, onEvent);
+    awaitsPeerWrites = parts.awaitsPeerWrites();
     horizon = new UploadHorizon(environment, disk, replica.getTail(), onEvent);
     uploader =
         new Uploader(
@@ -186,7 +190,8 @@ public final class Uplink {
     boolean enabled = !membership.isRetired() && shouldConnect();
     feed.setEnabled(enabled);
     uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
-    if (uploader.isConnected()) {
+    // A lost disk may have uploaded any write that the peers hold.
+    if (uploader.isConnected() || awaitsPeerWrites.getAsBoolean()) {
       horizon.markUploading();
     }
     if (!isClaimContestable()) {

@@ -115,8 +115,6 @@ A step now has at most twice the writes that the previous one ran, and the same 
 
 Seed 7220989 failed at e56eace3; [its cause](bug-recovery-reorders-session.md) was found later.
 
-- Two cases can still reorder a session across generations. Both are from reading the code, and have no test. A write that only older nodes report looks up only the preceding
-  sequence, so it can run before an earlier write if no node reports that sequence; a fix needs a range read in the executor. And if its predecessor ran late in the
-  newer generation, it follows that predecessor past its own successors.
+- A [late site](bug-late-site-reorders-roaming-session.md) can still reorder a session that roams.
 - With batches of 500 from each of three sites on one stock record, on an overloaded machine, the recovery ended and every write committed.
   Two sites then still had 0.5 to 1.2 million tentative writes after two minutes. The cause was not isolated; every write of such a tail reads the changed record.

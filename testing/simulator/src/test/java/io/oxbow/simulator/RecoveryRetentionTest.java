@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.Outcome;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,25 +20,7 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
   /** Headquarters' reservation is lost, so both of the site's would now find the stock. */
   @Test
   void rejectionsOutliveTheirVerdicts() {
-    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
-    RetentionSettings retention =
-        SettingsRecords.replaceComponents(
-            settings.retention(),
-            Map.of("verdictMillis", 5000L, "acknowledgedVerdictMillis", 5000L, "sweepMillis", 100));
-    runbook =
-        RestoreRunbook.startFleetAndBackUp(
-            1,
-            SETTINGS,
-            SettingsRecords.replaceComponents(settings, Map.of("retention", retention)),
-            backup);
-    fleet = runbook.fleet();
-    network = fleet.simulation.getNetwork();
-    fleet.cutSite(SITE);
-    fleet.commitWrite("hq-1", createReservation("hq", 1, 100));
-    assertThat(fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 0).outcome())
-        .isEqualTo(Outcome.APPLIED);
-    network.healAll();
-    runbook.waitForCommonStock();
+    rejectPredictedReservation();
     assertThat(fleet.submitWrite(NODE_A, createReservation("a", 2, 30), 0).outcome())
         .isEqualTo(Outcome.CONFLICT);
     fleet.simulation.runFor(120_000);
@@ -114,5 +97,68 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
           .extracting(RecoveredState::listCauseCodes)
           .isEqualTo(List.of("verdict_changed"));
     }
+  }
+
+  @Test
+  void rejectionOutlivesItsResolvedException() {
+    rejectPredictedReservation();
+    long csn = listExceptions(NODE_A).getFirst().verdict().csn();
+    commitCall(NODE_A, "resolve_exceptions", Map.of("csns", List.of(csn)));
+    fleet.simulation.runFor(120_000);
+    assertThat(listExceptions(NODE_A)).isEmpty();
+
+    recoverGroup(600);
+
+    long stock = runbook.waitForCommonStock();
+    ExpectedFailure.expectFailure(
+        "recovery-forgets-resolved-rejection", () -> assertThat(stock).isEqualTo(100));
+  }
+
+  @Test
+  void reportOutlivesASecondRestore() {
+    startFleet(SETTINGS);
+    fleet.commitWrite("hq-1", createReceipt("hq", 1, 50));
+    runbook.waitForCommonStock();
+    fleet.commitWrite(NODE_A, createReservation("a", 1, 120));
+    recoverGroup(600);
+    runbook.waitForCommonStock();
+    assertThat(listWrites()).containsExactly("changed a 1");
+
+    recoverGroup(600);
+
+    List<String> listed = listWrites();
+    ExpectedFailure.expectFailure(
+        "second-restore-loses-report", () -> assertThat(listed).containsExactly("changed a 1"));
+  }
+
+  /** Starts a fleet whose verdicts and resolved exceptions expire after five seconds. */
+  private void rejectPredictedReservation() {
+    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
+    RetentionSettings retention =
+        SettingsRecords.replaceComponents(
+            settings.retention(),
+            Map.of(
+                "verdictMillis",
+                5000L,
+                "acknowledgedVerdictMillis",
+                5000L,
+                "resolvedExceptionMillis",
+                5000L,
+                "sweepMillis",
+                100));
+    runbook =
+        RestoreRunbook.startFleetAndBackUp(
+            1,
+            SETTINGS,
+            SettingsRecords.replaceComponents(settings, Map.of("retention", retention)),
+            backup);
+    fleet = runbook.fleet();
+    network = fleet.simulation.getNetwork();
+    fleet.cutSite(SITE);
+    fleet.commitWrite("hq-1", createReservation("hq", 1, 100));
+    assertThat(fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 0).outcome())
+        .isEqualTo(Outcome.APPLIED);
+    network.healAll();
+    runbook.waitForCommonStock();
   }
 }

@@ -16,6 +16,8 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,6 +42,7 @@ final class ExceptionResolver implements Participant {
   private final NavigableMap<Long, WriteRequest> pendingWrites = new TreeMap<>();
   private final Map<Long, String> expectedNotesByCsn = new TreeMap<>();
   private final List<Long> listedCsns = new ArrayList<>();
+  private final Map<Long, String> idsByCsn = new HashMap<>();
   private SessionToken token = SessionToken.EMPTY;
   private long lastSequence;
   private boolean isStopped;
@@ -101,15 +104,21 @@ final class ExceptionResolver implements Participant {
     // The first resolution keeps its note.
     expectedNotesByCsn.compute(
         csn, (_, previous) -> isReopening ? null : Objects.requireNonNullElse(previous, note));
+    Map<String, Object> args = new HashMap<>(Map.of("csns", List.of(csn)));
+    if (!isReopening) {
+      args.put("note", note);
+    }
+    // The endpoints pass ids, and a program that calls the procedures may not.
+    if (lastSequence % 2 == 0) {
+      args.put("ids", List.of(Objects.requireNonNull(idsByCsn.get(csn))));
+    }
     pendingWrites.put(
         lastSequence,
         WriteRequest.createCall(
             caller.principal(),
             lastSequence,
             isReopening ? ExceptionProcedures.REOPEN : ExceptionProcedures.RESOLVE,
-            isReopening
-                ? Map.of("csns", List.of(csn))
-                : Map.of("csns", List.of(csn), "note", note)));
+            args));
   }
 
   private void sendPendingWrites() {
@@ -146,15 +155,11 @@ final class ExceptionResolver implements Participant {
 
   private void checkList(String node, Runnable onComplete) {
     List<ListedException> entries = new ArrayList<>();
-    // A duplicate of an old write can add an entry before those that were listed.
-    long lastCsn = listedCsns.isEmpty() ? 0 : listedCsns.getLast();
     ExceptionScan scan =
         new ExceptionScan(
             List.of(replicaSet),
             0,
-            entry ->
-                entries.add(entry)
-                    && (entries.size() < MAX_CHANGED_COUNT || entry.getCsn() < lastCsn));
+            entry -> entries.add(entry) && entries.size() < MAX_CHANGED_COUNT);
     run.cluster()
         .<ExceptionScan>sendRequest(
             node,
@@ -172,15 +177,24 @@ final class ExceptionResolver implements Participant {
 
   private void compareEntries(String node, List<ListedException> entries) {
     Map<Long, String> notesByCsn = new TreeMap<>();
+    List<Long> previousCsns = List.copyOf(listedCsns);
     listedCsns.clear();
     for (ListedException entry : entries) {
       listedCsns.add(entry.getCsn());
+      idsByCsn.computeIfAbsent(entry.getCsn(), _ -> entry.decodeRecord().computeId());
       ExceptionResolution resolution = entry.resolution();
       if (resolution != null) {
         notesByCsn.put(entry.getCsn(), resolution.note());
         run.recorder()
             .incrementCount(entry.isTentative() ? "tentative_resolutions" : "resolutions");
       }
+    }
+    if (Collections.indexOfSubList(listedCsns, previousCsns) != 0) {
+      run.recorder()
+          .addViolation(
+              Check.SESSION_GUARANTEES,
+              "%s lists %s after %s, so a cursor would miss an entry"
+                  .formatted(node, listedCsns, previousCsns));
     }
     if (!notesByCsn.equals(expectedNotesByCsn)) {
       run.recorder()

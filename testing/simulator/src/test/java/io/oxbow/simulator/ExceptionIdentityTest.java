@@ -19,7 +19,9 @@ import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.replication.ListedException;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +109,11 @@ final class ExceptionIdentityTest {
     fleet.submitWrite(
         NODE_A, WriteRequest.createCall("manual", 1, ExceptionProcedures.END_RETRY, lock), 0);
     WriteRequest early = createRetry(entry, "early");
-    fleet.submitWrite(NODE_A, early, 0);
+    List<WriteSubmission> submissions =
+        List.of(new WriteSubmission(early).withAttempt(WriteSubmission.Attempt.FIRST));
+    fleet.<List<WriteResult>>sendRequest(
+        NODE_A,
+        (service, responder) -> service.submitWrites(NodePair.CONTEXT, submissions, 0, responder));
 
     healNetwork();
     assertThat(getCode(fleet.submitWrite(NODE_A, early, 0))).isEqualTo("retry_running");

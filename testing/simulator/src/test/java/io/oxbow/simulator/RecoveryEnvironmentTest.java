@@ -71,6 +71,18 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
   }
 
   @Test
+  void siteThatIsRetiredAfterTheRecoveryDoesNotReportAgain() {
+    startFleet(SETTINGS);
+    recoverGroup(600);
+    waitForConvergence();
+
+    commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
+
+    fleet.simulation.runFor(20_000);
+    assertThat(fleet.getStatus("hq-1").csn()).isEqualTo(lastCsn);
+  }
+
+  @Test
   void repeatedRevocationRejectsOnlyThePendingWrites() {
     startFleet(SETTINGS);
     Map<String, Object> revocation = Map.of("principal", "ana", "all_pending_writes", true);

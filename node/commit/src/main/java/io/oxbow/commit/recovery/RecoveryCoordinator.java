@@ -151,7 +151,9 @@ final class RecoveryCoordinator {
       if (!link.isWaiting()) {
         continue;
       }
-      if (!catalog.getRestores().needsReport(link.getOfferedCsn())) {
+      // A node that is retired after it has followed the history has lost nothing.
+      if (!catalog.getRestores().needsReport(link.getOfferedCsn())
+          || (restore.authorized() && link.getOfferedCsn() >= restore.getStartCsn())) {
         link.release(restore, /* minFollowedCsn= */ 0);
       } else if (roster.hasReport(nodeName, link.getOfferedCsn())) {
         // No node is offered the history before the first round has been replayed.

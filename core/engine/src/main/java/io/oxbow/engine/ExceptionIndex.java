@@ -3,7 +3,6 @@ package io.oxbow.engine;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.ByteWriter;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,14 +18,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code "listed/" id}: the entries of a write that a duplicate or a recovery listed.
- *   <li>{@code "lost/" csn}: the id of the recovered write that had this CSN in a lost history.
  *   <li>{@code "retried/" id}: the resolution of the retry that took effect. It outlives the entry.
  * </ul>
  */
 public final class ExceptionIndex {
   private static final String PARTITION = "_exceptions";
   private static final RecordKey PARTITION_KEY = RecordKey.of(PARTITION, "");
-  private static final HexFormat HEX = HexFormat.of();
 
   /**
    * The value of a {@link #createListedKey}.
@@ -82,10 +79,6 @@ public final class ExceptionIndex {
     return RecordKey.of(PARTITION, "listed/" + id);
   }
 
-  public static RecordKey createLostKey(long csn) {
-    return RecordKey.of(PARTITION, "lost/" + HEX.toHexDigits(csn));
-  }
-
   public static RecordKey createRetriedKey(String id) {
     return RecordKey.of(PARTITION, "retried/" + id);
   }
@@ -104,7 +97,7 @@ public final class ExceptionIndex {
     if (!isHeldBy(reader) || reader.read(named.createExceptionKey()) != null) {
       return named;
     }
-    String knownId = id == null ? findLostId(reader, named.csn()) : id;
+    String knownId = id == null ? findFormerId(reader, named) : id;
     if (knownId == null) {
       return named;
     }
@@ -124,8 +117,8 @@ public final class ExceptionIndex {
     return Listing.decode(reader.read(createListedKey(id)));
   }
 
-  private static @Nullable String findLostId(RecordReader reader, long csn) {
-    byte[] id = reader.read(createLostKey(csn));
+  private static @Nullable String findFormerId(RecordReader reader, ExceptionLocation location) {
+    byte[] id = reader.read(location.createFormerCsnKey());
     return id == null ? null : ValueNode.decode("id", id).getString();
   }
 }

@@ -21,6 +21,11 @@ public record ExceptionLocation(String replicaSet, long csn) {
     return createKey(ExceptionResolution.PREVIOUS_RESOLUTION_KEY_TAG);
   }
 
+  /** Returns the key of the id of the entry that was here in a history which a restore lost. */
+  public RecordKey createFormerCsnKey() {
+    return createKey(ExceptionResolution.FORMER_CSN_KEY_TAG);
+  }
+
   /**
    * Hashes the entry's position and state. The digest of several entries is the exclusive or of
    * theirs.

@@ -29,6 +29,8 @@ public record ExceptionResolution(
 
   static final byte PREVIOUS_RESOLUTION_KEY_TAG = 'p';
 
+  public static final byte FORMER_CSN_KEY_TAG = 'f';
+
   private static final byte BACKDATED_KEY_TAG = 'c';
 
   public static ExceptionResolution create(

@@ -48,6 +48,10 @@ public final class ReportCodec {
       writes
           .getSessionEndsList()
           .forEach(end -> SessionKey.wrap(end.getSessionKey().toByteArray()));
+      if (!writes.getFormerCsnsList().stream()
+          .allMatch(former -> SessionKey.isValidName(former.getExceptionId()))) {
+        throw new MalformedDataException("report chunk has an invalid exception_id");
+      }
       return writes;
     } catch (ZstdException | InvalidProtocolBufferException e) {
       throw new MalformedDataException("report chunk holds no writes", e);

@@ -20,6 +20,7 @@ import java.util.Arrays;
  *       CSN.
  *   <li>{@code 'd' csn hash}: one of the {@link LaterCopies}.
  *   <li>{@code 'e' csn}: an {@link ExceptionRecord}, which was listed at that CSN.
+ *   <li>{@code 'f' csn}: the id of the exception that had this CSN before a restore.
  *   <li>{@code 'l' csn}: the session of the retry that has locked that exception.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.
  *   <li>{@code 'p' csn}: the resolution that the exception had when it was last reopened.
@@ -60,6 +61,10 @@ public final class SetRecords {
 
   public RecordKey getExceptionPrefix() {
     return exceptionPrefix;
+  }
+
+  public RecordKey createFormerCsnPrefix() {
+    return RecordKey.of(partition, new byte[] {ExceptionResolution.FORMER_CSN_KEY_TAG});
   }
 
   public RecordKey getResolutionPrefix() {

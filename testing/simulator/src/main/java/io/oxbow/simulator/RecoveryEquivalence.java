@@ -177,10 +177,7 @@ final class RecoveryEquivalence {
       participants.add(ScannerDevice.startDevice(run, audit, "scanner-" + site, site, false));
     }
     participants.add(ScannerDevice.startDevice(run, audit, "roamer-0", run.drawSite(), true));
-    // These name exceptions by CSN alone, which only the first recovery follows.
-    if (!recoversTwiceFromSites()) {
-      participants.addAll(ExceptionResolver.startResolvers(run));
-    }
+    participants.addAll(ExceptionResolver.startResolvers(run));
     participants.add(new PermissionChanges(run, administrator));
     participants.add(new ExpiringHolds(run));
     if (mode != Mode.BACKUP) {

@@ -197,10 +197,11 @@ final class ExceptionIdentityTest {
     assertThat(listStates()).containsExactly("retried: arrived");
   }
 
-  @Test
-  void secondRecoveryKeepsWhatWasDoneInEitherHistory() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondRecoveryKeepsWhatWasDoneInEitherHistory(boolean hasIds) {
     List<ListedException> entries = createExceptions(3);
-    commitChange(ExceptionProcedures.RESOLVE, entries.subList(0, 1), true);
+    commitChange(ExceptionProcedures.RESOLVE, entries.subList(0, 1), hasIds);
     fleet.commitWrite(NODE_A, createRetry(entries.get(1), "before"));
     recoverGroup(600);
     fleet.commitWrite(NODE_A, createRetry(listEntries().get(2), "after"));

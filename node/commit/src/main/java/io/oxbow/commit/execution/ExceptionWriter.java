@@ -84,7 +84,7 @@ final class ExceptionWriter {
         && (pending.previousVerdict == null
             || !RecoveryWriter.isChanged(pending.previousVerdict, verdict))) {
       String id = ExceptionIndex.computeId(pending.write, verdict.outcome());
-      indexPreviousCsn(pending, id, verdict.csn());
+      reasonsBySet.keySet().forEach(set -> indexPreviousCsn(set, pending, id, verdict.csn()));
       indexEntries(id, reasonsBySet.keySet(), verdict.outcome(), isMispredicted, verdict.csn());
     }
   }
@@ -105,7 +105,7 @@ final class ExceptionWriter {
     long csn = rejection.csn();
     if (commandVersion >= 3) {
       String id = ExceptionIndex.computeId(duplicate.write, Outcome.CONFLICT);
-      indexPreviousCsn(duplicate, id, csn);
+      indexPreviousCsn(source.replicaSet(), duplicate, id, csn);
       if (readListing(id).csnsBySet().containsKey(source.replicaSet()) || isRetried(id)) {
         return;
       }
@@ -151,7 +151,7 @@ final class ExceptionWriter {
       return;
     }
     String id = record.computeId();
-    indexPreviousCsn(duplicate, id, csn);
+    indexPreviousCsn(source.replicaSet(), duplicate, id, csn);
     ExceptionLocation location = new ExceptionLocation(source.replicaSet(), csn);
     boolean isListed =
         hasEntry(replicaSets.stream(), first.csn())
@@ -187,10 +187,13 @@ final class ExceptionWriter {
     return csnsBySet;
   }
 
-  private void indexPreviousCsn(PendingWrite pending, String id, long csn) {
+  private void indexPreviousCsn(String replicaSet, PendingWrite pending, String id, long csn) {
     Verdict previous = pending.previousVerdict;
     if (previous != null && previous.contentHash() == pending.contentHash) {
-      writeRecord(ExceptionIndex.createLostKey(previous.csn()), csn, Values.fromJava(id));
+      writeRecord(
+          new ExceptionLocation(replicaSet, previous.csn()).createFormerCsnKey(),
+          csn,
+          Values.fromJava(id));
     }
   }
 

@@ -6,7 +6,7 @@ import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
-import io.oxbow.engine.ExceptionIndex;
+import io.oxbow.engine.ExceptionLocation;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
@@ -20,6 +20,7 @@ import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.CsnRanges;
+import io.oxbow.replication.wire.FormerCsn;
 import io.oxbow.replication.wire.ListedWrite;
 import io.oxbow.replication.wire.NodeReport;
 import io.oxbow.replication.wire.RecoveryStep;
@@ -130,19 +131,9 @@ final class RecoveryWriter {
       Catalog catalog, RecoveredWrite recovered, SessionRecord session, long csn) {
     PendingWrite pending = recovered.pending();
     unstageWrite(recovered, csn);
-    if (!session.isDecided(pending.sequence)) {
-      return;
+    if (session.isDecided(pending.sequence)) {
+      verdicts.addDuplicate(catalog, recovered.source(), pending, session, csn);
     }
-    verdicts.addDuplicate(catalog, recovered.source(), pending, session, csn);
-    Verdict first = verdicts.findFirstVerdict(pending, session);
-    Outcome outcome =
-        first == null || first.contentHash() != pending.contentHash
-            ? Outcome.CONFLICT
-            : first.outcome();
-    write(
-        ExceptionIndex.createLostKey(recovered.report().getListedCsn()),
-        csn,
-        Values.fromJava(ExceptionIndex.computeId(pending.write, outcome)));
   }
 
   /** Applies the rest of the step at {@code csn}, and returns the catalog after it. */
@@ -152,6 +143,11 @@ final class RecoveryWriter {
     }
     chunk.getCatalogChangesList().forEach(change -> stageCatalogChange(change, csn));
     chunk.getSessionEndsList().forEach(end -> stageSessionEnd(end, csn));
+    for (FormerCsn former : chunk.getFormerCsnsList()) {
+      ExceptionLocation location =
+          new ExceptionLocation(step.getStage().getReplicaSet(), former.getCsn());
+      write(location.createFormerCsnKey(), csn, Values.fromJava(former.getExceptionId()));
+    }
     List<ReportedWrite> stagedWrites = chunk.getWritesList();
     for (ReportedWrite write : stagedWrites) {
       write(keys.createStagedKey(write), csn, write.toByteArray());

@@ -3,6 +3,7 @@ package io.oxbow.site.replica;
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.value.ValueNode;
 import io.oxbow.replication.CatalogChanges;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ScheduledRuns;
@@ -10,6 +11,7 @@ import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.FormerCsn;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
 import io.oxbow.replication.wire.SessionEnd;
@@ -58,33 +60,50 @@ final class StoreReport {
       return 0;
     }
     if (lastExceptionKey != null) {
-      return readException(chunk, lastExceptionKey);
+      return readExceptionRecord(chunk, lastExceptionKey);
     }
     return lastRunKey != null
         ? readScheduledRun(chunk, lastRunKey)
         : readSessionEnd(chunk, Objects.requireNonNull(lastVerdictKey));
   }
 
-  /** A duplicate has no verdict of its own, so only its exception shows that it was lost. */
-  private long readException(ReportedWrites.Builder chunk, RecordKey afterKey) {
-    List<Effect> next = state.scan(set.getExceptionPrefix(), afterKey, 1);
+  /** Reads the exceptions and then the former CSNs, which follow them in the key order. */
+  private long readExceptionRecord(ReportedWrites.Builder chunk, RecordKey afterKey) {
+    RecordKey formerPrefix = set.createFormerCsnPrefix();
+    boolean isFormerCsn = afterKey.startsWith(formerPrefix);
+    List<Effect> next =
+        state.scan(isFormerCsn ? formerPrefix : set.getExceptionPrefix(), afterKey, 1);
     if (next.isEmpty()) {
-      lastExceptionKey = null;
+      lastExceptionKey = isFormerCsn ? null : formerPrefix;
       return 0;
     }
     Effect record = next.getFirst();
     lastExceptionKey = record.key();
     if (isLost.test(record.version())) {
-      ExceptionRecord exception = ExceptionRecord.decode(record.getLiveValue());
-      if (exception.isOfDuplicate(record.version())) {
-        chunk.addWrites(
-            ReportedWrite.newBuilder()
-                .setWrite(ByteString.copyFrom(exception.write().getEncoded()))
-                .setOrderCsn(record.version())
-                .setListedCsn(SetRecords.getKeyNumber(record.key())));
-      }
+      String id =
+          isFormerCsn
+              ? ValueNode.decode("id", record.getLiveValue()).getString()
+              : reportException(chunk, record);
+      chunk.addFormerCsns(
+          FormerCsn.newBuilder().setCsn(SetRecords.getKeyNumber(record.key())).setExceptionId(id));
     }
     return record.getSizeBytes();
+  }
+
+  /**
+   * Returns the exception's id. A duplicate has no verdict of its own, so only its exception shows
+   * that it was lost.
+   */
+  private static String reportException(ReportedWrites.Builder chunk, Effect record) {
+    ExceptionRecord exception = ExceptionRecord.decode(record.getLiveValue());
+    if (exception.isOfDuplicate(record.version())) {
+      chunk.addWrites(
+          ReportedWrite.newBuilder()
+              .setWrite(ByteString.copyFrom(exception.write().getEncoded()))
+              .setOrderCsn(record.version())
+              .setListedCsn(SetRecords.getKeyNumber(record.key())));
+    }
+    return exception.computeId();
   }
 
   private long readScheduledRun(ReportedWrites.Builder chunk, RecordKey afterKey) {

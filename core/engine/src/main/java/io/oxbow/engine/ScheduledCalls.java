@@ -1,5 +1,6 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.ValueNode;
@@ -39,6 +40,13 @@ public final class ScheduledCalls {
       return new Deadline(parts[0], HexFormat.fromHexDigitsToLong(parts[1]));
     }
 
+    /**
+     * Returns a key that sorts before every call with this deadline, and after all earlier ones.
+     */
+    public RecordKey createStartKey() {
+      return RecordKey.of(PARTITION, queue + "/" + HEX.toHexDigits(threshold));
+    }
+
     /** Returns a key that sorts after every call of the queue, and before the next queue's. */
     public RecordKey createQueueEndKey() {
       return RecordKey.of(PARTITION, queue + "/~");
@@ -54,6 +62,11 @@ public final class ScheduledCalls {
   record Request(String procedure, byte[] args, long dueMillis, @Nullable String replicaSet) {}
 
   private ScheduledCalls() {}
+
+  /** Returns the site of the write that scheduled the call with this {@code record}. */
+  public static String getSite(byte[] record) {
+    return Encoding.readString(Objects.requireNonNull(MapValues.splitMap(record).get("site")), 0);
+  }
 
   /** Returns the request that runs the call under {@code key}, unless it has already run. */
   public static WriteRequest createRunRequest(String session, long sequence, RecordKey key) {

@@ -2,6 +2,7 @@ package io.oxbow.commit.cache;
 
 import io.oxbow.engine.KeySlice;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.ScheduledCalls;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,7 @@ public final class Generation {
       new PartitionChanges[RECENT_PARTITION_SLOTS];
 
   private final ChangedPartitions epochPartitions = new ChangedPartitions();
+  private final List<RecordKey> changedCallKeys = new ArrayList<>();
   private @Nullable PartitionChanges lastPartition;
 
   private final String unservedPartition;
@@ -63,10 +65,22 @@ public final class Generation {
     epochPartitions.recordChange(changes);
     changes.addAddress(address, entryBytes);
     sizeBytes += entryBytes;
+    if (key.isInternal() && changes.getPartition().equals(ScheduledCalls.PARTITION)) {
+      changedCallKeys.add(key.copyKey());
+    }
     if (changes.getSizeBytes() > largestPartitionBytes
         && !changes.getPartition().equals(unservedPartition)) {
       largestPartitionBytes = changes.getSizeBytes();
     }
+  }
+
+  /**
+   * Returns the keys of the scheduled calls that changed since the last call. Executor loop only.
+   */
+  public List<RecordKey> takeChangedCallKeys() {
+    List<RecordKey> keys = List.copyOf(changedCallKeys);
+    changedCallKeys.clear();
+    return keys;
   }
 
   /** Counts a clean entry, which cannot be evicted before the changes that precede it. */

@@ -1,5 +1,6 @@
 package io.oxbow.commit.state;
 
+import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.log.WriteLog;
@@ -41,6 +42,8 @@ public final class CommitState implements AutoCloseable {
 
   /** Keeps a checkpoint from replacing the store while another thread uses it. */
   private final ReadWriteLock replacementLock = new ReentrantReadWriteLock();
+
+  private final CallChanges callChanges = new CallChanges();
 
   private volatile CommittedStore store;
   private volatile WriteLog writeLog;
@@ -89,6 +92,7 @@ public final class CommitState implements AutoCloseable {
       catalogStart = new CatalogStart(state.catalog(), state.index());
     }
     applied = state;
+    recordCallChanges(state);
   }
 
   /**
@@ -113,6 +117,17 @@ public final class CommitState implements AutoCloseable {
             state.unflushedAddress(),
             state.endAddress(),
             state.generations());
+    recordCallChanges(state);
+  }
+
+  public CallChanges getCallChanges() {
+    return callChanges;
+  }
+
+  private void recordCallChanges(AppliedState published) {
+    for (Generation generation : published.generations()) {
+      generation.takeChangedCallKeys().forEach(callChanges::recordChange);
+    }
   }
 
   /**
@@ -221,6 +236,7 @@ public final class CommitState implements AutoCloseable {
       keyFilter = createKeyFilter(store, settings);
       applied = loadAppliedState(store, cache);
       catalogStart = new CatalogStart(applied.catalog(), applied.index());
+      callChanges.recordStoreReplacement();
     } finally {
       replacementLock.writeLock().unlock();
     }

@@ -55,8 +55,7 @@ final class RandomSettings {
 
   private ReplaySettings drawReplaySettings() {
     ReplaySettings defaults = ReplaySettings.DEFAULTS;
-    // A cache of a few pages triples the cost of a run.
-    boolean isCacheSmall = random.nextInt(8) == 0;
+    boolean isCacheSmall = random.nextBoolean();
     return new ReplaySettings(
         isCacheSmall ? 16 << 10 : defaults.minCacheBytes(),
         isCacheSmall ? 32 << 10 : defaults.maxCacheBytes(),

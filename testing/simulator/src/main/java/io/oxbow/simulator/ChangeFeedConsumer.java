@@ -3,8 +3,11 @@ package io.oxbow.simulator;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.checker.Check;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.ReadView;
+import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
+import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,6 +19,7 @@ import java.util.random.RandomGenerator;
  */
 final class ChangeFeedConsumer implements Participant {
 
+  private static final int PAGES_PER_REWIND = 10;
   private static final RequestContext CONTEXT =
       new RequestContext(Administrator.CALLER, SessionToken.EMPTY);
 
@@ -30,6 +34,10 @@ final class ChangeFeedConsumer implements Participant {
   private final int meanPauseMillis;
   private final Map<String, Map<String, Object>> records = new HashMap<>();
   private long csn;
+
+  /** Sometimes behind the copy, to which any page that spans its CSN must apply. */
+  private long cursor;
+
   private boolean stopped;
 
   /** Follows the shared partition, which the history checker compares with its model. */
@@ -66,7 +74,10 @@ final class ChangeFeedConsumer implements Participant {
     }
     RandomGenerator random = run.getRandom();
     String node = run.drawElement(run.cluster().getNodes()).getName();
-    long afterCsn = csn;
+    if (cursor >= csn && random.nextInt(PAGES_PER_REWIND) == 0) {
+      cursor = 0;
+    }
+    long afterCsn = cursor;
     int limit = random.nextInt(1, 200);
     long waitMillis = random.nextInt(2) * 100L;
     run.cluster()
@@ -80,8 +91,11 @@ final class ChangeFeedConsumer implements Participant {
                 applyPage(node, answer.value());
               } else if (WriteApi.hasCode(answer, ErrorCode.EXPIRED)) {
                 run.recorder().incrementCount("expired_change_cursors");
-                records.clear();
-                csn = 0;
+                cursor = csn;
+                if (afterCsn == csn) {
+                  scanPartition(node);
+                  return;
+                }
               }
               run.scheduleTask(
                   answer.value() == null ? 50 : random.nextInt(2 * meanPauseMillis),
@@ -89,13 +103,37 @@ final class ChangeFeedConsumer implements Participant {
             });
   }
 
+  private void scanPartition(String node) {
+    ScanRequest request = new ScanRequest(partition, "", null, 10_000, ReadView.COMMITTED);
+    run.cluster()
+        .<RecordPage>sendRequest(
+            node,
+            500,
+            (service, responder) -> service.scanRecords(CONTEXT, request, responder),
+            answer -> {
+              RecordPage page = answer.value();
+              if (page != null && page.next() == null) {
+                records.clear();
+                records.putAll(Recorder.getValuesByKey(page));
+                csn = page.csn();
+                cursor = csn;
+              }
+              run.scheduleTask(50, this::readNextPage);
+            });
+  }
+
   private void applyPage(String node, ChangePage page) {
-    if (page.fromCsn() != csn || page.toCsn() < csn) {
+    if (page.fromCsn() != cursor || page.toCsn() < cursor) {
       run.recorder()
           .addViolation(
               Check.IDENTICAL_PREFIX,
               "%s answered the cursor %d with CSNs (%d, %d]"
-                  .formatted(node, csn, page.fromCsn(), page.toCsn()));
+                  .formatted(node, cursor, page.fromCsn(), page.toCsn()));
+    }
+    cursor = page.toCsn();
+    if (cursor < csn) {
+      cursor = csn;
+      return;
     }
     for (RecordResult change : page.changes()) {
       byte[] value = change.value();

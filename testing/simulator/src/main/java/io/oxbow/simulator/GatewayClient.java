@@ -3,8 +3,9 @@ package io.oxbow.simulator;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.checker.Check;
 import io.oxbow.engine.Caller;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteId;
+import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.ReadView;
@@ -172,9 +173,7 @@ final class GatewayClient implements Participant {
                     context,
                     List.of(second),
                     500,
-                    _ ->
-                        run.api()
-                            .getWrite(otherNode, context, new WriteId(session, 1), 0, _ -> {})));
+                    answer -> lookUpSecondWrite(second, answer)));
     run.api()
         .submitWrites(
             node,
@@ -182,6 +181,33 @@ final class GatewayClient implements Participant {
             List.of(createReceipt(session, SimulatedCluster.SHARED_PARTITION, 1)),
             0,
             awaitAnswer(_ -> {}));
+  }
+
+  /** No node may report the other write's success to a token that {@code second} has produced. */
+  private void lookUpSecondWrite(WriteRequest second, Answer<List<WriteResult>> reply) {
+    if (reply.value() == null || !(reply.value().getFirst() instanceof WriteStatus)) {
+      return;
+    }
+    String node = run.drawElement(run.cluster().getNodes()).getName();
+    RequestContext context =
+        new RequestContext(caller, SessionToken.decode(reply.token().encode()));
+    run.api()
+        .getWrite(
+            node,
+            context,
+            second.getId(),
+            1000,
+            answer -> {
+              WriteStatus status = answer.value();
+              if (status != null
+                  && status.contentHash() != Write.computeContentHash(second)
+                  && (status.outcome() == Outcome.APPLIED || status.outcome() == Outcome.MERGED)) {
+                run.recorder()
+                    .addViolation(
+                        Check.EXACTLY_ONE_VERDICT,
+                        node + " reported another write's success for " + second.getId());
+              }
+            });
   }
 
   /** Returns the handler of this step's answer. The next step follows it, or a timeout. */

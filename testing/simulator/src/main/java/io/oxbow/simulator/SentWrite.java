@@ -28,11 +28,11 @@ final class SentWrite {
   /** The predictions that clients were told, other than {@code deferred}. */
   final List<WriteStatus> predictions = new ArrayList<>();
 
+  /** The predictions in the replies to its submissions, by site. */
+  final Map<String, List<WriteStatus>> repliesBySite = new TreeMap<>();
+
   @Nullable WriteStatus verdict;
   int sendCount;
-
-  /** Whether an acknowledgement said that it is applied or merged. */
-  boolean wasAcceptedAsSuccess;
 
   SentWrite(Caller caller, WriteRequest request, long contentHash, long firstSendMillis) {
     this.caller = caller;
@@ -40,10 +40,6 @@ final class SentWrite {
     this.sessionKey = SessionKey.of(caller.principal(), request.session());
     this.contentHash = contentHash;
     this.firstSendMillis = firstSendMillis;
-  }
-
-  boolean isCommitted() {
-    return verdict != null && !verdict.isRejected();
   }
 
   WriteId getId() {

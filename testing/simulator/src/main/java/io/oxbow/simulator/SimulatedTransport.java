@@ -174,14 +174,16 @@ final class SimulatedTransport implements Transport, Scheduler {
   }
 
   private static WriteSubmission toSubmission(OutgoingWrite write) {
-    // The checker's model cannot explain the reason conflict_reported of an after_conflict copy.
-    boolean isFirst = BindingConflicts.FIRST_ATTEMPT.equals(write.attempt());
     String observations = write.write().observations();
     return new WriteSubmission(
         ApiConversions.toRequest(write.toBody()),
         1,
         false,
-        isFirst ? WriteSubmission.Attempt.FIRST : WriteSubmission.Attempt.UNKNOWN,
+        switch (write.attempt()) {
+          case BindingConflicts.FIRST_ATTEMPT -> WriteSubmission.Attempt.FIRST;
+          case BindingConflicts.AFTER_CONFLICT -> WriteSubmission.Attempt.AFTER_CONFLICT;
+          case null, default -> WriteSubmission.Attempt.UNKNOWN;
+        },
         null,
         observations == null ? null : FirstAcceptance.decode(observations));
   }

@@ -37,8 +37,7 @@ import java.util.function.Consumer;
  * all, whatever a change to the code does to the random draws.
  */
 public final class SimulationRun {
-  private static final long SHORT_FAULT_PHASE_MILLIS = 10_000;
-  private static final long LONG_FAULT_PHASE_MILLIS = 20_000;
+  private static final long FAULT_PHASE_MILLIS = 20_000;
   private static final long CONVERGENCE_TIMEOUT_MILLIS = 90_000;
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final long FINAL_REQUEST_MILLIS = 1000;
@@ -210,7 +209,7 @@ public final class SimulationRun {
 
     List<Participant> participants = createParticipants(administrator, oracle);
     long seed = simulation.getSeed();
-    simulation.runFor(seed % 11 < 3 ? LONG_FAULT_PHASE_MILLIS : SHORT_FAULT_PHASE_MILLIS);
+    simulation.runFor(FAULT_PHASE_MILLIS);
     trace.accept("all faults end");
     participants.forEach(Participant::stop);
     String stall = seed % 2 == 0 ? new ProgressCheck(run).findStall(seed / 2) : null;
@@ -279,6 +278,7 @@ public final class SimulationRun {
     participants.add(new LargeRecordEditor(run, administrator));
     participants.add(new IndexAudit(run, administrator));
     participants.add(new ExpiringHolds(run));
+    participants.add(new BindingWriter(run));
     participants.add(new QueueConsumer(run, administrator));
     if (simulation.getSeed() % 5 != 0) {
       participants.addAll(OwnedWriter.startWriters(run, administrator));

@@ -4,6 +4,7 @@ import io.oxbow.checker.Check;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.StoredVerdicts;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
@@ -12,6 +13,7 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
 import io.oxbow.storage.DamagedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +51,9 @@ final class VerdictAudit {
     this.ledger = run.ledger();
     this.recorder = run.recorder();
     this.minRetentionMillis = retention.acknowledgedVerdictMillis();
-    run.scheduleTask(minRetentionMillis, this::collectExpiringVerdicts);
+    if (ledger.hasShortRetention()) {
+      collectExpiringVerdicts();
+    }
   }
 
   /** Starts to fetch the sites' exceptions, for {@link #checkWrites}. */
@@ -107,14 +111,38 @@ final class VerdictAudit {
       recorder.addViolation(
           Check.EXACTLY_ONE_VERDICT,
           site + " acknowledged " + write + ", which lost its id and is no exception");
-    } else if (write.verdict != null
-        && write.sendCount == 1
-        && write.wasAcceptedAsSuccess
-        && write.verdict.isRejected()
-        && !isListed) {
-      recorder.addViolation(
-          Check.EXACTLY_ONE_VERDICT,
-          site + " predicted that " + write + " succeeds, but its rejection is no exception");
+    } else if (write.verdict != null && !isListed) {
+      checkUnlistedReplies(write, write.verdict, site);
+    }
+  }
+
+  /** Checks that no reply of {@code site}, whose list lacks the write, was overturned. */
+  private void checkUnlistedReplies(SentWrite write, WriteStatus verdict, String site) {
+    // A write is listed once in the fleet, at one of the sites that mispredicted it.
+    ListedWrite listed = new ListedWrite(write.getId(), write.contentHash);
+    if (write.sendCount > 1
+        && exceptionsBySite.values().stream().anyMatch(writes -> writes.contains(listed))) {
+      return;
+    }
+    int lostDiskCount = recorder.getLostDiskCount(run.cluster().getReplicaSet(site));
+    for (WriteStatus reply : write.repliesBySite.getOrDefault(site, List.of())) {
+      boolean isOverturned =
+          reply.outcome() == Outcome.DEFERRED
+              ? verdict.isRejected()
+              : reply.outcome() != verdict.outcome()
+                  || (!verdict.isRejected() && !Arrays.equals(reply.detail(), verdict.detail()));
+      if (isOverturned && lostDiskCount < (reply.singleDisk() ? 1 : 2)) {
+        recorder.addViolation(
+            Check.EXACTLY_ONE_VERDICT,
+            "%s predicted %s as %s %s, but its verdict %s %s is no exception"
+                .formatted(
+                    site,
+                    write,
+                    reply.outcome(),
+                    Recorder.getDetail(reply),
+                    verdict.outcome(),
+                    Recorder.getDetail(verdict)));
+      }
     }
   }
 
@@ -126,7 +154,9 @@ final class VerdictAudit {
     for (WriteStatus prediction : write.predictions) {
       recorder.incrementCount("exclusive_predictions");
       if (prediction.outcome() != verdict.outcome()
-          || !Arrays.equals(prediction.detail(), verdict.detail())) {
+          || !(Arrays.equals(prediction.detail(), verdict.detail())
+              || isReportedConflict(prediction)
+              || isReportedConflict(verdict))) {
         recorder.addViolation(
             Check.CONSISTENT_VIEW,
             "%s depends only on its session, but was predicted as %s and decided as %s"
@@ -135,7 +165,15 @@ final class VerdictAudit {
     }
   }
 
+  private static boolean isReportedConflict(WriteStatus status) {
+    return WriteSubmission.CONFLICT_REPORTED.equals(Recorder.getDetail(status).get("code"));
+  }
+
   private void collectExpiringVerdicts() {
+    listMembers().stream()
+        .mapToLong(member -> member.getStatus().csn())
+        .max()
+        .ifPresent(ledger::recordAppliedCsn);
     collectVerdicts(run.getNowMillis() + POLL_INTERVAL_MILLIS - minRetentionMillis);
     run.scheduleTask(POLL_INTERVAL_MILLIS, this::collectExpiringVerdicts);
   }
@@ -155,12 +193,7 @@ final class VerdictAudit {
     if (firstSequences.isEmpty()) {
       return;
     }
-    List<CommitNode> members = new ArrayList<>();
-    for (String name : run.cluster().getMemberNames()) {
-      if (run.cluster().findService(name) instanceof CommitNode member) {
-        members.add(member);
-      }
-    }
+    List<CommitNode> members = listMembers();
     members.sort(Comparator.comparingLong(member -> -member.getStatus().csn()));
     for (CommitNode member : members) {
       try {
@@ -176,6 +209,16 @@ final class VerdictAudit {
         run.trace().accept("the audit skips a member: " + e.getMessage());
       }
     }
+  }
+
+  private List<CommitNode> listMembers() {
+    List<CommitNode> members = new ArrayList<>();
+    for (String name : run.cluster().getMemberNames()) {
+      if (run.cluster().findService(name) instanceof CommitNode member) {
+        members.add(member);
+      }
+    }
+    return members;
   }
 
   private static List<WriteStatus> readVerdicts(

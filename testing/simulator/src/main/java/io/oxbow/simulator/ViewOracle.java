@@ -78,20 +78,21 @@ final class ViewOracle {
           unexecutedCount++;
           continue;
         }
-        if (mayRequireExpiredVerdict(id, sighting.csn())
-            || mayRequireExpiredUnlistedVerdict(id, write, prediction, viewIds)) {
-          return null;
-        }
         viewIds.add(id);
         Execution execution = expected.predict(write);
         expected.appendPredicted(entry.getStamp(index), write);
         if (!prediction.equals(Prediction.of(execution))) {
+          if (mayRequireExpiredVerdict(id, sighting.csn())
+              || mayRequireExpiredUnlistedVerdict(id, write, prediction, viewIds)) {
+            recorder.incrementCount("oracle_views_skipped_for_expiry");
+            return null;
+          }
           reportViolation(
               sighting,
               "predicts %s for %s; a sequential run gives %s"
                   .formatted(prediction.outcome(), id, execution));
         }
-        recordPresence(id, execution, sighting, absentPredecessors);
+        recordPresence(id, write, execution, sighting, absentPredecessors);
       }
     }
     compareValues(sighting, published.view(), expected);
@@ -119,11 +120,11 @@ final class ViewOracle {
   void checkAgainstVerdicts() {
     lastExecutions.forEach(
         (id, sighting) -> {
-          if (ledger.getVerdictCsn(id) <= sighting.csn()
-              && ledger.getContents(id).getFirst().isCommitted()) {
+          if (ledger.getVerdictCsn(id) <= sighting.csn()) {
             reportViolation(
                 sighting,
-                "runs %s again, which committed at CSN %d".formatted(id, ledger.getVerdictCsn(id)));
+                "runs %s again, which was decided at CSN %d"
+                    .formatted(id, ledger.getVerdictCsn(id)));
           }
         });
     firstAbsences.forEach(
@@ -163,6 +164,7 @@ final class ViewOracle {
 
   private void recordPresence(
       WriteId id,
+      Write write,
       Execution execution,
       Sighting sighting,
       Map<WriteId, Optional<WriteId>> absentPredecessors) {
@@ -181,14 +183,23 @@ final class ViewOracle {
     absentPredecessors.put(id, absent);
     if (execution.getOutcome() != Outcome.DEFERRED) {
       absent.ifPresent(predecessor -> recordAbsence(predecessor, sighting));
-      // A site learns of another site's copy from a mark, which expires with the verdict.
       boolean changesRecords =
           execution.getEffectCount() > 0 && !execution.getEffectKey(0).isInternal();
-      if (contents.size() == 1 && changesRecords && !ledger.mayHaveExpired(id)) {
+      if (contents.size() == 1 && changesRecords && !mayFollowExpiry(id, write)) {
         lastExecutions.merge(
             id, sighting, (first, second) -> first.csn() >= second.csn() ? first : second);
       }
     }
+  }
+
+  /**
+   * Returns whether the copy may have been accepted after the session's marks expired. Its node had
+   * then applied the verdict, unless its disk was rolled back.
+   */
+  private boolean mayFollowExpiry(WriteId id, Write copy) {
+    return ledger.mayHaveExpired(id)
+        && (copy.getAcceptedCsn() >= ledger.getVerdictCsn(id)
+            || ledger.hasLostDisk(copy.getSite()));
   }
 
   private void recordAbsence(WriteId id, Sighting sighting) {

@@ -20,7 +20,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,9 @@ final class WriteLedger {
   private final Set<WriteId> exclusiveIds = new HashSet<>();
   private final Set<WriteId> skippedIds = new HashSet<>();
   private final Map<String, Long> acknowledgedSequences = new HashMap<>();
+
+  /** The last time at which each CSN was the highest that any member had applied. */
+  private final NavigableMap<Long, Long> pollMillisByCsn = new TreeMap<>();
 
   WriteLedger(SimulatedCluster cluster, Recorder recorder, RetentionSettings retention) {
     this.cluster = cluster;
@@ -116,11 +121,11 @@ final class WriteLedger {
       case WriteStatus status when status.isTentative() -> {
         write.acknowledgements.merge(getSite(node), !status.singleDisk(), Boolean::logicalOr);
         if (status.outcome() == Outcome.APPLIED || status.outcome() == Outcome.MERGED) {
-          write.wasAcceptedAsSuccess = true;
           recorder.recordEvent(
               new HistoryEvent.PredictedSuccess(
                   status.session(), status.sequence(), getNowMicros()));
         }
+        write.repliesBySite.computeIfAbsent(getSite(node), _ -> new ArrayList<>()).add(status);
         addPrediction(write, status);
       }
       case WriteStatus status -> {
@@ -154,11 +159,21 @@ final class WriteLedger {
     }
   }
 
+  boolean hasLostDisk(String site) {
+    return recorder.getLostDiskCount(cluster.getReplicaSet(site)) > 0;
+  }
+
   boolean hasShortRetention() {
     return retention.verdictMillis() < RetentionSettings.DEFAULTS.verdictMillis();
   }
 
-  /** Judges by true time, whatever the nodes' clocks say. A verdict is younger than its write. */
+  /** Records the highest CSN that a running member has applied. */
+  void recordAppliedCsn(long csn) {
+    long highestCsn = Math.max(csn, pollMillisByCsn.isEmpty() ? 0 : pollMillisByCsn.lastKey());
+    pollMillisByCsn.put(highestCsn, cluster.getSimulation().getNowMillis());
+  }
+
+  /** Judges by true time, whatever the nodes' clocks say. */
   boolean mayHaveExpired(WriteId id) {
     boolean isAcknowledged = id.sequence() <= acknowledgedSequences.getOrDefault(id.session(), 0L);
     return getAgeMillis(id)
@@ -252,11 +267,17 @@ final class WriteLedger {
     return null;
   }
 
+  /** Returns an upper bound on the age of the verdict, which is younger than its write. */
   private long getAgeMillis(WriteId id) {
     List<SentWrite> contents = getContents(id);
-    return contents.isEmpty()
-        ? 0
-        : cluster.getSimulation().getNowMillis() - contents.getFirst().firstSendMillis;
+    if (contents.isEmpty()) {
+      return 0;
+    }
+    long verdictCsn = getVerdictCsn(id);
+    Map.Entry<Long, Long> poll =
+        verdictCsn == Long.MAX_VALUE ? null : pollMillisByCsn.lowerEntry(verdictCsn);
+    return cluster.getSimulation().getNowMillis()
+        - Math.max(contents.getFirst().firstSendMillis, poll == null ? 0 : poll.getValue());
   }
 
   private long getNowMicros() {

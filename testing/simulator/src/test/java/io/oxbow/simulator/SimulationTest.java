@@ -81,6 +81,8 @@ class SimulationTest {
             "fault_wrong_leader_clock",
             "repeated_verdicts",
             "binding_rejections",
+            "confirmed_binding_conflicts",
+            "resent_binding_conflicts",
             "exclusive_predictions",
             "session_point_reads",
             "audited_stocks",

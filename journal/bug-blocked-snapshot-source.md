@@ -7,3 +7,9 @@
 - **Cost.** A node also reports a stall while it installs a large snapshot. A peer that is then still taking relayed chunks from it continues from another source.
 - **Why the checks missed it.** The simulator's blocked disk blocks only syncs, so a source went on scanning. The test also delays the node's background tasks.
 - **Test.** `SiteSnapshotFaultTest.receiverLeavesASourceWhoseDiskBlocks`.
+
+## The same at a commit node
+
+An independent tester (a model) of the core then blocked only the reads of a member that was sending a snapshot. The member stayed ready, since Raft and execution went on, and the site waited until the block ended.
+Every sender now ends its round once none of its node's scans has finished for `snapshot.idle_timeout_millis`, and the site moves to the next member. Waiting behind other scans, or for the rate limit, does not count.
+`SnapshotTransferTest.senderWhoseScansBlockEndsTheRound` shows it.

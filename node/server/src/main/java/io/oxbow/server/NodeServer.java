@@ -76,7 +76,8 @@ public final class NodeServer {
         Disk disk,
         Topology.Node self,
         Supplier<Topology> topology,
-        CallerVerifier callerVerifier);
+        CallerVerifier callerVerifier,
+        Supplier<String> credentialId);
 
     /** Starts work that must precede {@link #createRole}. The node accepts links meanwhile. */
     default CompletableFuture<Void> prepareRole(
@@ -172,7 +173,9 @@ public final class NodeServer {
     }
     RunningRole role =
         callOnMainLoop(
-            () -> roleFactory.createRole(environment, disk, self, topology, this::verifyCaller));
+            () ->
+                roleFactory.createRole(
+                    environment, disk, self, topology, this::verifyCaller, this::getCredentialId));
     // Only now, because a directory that the role refuses must keep its owner.
     if (!hasClusterLabel) {
       DirectoryLabel.CLUSTER.writeOwner(disk, lastTopology.clusterId());
@@ -259,6 +262,11 @@ public final class NodeServer {
     Objects.requireNonNull(httpServer)
         .getCallerVerifier()
         .verifyCaller(claim, onVerified, onRefusal);
+  }
+
+  /** Returns the id of the loaded certificate, or an empty text without TLS. */
+  private String getCredentialId() {
+    return tls == null ? "" : tls.get().identity().credentialId();
   }
 
   private Catalog getCatalog() {

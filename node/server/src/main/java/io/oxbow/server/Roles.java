@@ -47,7 +47,8 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
       Disk disk,
       Topology.Node self,
       Supplier<Topology> topology,
-      CallerVerifier callerVerifier) {
+      CallerVerifier callerVerifier,
+      Supplier<String> credentialId) {
     Supplier<List<String>> commitNodeNames =
         () -> topology.get().listCommitNodes().stream().map(Topology.Node::name).toList();
     if (self.isCommitNode()) {
@@ -64,7 +65,8 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
             .filter(node -> !node.name().equals(self.name()))
             .map(node -> new SiteIdentity.Peer(node.name(), node.site()))
             .toList();
-    SiteIdentity identity = new SiteIdentity(self.name(), self.site(), peers, commitNodeNames);
+    SiteIdentity identity =
+        new SiteIdentity(self.name(), self.site(), peers, commitNodeNames, credentialId);
     SiteNode node = new SiteNode(environment, disk, identity, siteSettings);
     ThreadPriority.lowerStoreThreads();
     return new NodeServer.RunningRole(

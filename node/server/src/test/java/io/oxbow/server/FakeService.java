@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A role that records what the server asks of it. A write's result is its arguments, a record's
@@ -66,6 +67,7 @@ final class FakeService implements NodeService {
   volatile RuntimeException readFailure;
   volatile int listedVerdictCount;
   volatile boolean hasVerdictRequest;
+  volatile Supplier<String> credentialId;
 
   private final Map<SessionKey, Long> lastSequences = new HashMap<>();
   private final List<WriteStatus> verdicts = new ArrayList<>();

@@ -238,6 +238,17 @@ final class LinkTest extends FleetTestBase {
   }
 
   @Test
+  void roleKnowsTheIdOfTheLoadedCertificate() throws Exception {
+    FleetAuthority.IssuedCertificate first = fleet.issueCertificate(SITE_NODE);
+    FakeService site = fleet.startNode(SITE_NODE, first.files());
+    assertThat(site.credentialId.get()).isEqualTo(first.credentialId());
+
+    String renewedId = fleet.issueCertificate(SITE_NODE).credentialId();
+
+    TestFleet.waitUntil(() -> site.credentialId.get().equals(renewedId));
+  }
+
+  @Test
   void closesAndRefusesLinksOfARevokedCertificate() throws Exception {
     startCommitNode(issueFiles(COMMIT_NODE));
     FleetAuthority.IssuedCertificate certificate = fleet.issueCertificate(SITE_NODE);

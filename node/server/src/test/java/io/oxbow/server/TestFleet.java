@@ -125,8 +125,9 @@ final class TestFleet {
     servers.add(server);
     AtomicReference<FakeService> service = new AtomicReference<>();
     server.start(
-        (environment, _, self, _, _) -> {
+        (environment, _, self, _, _, credentialId) -> {
           service.set(new FakeService(environment));
+          service.get().credentialId = credentialId;
           return new NodeServer.RunningRole(
               service.get(),
               self.isCommitNode()

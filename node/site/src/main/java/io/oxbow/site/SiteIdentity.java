@@ -9,9 +9,20 @@ import java.util.function.Supplier;
  * @param peers the other nodes of its replica set according to the topology file, which {@code
  *     Membership} uses only where the catalog names none
  * @param commitNodeNames the current members of the commit group
+ * @param credentialId the id of the certificate that the node has loaded; empty without TLS
  */
 public record SiteIdentity(
-    String nodeName, String siteName, List<Peer> peers, Supplier<List<String>> commitNodeNames) {
+    String nodeName,
+    String siteName,
+    List<Peer> peers,
+    Supplier<List<String>> commitNodeNames,
+    Supplier<String> credentialId) {
+
+  /** Creates the identity of a node without a certificate. */
+  public SiteIdentity(
+      String nodeName, String siteName, List<Peer> peers, Supplier<List<String>> commitNodeNames) {
+    this(nodeName, siteName, peers, commitNodeNames, () -> "");
+  }
 
   /** Another node of the replica set. */
   public record Peer(String name, String site) {}

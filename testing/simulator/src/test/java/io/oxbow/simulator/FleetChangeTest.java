@@ -122,6 +122,18 @@ final class FleetChangeTest {
     assertThat(createScanner().awaitVerdict(NODE, discarded).isRejected()).isTrue();
   }
 
+  @Test
+  void revokedNodeServesNoClientUntilItIsReinstated() {
+    startSite(SITE, SITE, NODES);
+    commitCall("revoke", Map.of("principal", "node:" + NODE));
+    simulation.runFor(5_000);
+    assertThat(NODES).filteredOn(cluster::isReady).isEqualTo(NODES.subList(1, 3));
+
+    commitCall("reinstate", Map.of("principal", "node:" + NODE));
+    simulation.runFor(5_000);
+    assertCommits(NODE, logReceipt(NODE));
+  }
+
   /** Of two peers only the earlier name connects, so both orders are tested. */
   @ParameterizedTest
   @ValueSource(strings = {SITE, PEER})

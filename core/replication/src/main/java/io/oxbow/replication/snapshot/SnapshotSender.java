@@ -164,9 +164,24 @@ public final class SnapshotSender implements AutoCloseable {
             source.getSettings().idleTimeoutMillis(), Refusal.EXPIRED, "the round got no credit");
         return;
       }
-      cancelTimeout();
+      watchScans();
       scanning = true;
       source.scanChunk(pin, remainingRanges.getFirst(), this::handleChunk);
+    }
+
+    /** A scan may wait for any number of others, but not for a disk whose reads block. */
+    private void watchScans() {
+      cancelTimeout();
+      long finishedCount = source.getFinishedScanCount();
+      Runnable checkProgress =
+          () -> {
+            if (source.areScansBlocked(finishedCount)) {
+              refuseRound(Refusal.UNAVAILABLE, "the sender's disk completes no scan");
+            } else {
+              watchScans();
+            }
+          };
+      timeout = source.getLoop().schedule(source.getSettings().idleTimeoutMillis(), checkProgress);
     }
 
     private void handleChunk(SnapshotChunk.@Nullable Builder scanned) {

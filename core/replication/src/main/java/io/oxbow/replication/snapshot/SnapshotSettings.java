@@ -14,7 +14,8 @@ import io.oxbow.runtime.Setting;
  * @param concurrentScans how many chunks a node builds at a time
  * @param viewTimeoutMillis how long a sender waits to reach the CSN that a receiver needs
  * @param idleTimeoutMillis how long a view stays pinned without credit or without a link, and how
- *     much longer a sender waits for the flush of a CSN that it has reached
+ *     much longer a sender waits for the flush of a CSN that it has reached, or for any scan to
+ *     finish
  * @param maxWindowBytes the most bytes that a receiver lets be in flight
  * @param stagingSyncBytes the most received bytes that a crash makes a receiver fetch again
  */

@@ -40,6 +40,7 @@ public final class SnapshotSource {
   private ChangeIndex changeIndex = ChangeIndex.NONE;
   private LongSupplier appliedCsn = () -> -1;
   private int runningScanCount;
+  private long finishedScanCount;
   private int releaseCount;
   private long paidUntilNanos;
   private boolean throttled;
@@ -108,6 +109,15 @@ public final class SnapshotSource {
 
   SnapshotSettings getSettings() {
     return settings;
+  }
+
+  long getFinishedScanCount() {
+    return finishedScanCount;
+  }
+
+  /** Returns whether scans run, and none has finished since there were {@code finishedCount}. */
+  boolean areScansBlocked(long finishedCount) {
+    return runningScanCount > 0 && finishedScanCount == finishedCount;
   }
 
   boolean hasApplied(long csn) {
@@ -188,6 +198,7 @@ public final class SnapshotSource {
   private void chargeScan(long byteCount) {
     scannedBytes.add(byteCount);
     runningScanCount--;
+    finishedScanCount++;
     paidUntilNanos =
         Math.max(paidUntilNanos, environment.getClock().getMonotonicNanos() - MAX_BURST_NANOS)
             + TimeUnit.SECONDS.toNanos(byteCount) / settings.scanBytesPerSecond();

@@ -180,6 +180,13 @@ final class SnapshotTransferTest {
   }
 
   @Test
+  void senderWhoseScansBlockEndsTheRound() {
+    sender.node.setBackgroundDelayMillis(3_600_000);
+    receiver.runTransfer(sender, createTarget("a"));
+    assertThat(receiver.refusals).singleElement().asString().contains("no scan");
+  }
+
+  @Test
   void refusesAPartitionThatIsNotAllowed() {
     sender.isAllowed = "a"::equals;
     receiver.runTransfer(sender, createTarget("a", "b"));

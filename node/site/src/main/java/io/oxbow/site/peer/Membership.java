@@ -26,6 +26,7 @@ public final class Membership {
 
   private final Disk disk;
   private final SiteIdentity identity;
+  private final String principal;
   private final List<PeerState> peers = new ArrayList<>();
   private final List<PeerState> sitePeers = new ArrayList<>();
   private @Nullable Catalog catalog;
@@ -35,6 +36,7 @@ public final class Membership {
   public Membership(Disk disk, SiteIdentity identity) {
     this.disk = disk;
     this.identity = identity;
+    principal = Catalog.NODE_PRINCIPAL_PREFIX + identity.nodeName();
     isRetired = disk.exists(RETIRED_FILE);
   }
 
@@ -64,10 +66,20 @@ public final class Membership {
     if (isRetired) {
       return "site " + identity.siteName() + " was retired";
     }
+    if (isRevoked()) {
+      return "node %s or its certificate is revoked, so its writes could not commit"
+          .formatted(identity.nodeName());
+    }
     return isRegistered
         ? null
         : "the catalog does not list node %s at site %s; see `oxbow admin apply-topology`"
             .formatted(identity.nodeName(), identity.siteName());
+  }
+
+  private boolean isRevoked() {
+    return catalog != null
+        && (catalog.isPrincipalRevoked(principal)
+            || catalog.isCredentialRevoked(identity.credentialId().get()));
   }
 
   /** Follows the catalog of {@code prefix}, and returns whether the peers have changed. */

@@ -26,6 +26,7 @@ public final class ReconnectingLink implements MessageLink.Handler {
   private @Nullable MessageLink link;
   private EventLoop.@Nullable Timer retryTimer;
   private boolean enabled;
+  private boolean switching;
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private long connectMillis;
 
@@ -76,9 +77,15 @@ public final class ReconnectingLink implements MessageLink.Handler {
   /** Moves the link to {@code nodeName} without a backoff, if that is another candidate. */
   public void switchTarget(String nodeName) {
     if (!hasTarget(nodeName) && candidateNames.get().contains(nodeName)) {
+      switching = true;
       redirect(nodeName);
       connect();
     }
+  }
+
+  /** Returns whether the link is open, or is the one that {@link #switchTarget} is opening. */
+  public boolean isOpenOrSwitching() {
+    return (enabled && switching) || getOpenLink() != null;
   }
 
   private void connect() {
@@ -118,6 +125,7 @@ public final class ReconnectingLink implements MessageLink.Handler {
   @Override
   public void onClose(MessageLink closed) {
     link = null;
+    switching &= enabled && redirectName != null;
     handler.onClose(closed);
     if (!enabled) {
       return;

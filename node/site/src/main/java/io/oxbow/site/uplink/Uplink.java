@@ -29,7 +29,8 @@ import java.util.stream.Stream;
  * <p>The first frame can take seconds on a slow link, which all nodes would share meanwhile. So a
  * node claims the uplink as soon as a link opens, and the others give up then. Its claims without
  * progress are limited until the site is connected again, so a node whose links never work blocks
- * nobody.
+ * nobody. It also claims while it moves its links away from a former leader, which the others would
+ * try first.
  *
  * <p>A node that is behind a peer, or whose disk is stalled or too full for a snapshot, does not
  * report its uplink as working. It keeps its links only until a peer has taken over, so the uplink
@@ -119,8 +120,8 @@ public final class Uplink {
   /** Returns whether this node's uplink does not work yet, but probably will without a peer's. */
   public boolean isClaiming() {
     return claimedMillis < MAX_CLAIM_MILLIS
-        && (feed.getConnection().getOpenLink() != null
-            || uploader.getConnection().getOpenLink() != null)
+        && (feed.getConnection().isOpenOrSwitching()
+            || uploader.getConnection().isOpenOrSwitching())
         && canCarryUplink()
         && !isConnected();
   }

@@ -8,6 +8,7 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.service.WriteSubmission.Attempt;
@@ -141,6 +142,28 @@ final class ReportedPredictionTest extends SessionTestBase {
 
     assertThat(reply.isRejected()).isTrue();
     assertThat(getCode(reply.detail())).isEqualTo("insufficient_stock");
+  }
+
+  /** The node learns of the commit from a session mark, so it has no verdict for the reply. */
+  @Test
+  void conflictThatAnotherSiteDecidesWhileItIsWithheldIsListed() {
+    blockUploads();
+    List<WriteResult> replies = new ArrayList<>();
+    cluster.<List<WriteResult>>sendRequest(
+        NODE_A,
+        ScriptedScanner.TIMEOUT_MILLIS,
+        (service, responder) ->
+            service.submitWrites(
+                scanner.getContext(), List.of(new WriteSubmission(binding)), 0, responder),
+        answer -> replies.addAll(answer.value()));
+    assertThat(scanner.logWrite(findLeader(), binding).isRejected()).isTrue();
+    assertThat(replies).isEmpty();
+    cluster.getSimulation().runUntil(() -> !replies.isEmpty(), ScriptedScanner.TIMEOUT_MILLIS);
+    assertThat(((WriteStatus) replies.getFirst()).outcome()).isEqualTo(Outcome.DEFERRED);
+
+    unblockUploads();
+
+    assertRejectedAndListed(binding, Outcome.DEFERRED);
   }
 
   @ParameterizedTest

@@ -7,7 +7,6 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRequest;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.WriteStatus;
@@ -96,16 +95,11 @@ public final class AcceptanceQueue {
   }
 
   /**
-   * Logs a copy of the view's write with the prediction of {@code reply}, unless the logged one
+   * Logs a copy of {@code logged} with the prediction of {@code reply}, unless its own prediction
    * lists it in the same cases. The commit group compares a verdict with the prediction of each
-   * copy, and this one follows the first, so it never runs.
+   * copy, and this one follows the first, so it never runs. {@code session} must hold the write.
    */
-  void logPrediction(SessionState session, WriteRequest request, WriteStatus reply) {
-    Stamp stamp = session.findStamp(reply.sequence());
-    Write logged = stamp == null ? null : published.readWrite(stamp);
-    if (logged == null || logged.getContentHash() != Write.computeContentHash(request)) {
-      return;
-    }
+  void logPrediction(SessionState session, Write logged, WriteStatus reply) {
     // A deferred write is listed if it is rejected, as is one that was predicted to succeed.
     boolean isLogged =
         reply.outcome() == Outcome.DEFERRED

@@ -357,7 +357,7 @@ public final class WriteAcceptance {
         execution = acceptor.predictWrite(write);
       }
     }
-    FirstAcceptance acceptance = FirstAcceptance.fromWrite(write.withPrediction(execution));
+    Write predicted = write.withPrediction(execution);
     entryFull = queue.appendWrite(session, write, execution, followsInsertion);
     if (execution.getOutcome() == Outcome.CONFLICT
         && request.rejectOnPredictedConflict()
@@ -365,9 +365,10 @@ public final class WriteAcceptance {
       // Another copy may commit first. The reply has the conflict once that is ruled out.
       execution = Execution.DEFERRED;
     }
-    reply.addResult(
+    reply.addAcceptedWrite(
         session.getKey(),
         submission,
+        isBound ? write : predicted,
         new WriteStatus(
             request.session(),
             request.sequence(),
@@ -377,7 +378,7 @@ public final class WriteAcceptance {
             0,
             /* singleDisk= */ false,
             execution.getOutcome() != Outcome.DEFERRED && published.hasSiteScope(write),
-            acceptance));
+            FirstAcceptance.fromWrite(predicted)));
   }
 
   private Execution deferExecution(Write write, Execution execution) {

@@ -3,6 +3,7 @@ package io.oxbow.site.request;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
@@ -66,15 +67,18 @@ public final class WriteReplyCollector {
   /** The last sequence that each session was given a status for. */
   private final Map<SessionKey, Long> writtenSequences = new LinkedHashMap<>();
 
-  /** The indexes of the retries, and of the deferred writes whose conflict would be binding. */
-  private final List<Integer> unloggedIndexes = new ArrayList<>();
+  /**
+   * By index, the logged copy of each write whose result may have another prediction: a retry, or a
+   * deferred write whose conflict would be binding. The copy may leave the view before the reply.
+   */
+  private final Map<Integer, Write> loggedCopies = new LinkedHashMap<>();
 
   private Responder<List<WriteResult>> responder;
   private SessionToken token;
   private boolean delaysReadsUntilCommit;
   private boolean hasLocalResponse;
 
-  /** Whether a write of {@link #unloggedIndexes} has got its verdict since its result was added. */
+  /** Whether a write of {@link #loggedCopies} has got its verdict since its result was added. */
   private boolean hasNewVerdict;
 
   public WriteReplyCollector(
@@ -114,16 +118,6 @@ public final class WriteReplyCollector {
   }
 
   void addResult(SessionKey session, WriteSubmission submission, WriteResult result) {
-    appendResult(session, submission, result, /* isRetry= */ false);
-  }
-
-  private void appendResult(
-      SessionKey session, WriteSubmission submission, WriteResult result, boolean isRetry) {
-    if (result instanceof WriteStatus status
-        && status.isTentative()
-        && (isRetry || mayWithholdConflict(submission, status))) {
-      unloggedIndexes.add(results.size());
-    }
     sessions.add(session);
     submissions.add(submission);
     results.add(result);
@@ -134,13 +128,28 @@ public final class WriteReplyCollector {
     }
   }
 
+  /** Adds the result of a write that was just appended as {@code logged}. */
+  void addAcceptedWrite(
+      SessionKey session, WriteSubmission submission, Write logged, WriteStatus status) {
+    if (mayWithholdConflict(submission, status)) {
+      loggedCopies.put(results.size(), logged);
+    }
+    addResult(session, submission, status);
+  }
+
   /** Adds what is {@code known} about the first copy of a write that was sent again. */
   void addRetry(SessionKey session, WriteSubmission submission, WriteResult known) {
     counters.retries().increment();
     if (known instanceof WriteStatus status && !status.isTentative()) {
       coverVerdict(session, status);
     }
-    appendResult(session, submission, checkContent(submission, known), /* isRetry= */ true);
+    WriteResult result = checkContent(submission, known);
+    if (result instanceof WriteStatus status && status.isTentative()) {
+      Stamp stamp = support.published().getSession(session).findStamp(status.sequence());
+      loggedCopies.put(
+          results.size(), support.published().readWrite(Objects.requireNonNull(stamp)));
+    }
+    addResult(session, submission, result);
   }
 
   /** Starts the waits that precede the reply. Every write must have its result. */
@@ -190,7 +199,7 @@ public final class WriteReplyCollector {
    */
   private void confirmConflicts(long endMillis) {
     boolean isWaiting = false;
-    for (int index : unloggedIndexes) {
+    for (int index : loggedCopies.keySet()) {
       WriteStatus status = (WriteStatus) results.get(index);
       SessionState session = support.published().getSession(sessions.get(index));
       long sequence = status.sequence();
@@ -219,11 +228,23 @@ public final class WriteReplyCollector {
   }
 
   private void logPredictions() {
-    for (int index : unloggedIndexes) {
+    for (Map.Entry<Integer, Write> copy : loggedCopies.entrySet()) {
+      int index = copy.getKey();
       WriteStatus status = (WriteStatus) results.get(index);
       SessionState session = support.published().getSession(sessions.get(index));
-      hasNewVerdict |= status.sequence() <= session.getVerdictSequence();
-      queue.logPrediction(session, submissions.get(index).request(), status);
+      long sequence = status.sequence();
+      if (sequence <= session.getVerdictSequence()
+          && support.lookup().findWrite(context.caller(), session, sequence) != null) {
+        hasNewVerdict = true;
+      } else if (session.holdsWrite(sequence)) {
+        queue.logPrediction(session, copy.getValue(), status);
+      } else {
+        // The session's mark has expired too, so the view would run another copy.
+        results.set(
+            index,
+            new Refusal(
+                ErrorCode.OUTCOME_UNKNOWN, "the write was decided, and this node has no verdict"));
+      }
     }
     queue.closeEntry();
   }

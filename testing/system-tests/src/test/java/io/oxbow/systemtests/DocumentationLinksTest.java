@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Checks relative links and their anchors. It follows no link to another host. */
 class DocumentationLinksTest {
-  private static final Path CHECKOUT = Path.of("../..").toAbsolutePath().normalize();
+  static final Path CHECKOUT = Path.of("../..").toAbsolutePath().normalize();
   private static final Set<String> GENERATED_DIRECTORIES = Set.of("target", "node_modules", "dist");
   private static final Pattern SOURCE_FILE =
       Pattern.compile(".*\\.(java|ts|js|py|sh|proto|xml|yml|json|service)");
@@ -137,7 +137,7 @@ class DocumentationLinksTest {
   }
 
   /** Lists the files under {@code parent}, without hidden and generated ones. */
-  private static List<Path> listFiles(Path parent) throws IOException {
+  static List<Path> listFiles(Path parent) throws IOException {
     List<Path> files = new ArrayList<>();
     try (Stream<Path> children = Files.list(parent)) {
       for (Path child : children.toList()) {

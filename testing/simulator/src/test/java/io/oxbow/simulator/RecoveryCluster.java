@@ -46,6 +46,7 @@ final class RecoveryCluster {
 
   final Simulation simulation;
   final SimulatedCluster cluster;
+  final Administrator administrator;
 
   /** Starts the commit group, and registers {@code sites} without starting their nodes. */
   RecoveryCluster(long seed, String... sites) {
@@ -58,10 +59,19 @@ final class RecoveryCluster {
 
   RecoveryCluster(
       long seed, SiteSettings siteSettings, CommitSettings commitSettings, String... sites) {
+    this(seed, siteSettings, commitSettings, /* hasPeerSites= */ false, sites);
+  }
+
+  RecoveryCluster(
+      long seed,
+      SiteSettings siteSettings,
+      CommitSettings commitSettings,
+      boolean hasPeerSites,
+      String... sites) {
     simulation = new Simulation(seed);
-    cluster = new SimulatedCluster(simulation, siteSettings, commitSettings, false);
+    cluster = new SimulatedCluster(simulation, siteSettings, commitSettings, hasPeerSites);
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
-    Administrator administrator = new Administrator(cluster);
+    administrator = new Administrator(cluster);
     for (String site : sites) {
       administrator.putSite(site, false);
     }

@@ -141,7 +141,7 @@ final class Reconciler implements SnapshotHandoff.Listener {
     parts.readiness.handleTick(tickMillis);
     viewDriver.handleTick(tickMillis);
     parts.demand.handleTick(tickMillis);
-    parts.peerLinks.handleTick(tickMillis);
+    parts.peerLinks.handleTick(tickMillis, parts.uplink.isSiteConnected());
     parts.uplink.handleTick(tickMillis);
     parts.queries.handleTick(tickMillis);
     parts.peerReads.handleTick(tickMillis);

@@ -16,6 +16,7 @@ import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.replica.HistoryRule;
 import io.oxbow.site.replica.Replica;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class AntiEntropySession {
   private final PeerState peer;
   private final Replica replica;
   private final SnapshotHandoff handoff;
+  private final SiteRouting routing;
   private final SiteSettings settings;
 
   /** Null until the peer's first status. */
@@ -50,12 +52,14 @@ public final class AntiEntropySession {
   private long heldBytes;
   private long heldMillis;
   private long consumedBlockBytes;
+  private boolean isRelayDue;
 
   private VersionVector initialPeerVector = VersionVector.EMPTY;
   private long initialPeerCsn;
 
   private @Nullable Position reportedPosition;
   private @Nullable Flags reportedFlags;
+  private List<String> reportedSelection = List.of();
   private VersionVector reportedCommitted = VersionVector.EMPTY;
   private VersionVector reportedDurable = VersionVector.EMPTY;
   private long reportedDurableCsn;
@@ -67,16 +71,30 @@ public final class AntiEntropySession {
       PeerState peer,
       Replica replica,
       SnapshotHandoff handoff,
+      SiteRouting routing,
       SiteSettings settings) {
     this.link = link;
     this.peer = peer;
     this.replica = replica;
     this.handoff = handoff;
+    this.routing = routing;
     this.settings = settings;
   }
 
   MessageLink getLink() {
     return link;
+  }
+
+  /** Returns whether the peer's first status has arrived on this link. */
+  boolean hasStatus() {
+    return sender != null;
+  }
+
+  /** Returns whether entries or frames of another site were taken since the last call. */
+  boolean takeRelayRequest() {
+    boolean wasDue = isRelayDue;
+    isRelayDue = false;
+    return wasDue;
   }
 
   /** Returns whether the published view covers what the peer had when the link opened. */
@@ -120,7 +138,8 @@ public final class AntiEntropySession {
       if (applicable && !replica.getCommitLog().appendFrame(message.getFrame())) {
         link.close();
       }
-    } else if (!message.hasSnapshotRequired() || !peer.isDiskStalled()) {
+      isRelayDue = !peer.isSameSite();
+    } else if (!message.hasSnapshotRequired() || routing.acceptsSnapshot(peer)) {
       handoff.handleMessage(link, message);
     }
   }
@@ -139,7 +158,7 @@ public final class AntiEntropySession {
   void exchange(Flags flags, boolean hasFeed, FanOut fanOut) {
     // The status goes first, since the peer interprets frames by the position in it.
     sendStatus(flags);
-    if (sender != null) {
+    if (sender != null && routing.carriesData(peer)) {
       // This offer precedes the sender's own, which would cost a scan.
       handoff.getRelayOffer().sendOffer(link, peer);
       if (handoff.isDraining()) {
@@ -196,6 +215,7 @@ public final class AntiEntropySession {
         heldBytes -= block.getSerializedSize();
         heldMillis = 0;
         consumedBlockBytes += block.getRawBytes();
+        isRelayDue = !peer.isSameSite();
       }
     } catch (MalformedDataException e) {
       heldBlocks.clear();
@@ -218,6 +238,7 @@ public final class AntiEntropySession {
             >= settings.sitePeerWindowBytes() / 2;
     if (!lineageChanged
         && flags.equals(reportedFlags)
+        && routing.getSelectedPeerNames().equals(reportedSelection)
         && !(synced && peer.isUrgent())
         && !windowHalfUsed) {
       return;
@@ -239,9 +260,11 @@ public final class AntiEntropySession {
                     .setDiskStalled(flags.diskStalled())
                     .setHasUplink(flags.hasUplink())
                     .setClaimsUplink(flags.claimsUplink())
+                    .addAllSelectedPeers(routing.getSelectedPeerNames())
                     .setReceivingSnapshot(flags.receivingSnapshot())));
     reportedPosition = position;
     reportedFlags = flags;
+    reportedSelection = routing.getSelectedPeerNames();
     reportedCommitted = replica.getCommittedVector();
     reportedDurable = tail.getDurableVector();
     reportedDurableCsn = commitLog.getDurableCsn();

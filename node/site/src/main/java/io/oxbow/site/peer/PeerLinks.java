@@ -28,6 +28,8 @@ public final class PeerLinks implements MessageLink.Handler {
   private final Map<String, AntiEntropySession> sessions = new LinkedHashMap<>();
   private final Map<String, ReconnectingLink> connections = new LinkedHashMap<>();
   private final Map<String, RetirementProbe> probes = new LinkedHashMap<>();
+  private final SiteRouting routing;
+  private boolean isSelectionDue;
 
   public PeerLinks(
       Environment environment,
@@ -44,6 +46,7 @@ public final class PeerLinks implements MessageLink.Handler {
     this.onEvent = onEvent;
     this.environment = environment;
     this.nodeName = nodeName;
+    routing = new SiteRouting(nodeName, peers);
   }
 
   public void start() {
@@ -131,13 +134,31 @@ public final class PeerLinks implements MessageLink.Handler {
   }
 
   public void exchange(AntiEntropySession.Flags flags, boolean hasFeed, FanOut fanOut) {
+    if (isSelectionDue) {
+      isSelectionDue = false;
+      routing.selectLinks(
+          flags.ready() && !flags.diskStalled(),
+          peers.values().stream().filter(this::hasStatus).toList());
+    }
+    for (AntiEntropySession session : sessions.values()) {
+      if (session.takeRelayRequest()) {
+        fanOut.requestRelay();
+      }
+    }
     fanOut.beginRound();
     for (AntiEntropySession session : sessions.values()) {
       session.exchange(flags, hasFeed, fanOut);
     }
   }
 
-  public void handleTick(long elapsedMillis) {
+  private boolean hasStatus(PeerState peer) {
+    AntiEntropySession session = sessions.get(peer.getIdentity().name());
+    return session != null && session.hasStatus();
+  }
+
+  public void handleTick(long elapsedMillis, boolean siteHasFeed) {
+    routing.handleTick(elapsedMillis, siteHasFeed);
+    isSelectionDue = true;
     peers.values().forEach(peer -> peer.handleTick(elapsedMillis, replica.getCommittedVector()));
     sessions.values().forEach(session -> session.handleTick(elapsedMillis));
     probes.forEach((name, probe) -> probe.handleTick(elapsedMillis, sessions.containsKey(name)));
@@ -164,7 +185,8 @@ public final class PeerLinks implements MessageLink.Handler {
     }
     AntiEntropySession replaced =
         sessions.put(
-            link.getPeerName(), new AntiEntropySession(link, peer, replica, handoff, settings));
+            link.getPeerName(),
+            new AntiEntropySession(link, peer, replica, handoff, routing, settings));
     if (replaced != null) {
       replaced.getLink().close();
     }

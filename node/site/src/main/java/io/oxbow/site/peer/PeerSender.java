@@ -23,7 +23,7 @@ import io.oxbow.site.replica.Replica;
  *
  * <p>What this node accepted, or got from the commit group, goes out when {@link FanOut} says. What
  * it got from another peer has most likely reached this peer too, so it is relayed only once it is
- * overdue.
+ * overdue. A peer of another site has no other source ({@link SiteRouting}), so it does not wait.
  */
 final class PeerSender {
   /** Bounds the frames that wait in a peer's memory for its disk, during a long catch-up. */
@@ -120,7 +120,8 @@ final class PeerSender {
       offerSnapshot();
       return;
     }
-    long targetCsn = hasFeed && !peer.hasUplink() ? own.getCsn() : overdueCsn;
+    boolean isOnlySource = (hasFeed || !peer.isSameSite()) && !peer.hasUplink();
+    long targetCsn = isOnlySource ? own.getCsn() : overdueCsn;
     while (sentCsn < targetCsn
         && commitLog.countBytesAfter(other.getCsn()) - commitLog.countBytesAfter(sentCsn)
             < settings.sitePeerWindowBytes()
@@ -165,10 +166,11 @@ final class PeerSender {
     TentativeLog tail = replica.getTail();
     VersionVector committed = replica.getCommittedVector();
     long originId = replica.getOriginId();
+    VersionVector relayedVector = peer.isSameSite() ? overdueVector : tail.getReceivedVector();
     while (sentBlockBytes - consumedBlockBytes < settings.sitePeerWindowBytes()) {
       sentVector = tail.mergeHeldOrigins(sentVector, peer.getReceivedVector(), committed);
       if (sentVector.covers(originId, tail.getReceivedVector().getTimestamp(originId))
-          && sentVector.dominates(overdueVector.subtract(committed))) {
+          && sentVector.dominates(relayedVector.subtract(committed))) {
         return;
       }
       // The entries may follow committed ones that this node no longer holds, so the base names

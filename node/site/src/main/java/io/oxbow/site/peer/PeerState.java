@@ -8,6 +8,7 @@ import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.replica.PeerRetention;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -51,6 +52,15 @@ public final class PeerState {
   /** Returns whether the peer can give this site's clients both acknowledgements and verdicts. */
   public boolean isServing() {
     return isAcknowledging() && !isDiskStalled();
+  }
+
+  /** Returns whether the peer, of any site, last reported being ready with a working disk. */
+  boolean isHealthy() {
+    return status.getReady() && !isDiskStalled();
+  }
+
+  List<String> getSelectedPeerNames() {
+    return status.getSelectedPeersList();
   }
 
   boolean isDiskStalled() {

@@ -27,7 +27,7 @@ They now get `observes`, and leave the holder checks to a version that makes the
 
 ## Cost
 
-- A day record can no longer be imported ahead of its bookings, and pallets in transit cannot be copied to another fleet by import.
+- Pallets in transit cannot be copied to another fleet by import.
 - An inline write that changes stock is a count. Inline writes read whole records where any rule is registered.
 
 ## Why the checks missed it

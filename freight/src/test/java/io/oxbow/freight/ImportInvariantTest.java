@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -53,6 +54,10 @@ class ImportInvariantTest {
   private record ExportedRecord(String key, Map<String, Object> value) {}
 
   private final Set<String> verdicts = new TreeSet<>();
+
+  /** By partition and entry: those that a day's import stored while their bookings were absent. */
+  private final Set<List<String>> entriesAheadOfBookings = new HashSet<>();
+
   private Random random;
   private FreightStore store;
   private Map<String, List<List<ExportedRecord>>> exportsByPartition;
@@ -62,6 +67,7 @@ class ImportInvariantTest {
   void invariantsHoldUnderRandomImports(boolean isInline) throws Exception {
     for (int seed = 0; seed < RUN_COUNT; seed++) {
       random = new Random(seed);
+      entriesAheadOfBookings.clear();
       store = new FreightStore().connectCaller("hq", Role.ADMIN);
       exportsByPartition = Map.of("site", new ArrayList<>(), "region", new ArrayList<>());
       store.assertApplied("create_pallet", "'pallet_id':'P','location':'A'");
@@ -112,6 +118,16 @@ class ImportInvariantTest {
     Map<String, Map<String, Object>> before = store.scanRecords(partition, "");
     String verdict = FreightStore.formatVerdict(store.importRecords(partition, values, isInline));
     verdicts.add(verdict);
+    for (String key : values.keySet()) {
+      if (verdict.startsWith("APPLIED") && key.startsWith("dock/") && values.get(key) != null) {
+        for (Map<String, Object> entry : listMaps(castMap(values.get(key)).get("bookings"))) {
+          String bookingKey = "booking/" + entry.get("booking_id");
+          if (store.getRecord(partition, bookingKey) == null) {
+            entriesAheadOfBookings.add(List.of(partition, formatEntry(key, bookingKey, entry)));
+          }
+        }
+      }
+    }
     before.forEach(
         (key, value) -> {
           if (value.get("holder_site") instanceof String site
@@ -241,6 +257,10 @@ class ImportInvariantTest {
                         entry ->
                             entries.add(
                                 formatEntry(key, "booking/" + entry.get("booking_id"), entry))));
+    entries.removeIf(
+        entry ->
+            !expectedEntries.contains(entry)
+                && entriesAheadOfBookings.contains(List.of(partition, entry)));
     assertThat(entries).containsExactlyInAnyOrderElementsOf(expectedEntries);
   }
 

@@ -71,11 +71,24 @@ class ImportRuleTest {
   }
 
   @Test
-  void deletedBookingFreesItsSlotAndAnEntryNeedsItsBooking() throws Exception {
+  void deletedBookingFreesItsSlot() throws Exception {
     store.assertApplied("book_dock", "'booking_id':'b','dock':'D'," + INTERVAL);
     assertImport("'booking/b':null", "APPLIED holding_overridden@site");
-    assertImport(DAY, "dock_entry_without_booking");
     store.assertApplied("book_dock", "'booking_id':'c','dock':'D'," + INTERVAL);
+  }
+
+  /** This is the order in which {@code oxbow import} sends the records of an export. */
+  @Test
+  void dayMayPrecedeItsBookingAndBlocksTheSlotMeanwhile() throws Exception {
+    assertImport(DAY, "APPLIED");
+    store.assertVerdict("book_dock", "'booking_id':'c','dock':'D'," + INTERVAL, "dock_unavailable");
+    assertImport(BOOKING, "APPLIED");
+  }
+
+  @Test
+  void entryMustMatchAnExistingBooking() throws Exception {
+    store.assertApplied("book_dock", "'booking_id':'b','dock':'E'," + INTERVAL);
+    assertImport(DAY, "dock_entry_without_booking");
   }
 
   @Test

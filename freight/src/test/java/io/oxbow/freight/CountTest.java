@@ -2,10 +2,14 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Values;
+import io.oxbow.testkit.ExpectedFailure;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,6 +102,18 @@ class CountTest {
   }
 
   @Test
+  void countIsListedIfItsNodeMissedChangesWhoseSumIsZero() throws Exception {
+    store.assertApplied("receive_stock", "'sku':'A','quantity':4");
+    store.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':4");
+    cut.assertApplied("count_stock", "'sku':'A','counted':14");
+
+    List<String> verdicts = store.commitWrites(cut);
+    ExpectedFailure.expectFailure(
+        "count-misses-offsetting-changes",
+        () -> assertThat(verdicts).containsExactly("APPLIED concurrent_count@site"));
+  }
+
+  @Test
   void importAtACutSiteKeepsTheReservationsOfOthers() throws Exception {
     FreightStore admin = cut.connectCaller("site", Role.ADMIN);
     admin.assertApplied(
@@ -154,6 +170,17 @@ class CountTest {
     store.putRecord("site", "stock/A", "{'available':'10'}");
     headquarters.assertApplied("put_records", "'records':{'stock/A':{'available':10}}");
     store.assertRecord("site", "stock/A", "{'available':10}");
+  }
+
+  @Test
+  void countAndWriteOnAChangedHoldingHaveNoRetry() {
+    Catalog catalog = FreightPack.createCatalog(FreightStore.SITES);
+    Procedure pick = catalog.getProcedure("pick_stock", 1).procedure();
+
+    assertThat(catalog.getProcedure("count_stock", 1).procedure().refusesRetry("count_superseded"))
+        .isTrue();
+    assertThat(pick.refusesRetry("holding_changed")).isTrue();
+    assertThat(pick.refusesRetry("unknown_reservation")).isFalse();
   }
 
   @Test

@@ -25,7 +25,7 @@ public record FirstAcceptance(
     byte[] observed = accepted.getObserved();
     boolean wasDeferred =
         accepted.wasFirstCopyDeferred() || accepted.getPredictedOutcome() == Outcome.DEFERRED;
-    return observed == null && !(wasDeferred && accepted.mayChangeRecords())
+    return observed == null && !accepted.mayChangeRecords()
         ? null
         : new FirstAcceptance(
             accepted.getFirstSite(), accepted.getProcedureVersion(), wasDeferred, observed);

@@ -243,6 +243,19 @@ final class ExceptionApiTest extends FleetTestBase {
     supervisor.post("/v1/exceptions/5/retry", "{}").assertProblem(ErrorCode.FAILED_PRECONDITION);
   }
 
+  @Test
+  void procedureCanRefuseTheRetryOfARejection() throws Exception {
+    service.registerProcedure(Map.of("name", "reserve", "refuse_retry", List.of("shortage")));
+    addShortage(5, "stock/A");
+
+    assertThat(fetchJson(supervisor, "?after=4").at("/exceptions/0/retryable"))
+        .hasToString("false");
+    supervisor.post("/v1/exceptions/5/retry", "{}").assertProblem(ErrorCode.FAILED_PRECONDITION);
+
+    service.registerProcedure(Map.of("name", "reserve", "refuse_retry", List.of("other")));
+    assertThat(supervisor.post("/v1/exceptions/5/retry", "{}").getStatus()).isEqualTo(201);
+  }
+
   private String getId(int csn) {
     return service.exceptions.get(csn - 1).computeId();
   }

@@ -1,12 +1,18 @@
 package io.oxbow.server;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Role;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ExceptionScan;
@@ -95,6 +101,16 @@ final class FakeService implements NodeService {
         1,
         Values.fromJava(Map.of("site", site, "subscriptions", subscriptions)));
     catalog = builder.build();
+  }
+
+  void registerProcedure(Map<String, ?> definition) throws WriteRefusedException {
+    WriteRequest request =
+        WriteRequest.createCall("s", 1, "register_procedure", Map.of("definition", definition));
+    Caller admin = new Caller("admin", "id", Role.ADMIN, Caller.ANY_SITE);
+    Write write = new WriteValidator().validate(catalog, request, admin, Catalog.HEADQUARTERS, 0);
+    catalog =
+        catalog.withEffects(
+            WriteExecutor.createForCommitGroup().execute(catalog, write, _ -> null), 1);
   }
 
   void addRestore(RestoreRecord restore) {

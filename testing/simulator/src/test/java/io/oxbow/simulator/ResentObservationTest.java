@@ -25,6 +25,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An isolated node acknowledges a write, and its copy at another node commits first. */
@@ -72,11 +73,57 @@ class ResentObservationTest {
         .containsEntry("difference", -2L);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "reserve_stock;" + RESERVE + ";pick_stock;'reservation_id':'r'",
+        "claim_pallet;'pallet_id':'P','holder':'h';release_pallet;'pallet_id':'P','holder':'h'"
+      })
+  void holdingBelongsToTheFirstSite(
+      String procedure, String fields, String nextProcedure, String nextFields) {
+    commitCall("hq-1", "create_pallet", "'pallet_id':'P','location':'bay'");
+    resendWrite(OTHER_NODE, acknowledgeAtIsolatedNode(procedure, fields), Caller.ANY_SITE);
+    fleet.simulation.runFor(1000);
+
+    WriteSubmission next = new WriteSubmission(createCall(nextProcedure, nextFields));
+    assertThat(resendWrite(NODE_B, next, SITE).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
+  void countComparesTheDeferredWritesOfItsFirstSite() {
+    commitDeferredReceipt(NODE_A, SITE);
+    WriteSubmission count = acknowledgeAtIsolatedNode("count_stock", "'sku':'red','counted':8");
+
+    assertThat(resendWrite(OTHER_NODE, count, Caller.ANY_SITE).outcome())
+        .isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
+  void countDetectsItsSitesDeferredWriteThatCommittedThroughAnotherSite() {
+    WriteSubmission count = acknowledgeAtIsolatedNode("count_stock", "'sku':'red','counted':14");
+    commitDeferredReceipt(OTHER_NODE, Caller.ANY_SITE);
+
+    assertThat(getCode(resendWrite(NODE_B, count, SITE))).isEqualTo("count_unobserved");
+  }
+
   @Test
   void firstSiteNeedsACredentialThatIsValidThere() {
     commitCall(NODE_A, "reserve_stock", RESERVE);
     WriteSubmission pick = acknowledgeAtIsolatedNode("pick_stock", "'reservation_id':'r'");
     assertThat(getCode(resendWrite(OTHER_NODE, pick, OTHER_SITE))).isEqualTo("not_holder");
+  }
+
+  /** Resends a receipt that {@code SITE} has deferred. */
+  private void commitDeferredReceipt(String node, String audience) {
+    WriteRequest request = createCall("receive_stock", "'sku':'red','quantity':4");
+    FirstAcceptance acceptance = new FirstAcceptance(SITE, 1, /* wasDeferred= */ true, null);
+    resendWrite(
+        node,
+        new WriteSubmission(request, 1, false, WriteSubmission.Attempt.UNKNOWN, null, acceptance),
+        audience);
+    fleet.simulation.runFor(1000);
   }
 
   /** Returns the submission of a retry. */

@@ -69,6 +69,7 @@ public final class ProcedureCompiler {
         "observe",
         Procedure.OBSERVE_WHEN_DEFERRED,
         Procedure.RUN_AFTER_REVOCATION,
+        Procedure.REFUSE_RETRY,
         "check",
         "update",
         "merge",
@@ -76,6 +77,7 @@ public final class ProcedureCompiler {
     Procedure.parseRole(definition);
     Procedure.parseFlag(definition, Procedure.OBSERVE_WHEN_DEFERRED);
     Procedure.parseFlag(definition, Procedure.RUN_AFTER_REVOCATION);
+    Procedure.parseUnretryableCodes(definition);
     RuleScope.parse(definition);
     return new ProcedureCompiler(definition).compileProgram();
   }
@@ -134,7 +136,12 @@ public final class ProcedureCompiler {
                 "body",
                 body));
     for (String name :
-        List.of("role", "rule", Procedure.OBSERVE_WHEN_DEFERRED, Procedure.RUN_AFTER_REVOCATION)) {
+        List.of(
+            "role",
+            "rule",
+            Procedure.OBSERVE_WHEN_DEFERRED,
+            Procedure.RUN_AFTER_REVOCATION,
+            Procedure.REFUSE_RETRY)) {
       fields.compute(name, (_, _) -> definition.getField(name).value());
     }
     if (definition.hasField("contested")) {

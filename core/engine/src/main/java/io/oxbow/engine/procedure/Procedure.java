@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A runnable procedure, linked from its <em>program</em>: the canonical map {@code {format,
  * parameters, variable_count, preconditions, body, role?, rule?, contested?,
- * observe_when_deferred?, run_after_revocation?}}. The parameters take the first slots, and the
- * result or reason takes the next one. Immutable and thread-safe.
+ * observe_when_deferred?, run_after_revocation?, refuse_retry?}}. The parameters take the first
+ * slots, and the result or reason takes the next one. Immutable and thread-safe.
  */
 public final class Procedure {
   /** Covers the operators, their semantics and their metering, all of which decide verdicts. */
@@ -38,6 +38,9 @@ public final class Procedure {
   /** The same for {@link #runsAfterRevocation}. */
   public static final String RUN_AFTER_REVOCATION = "run_after_revocation";
 
+  /** The same for {@link #refusesRetry}. */
+  public static final String REFUSE_RETRY = "refuse_retry";
+
   /** Leaves room for the catalog record around the program. */
   private static final int MAX_PROGRAM_DEPTH = Values.MAX_DEPTH - 4;
 
@@ -48,6 +51,7 @@ public final class Procedure {
   private final int formatVersion;
   private final boolean observesWhenDeferred;
   private final boolean runsAfterRevocation;
+  private final List<String> unretryableCodes;
   private final String role;
   private final boolean isOnlyScheduled;
   private final @Nullable RuleScope rule;
@@ -74,6 +78,7 @@ public final class Procedure {
     formatVersion = (int) program.getField("format").getLong(1, FORMAT_VERSION);
     observesWhenDeferred = parseFlag(program, OBSERVE_WHEN_DEFERRED);
     runsAfterRevocation = parseFlag(program, RUN_AFTER_REVOCATION);
+    unretryableCodes = parseUnretryableCodes(program);
     role = parseRole(program);
     isOnlyScheduled = role.equals("SCHEDULER");
     rule = RuleScope.parse(program);
@@ -140,6 +145,18 @@ public final class Procedure {
   /** Returns the bool field {@code name} of a definition or a program, or false if it is absent. */
   public static boolean parseFlag(ValueNode definition, String name) {
     return definition.getField(name).withDefault(false).getBoolean();
+  }
+
+  /** Returns the field {@link #REFUSE_RETRY} of a definition or a program. */
+  public static List<String> parseUnretryableCodes(ValueNode definition) {
+    return definition.getField(REFUSE_RETRY).getElements().stream()
+        .map(ValueNode::getString)
+        .toList();
+  }
+
+  /** Returns whether the exception of a call that was rejected with {@code code} has no retry. */
+  public boolean refusesRetry(String code) {
+    return unretryableCodes.contains(code) || unretryableCodes.contains("*");
   }
 
   public int getFormatVersion() {

@@ -6,6 +6,7 @@ import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.ExceptionIndex;
 import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.ProcedureRecord;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
@@ -25,7 +26,12 @@ import org.jspecify.annotations.Nullable;
  * what is withheld.
  */
 public record ExceptionEntry(
-    ListedException listed, Write write, Verdict verdict, List<byte[]> causes, boolean isReadable) {
+    ListedException listed,
+    Write write,
+    Verdict verdict,
+    List<byte[]> causes,
+    boolean isReadable,
+    Catalog catalog) {
   public static ExceptionEntry create(ListedException listed, Caller caller, Catalog catalog) {
     ExceptionRecord record = listed.decodeRecord();
     boolean canReadPartitions = canReadPartitions(record, caller, catalog);
@@ -38,7 +44,7 @@ public record ExceptionEntry(
             ? record.causes()
             : record.causes().stream().map(cause -> withholdCause(cause, caller, catalog)).toList();
     Verdict verdict = isReadable ? record.verdict() : record.verdict().withholdDetail();
-    return new ExceptionEntry(listed, record.write(), verdict, causes, isReadable);
+    return new ExceptionEntry(listed, record.write(), verdict, causes, isReadable, catalog);
   }
 
   /** Returns null for an inline write. */
@@ -95,6 +101,11 @@ public record ExceptionEntry(
     long retriedCsn = ExceptionRetry.parseSessionCsn(write.getSessionKey().getSession());
     if (retriedCsn != 0) {
       return "its write is itself a retry, of exception " + retriedCsn;
+    }
+    ProcedureRecord latest =
+        catalog.getProcedure(write.getProcedure(), WriteRequest.LATEST_VERSION);
+    if (latest != null && latest.procedure().refusesRetry(getCode())) {
+      return "its arguments refer to an earlier state; check the present one, and send a new write";
     }
     // Elsewhere the write would have other rights, and its holdings would go to another site.
     return write.getSite().equals(nodeSite)

@@ -171,13 +171,8 @@ final class OkHttpTransport implements Transport {
 
   private static <T> Response<T> fetchResponse(OpenCall open, Class<T> replyType) {
     try (okhttp3.Response response = open.call().execute()) {
-      // A node that has restarted may refuse the repetition without looking for the first copy.
-      return open.transfer().wasRepeated
-              && (response.code() == 429 || response.code() >= 500)
-              && open.call().request().body() != null
-          ? Response.ofFailure(
-              Response.Kind.UNANSWERED, "HTTP " + response.code() + " after a broken connection")
-          : readResponse(response, replyType, open.transfer());
+      Response<T> answer = readResponse(response, replyType, open.transfer());
+      return open.transfer().wasRepeated ? answer.withRepetition() : answer;
     } catch (IOException | RuntimeException e) {
       String description = e instanceof ConnectException ? "cannot connect" : e.toString();
       if (open.transfer().wasSent) {

@@ -242,6 +242,10 @@ final class RequestAttempts<T> implements Cancellable {
 
   private void handleResponse(NodeAttempt<T> attempt, Response<T> response) {
     openAttempts.remove(attempt);
+    if (response.wasRepeated()) {
+      // The URL may have led the first transmission to another node.
+      markUnanswered(attempt);
+    }
     Problem problem = response.problem();
     if (response.kind() != Response.Kind.ANSWERED
         || (problem != null && Refusals.isAboutNode(problem))) {

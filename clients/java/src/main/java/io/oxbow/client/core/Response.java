@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param validationScope the scope in which the node now validates writes, if it named one
  * @param description why the node gave neither a value nor a problem
+ * @param wasRepeated whether the transport sent the request again, because its connection broke
  */
 public record Response<T>(
     Kind kind,
@@ -17,7 +18,8 @@ public record Response<T>(
     @Nullable String sessionToken,
     @Nullable String validationScope,
     long retryAfterNanos,
-    String description) {
+    String description,
+    boolean wasRepeated) {
   /** Whether the node answered, and otherwise whether the request may have reached it. */
   public enum Kind {
     ANSWERED,
@@ -28,23 +30,36 @@ public record Response<T>(
   }
 
   public static <T> Response<T> ofValue(T value, @Nullable String sessionToken) {
-    return new Response<>(Kind.ANSWERED, value, null, sessionToken, null, 0, "");
+    return new Response<>(Kind.ANSWERED, value, null, sessionToken, null, 0, "", false);
   }
 
   public static <T> Response<T> ofProblem(Problem problem, @Nullable String sessionToken) {
-    return new Response<>(Kind.ANSWERED, null, problem, sessionToken, null, 0, "");
+    return new Response<>(Kind.ANSWERED, null, problem, sessionToken, null, 0, "", false);
   }
 
   public static <T> Response<T> ofFailure(Kind kind, String description) {
-    return new Response<>(kind, null, null, null, null, 0, description);
+    return new Response<>(kind, null, null, null, null, 0, description, false);
   }
 
   public Response<T> withRetryAfter(Duration delay) {
     return new Response<>(
-        kind, value, problem, sessionToken, validationScope, delay.toNanos(), description);
+        kind,
+        value,
+        problem,
+        sessionToken,
+        validationScope,
+        delay.toNanos(),
+        description,
+        wasRepeated);
   }
 
   public Response<T> withValidationScope(@Nullable String scope) {
-    return new Response<>(kind, value, problem, sessionToken, scope, retryAfterNanos, description);
+    return new Response<>(
+        kind, value, problem, sessionToken, scope, retryAfterNanos, description, wasRepeated);
+  }
+
+  public Response<T> withRepetition() {
+    return new Response<>(
+        kind, value, problem, sessionToken, validationScope, retryAfterNanos, description, true);
   }
 }

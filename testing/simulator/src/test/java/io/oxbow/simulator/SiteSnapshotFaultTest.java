@@ -105,6 +105,21 @@ final class SiteSnapshotFaultTest {
   }
 
   @Test
+  void nodesThatAllLackSpaceStillAcknowledgeOnTwoDisks() {
+    NODES.forEach(this::limitSpace);
+    replaceSubscription();
+    fleet.simulation.runFor(30_000);
+
+    for (String node : NODES) {
+      assertThat(fleet.submitWrite(node, createReceipt(node, 1, 1), 0).singleDisk()).isFalse();
+    }
+    NODES.forEach(node -> fleet.getDisk(node).clearFaults());
+
+    fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
+    assertThat(fleet.readStock(NODE_A, ReadView.COMMITTED)).isEqualTo(3);
+  }
+
+  @Test
   void receiverLeavesASourceWhoseDiskBlocks() {
     network.isolate(List.of(NODE_C));
     replaceSubscription();

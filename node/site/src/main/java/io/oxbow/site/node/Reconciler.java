@@ -101,7 +101,7 @@ final class Reconciler implements SnapshotHandoff.Listener {
             parts.catchUp.isComplete()
                 && !parts.peerLinks.isStalled()
                 && !parts.watchdog.isLogStalled()
-                && !parts.handoff.lacksSpace(),
+                && !parts.readiness.lacksSpaceToFollowPeer(),
             parts.uplink.isConnected(),
             parts.uplink.isClaiming(),
             parts.handoff.isReceiving(),

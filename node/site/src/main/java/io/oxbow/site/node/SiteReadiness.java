@@ -7,6 +7,7 @@ import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.recovery.CatchUp;
 import io.oxbow.site.recovery.PauseDetector;
 import io.oxbow.site.replica.DiskWatchdog;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a site node serves clients. Owned by the main loop. */
@@ -48,7 +49,7 @@ final class SiteReadiness {
     if (pauses.isStalled()) {
       return "the process pauses repeatedly for over " + PauseDetector.PAUSE_MILLIS + " ms";
     }
-    if (handoff.lacksSpace() && hasServingPeer()) {
+    if (lacksSpaceToFollow(PeerState::isServing)) {
       return "the disk has no room for the snapshot that the node needs";
     }
     // With only its store stalled the node can still acknowledge writes, which it does unless a
@@ -57,6 +58,17 @@ final class SiteReadiness {
     return isStalled
         ? "the disk has completed no operation for " + DiskWatchdog.STALL_TIMEOUT_MILLIS + " ms"
         : null;
+  }
+
+  /** Returns whether a peer must not wait for this disk. Nodes at one position need no snapshot. */
+  boolean lacksSpaceToFollowPeer() {
+    return lacksSpaceToFollow(peer -> peer.isSameSite() && peer.isAlive());
+  }
+
+  private boolean lacksSpaceToFollow(Predicate<PeerState> filter) {
+    return handoff.lacksSpace()
+        && membership.getPeers().stream()
+            .anyMatch(peer -> filter.test(peer) && handoff.lacksSpaceToReach(peer.getPosition()));
   }
 
   private boolean hasServingPeer() {

@@ -155,6 +155,11 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     return neededFreeBytes > 0 && storage.getFreeBytes() < neededFreeBytes && isAhead(target);
   }
 
+  /** Returns whether only the snapshot without room could bring this node to {@code position}. */
+  public boolean lacksSpaceToReach(Position position) {
+    return lacksSpace() && Replica.isSameLineage(target, position) && isAhead(position);
+  }
+
   /** Returns whether a transfer is about to start, for which peers need this node's frames. */
   boolean isDraining() {
     return state == State.DRAINING;

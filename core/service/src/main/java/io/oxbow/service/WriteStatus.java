@@ -51,6 +51,19 @@ public record WriteStatus(
         false);
   }
 
+  public WriteStatus withConflict(byte[] reason) {
+    return new WriteStatus(
+        session,
+        sequence,
+        csn,
+        Outcome.CONFLICT,
+        reason,
+        contentHash,
+        singleDisk,
+        hasSiteScope,
+        firstAcceptance);
+  }
+
   public WriteStatus withSingleDisk(boolean value) {
     return value == singleDisk
         ? this

@@ -143,9 +143,15 @@ final class BindingWriter implements Participant {
                     answer -> {
                       unansweredCount--;
                       if (answer.value() != null
-                          && answer.value().getFirst() instanceof WriteStatus status
-                          && status.outcome() == Outcome.CONFLICT) {
-                        onConflict.accept(status);
+                          && answer.value().getFirst() instanceof WriteStatus status) {
+                        if (status.outcome() == Outcome.CONFLICT) {
+                          onConflict.accept(status);
+                        } else if (submission.attempt() == Attempt.AFTER_CONFLICT) {
+                          run.recorder()
+                              .addViolation(
+                                  Check.EXACTLY_ONE_VERDICT,
+                                  node + " withdrew a binding conflict: " + status);
+                        }
                       }
                     }));
   }

@@ -181,6 +181,39 @@ final class ReportedPredictionTest extends SessionTestBase {
     assertThat(getCode(verdict.detail())).isEqualTo(WriteSubmission.CONFLICT_REPORTED);
   }
 
+  @Test
+  void resendAfterAReportedConflictRepeatsItAndIsNoException() {
+    isolateNodes(SITE_NODES);
+    scanner.attempt = Attempt.FIRST;
+    WriteStatus first = scanner.logWrite(NODE_A, binding);
+
+    scanner.attempt = Attempt.AFTER_CONFLICT;
+    for (String node : SITE_NODES) {
+      WriteStatus reply = scanner.logWrite(node, binding);
+      assertThat(reply.outcome()).isEqualTo(Outcome.CONFLICT);
+      assertThat(reply.detail()).isEqualTo(first.detail());
+    }
+
+    healNetwork();
+    assertThat(scanner.awaitVerdict(NODE_A, binding).isRejected()).isTrue();
+    assertThat(scanner.listExceptions(NODE_A)).isEmpty();
+  }
+
+  @Test
+  void resendAfterAReportedConflictIsNotDeferredBehindAMissingPredecessor() {
+    WriteRequest second = createReservation("s", 2, 5).withRejectOnPredictedConflict(true);
+    isolateNodes(SITE_NODES);
+    scanner.decideWrite(OTHER_SITE_NODE, createReceipt("s", 1, 1));
+    scanner.attempt = Attempt.FIRST;
+    assertThat(scanner.logWrite(OTHER_SITE_NODE, second).outcome()).isEqualTo(Outcome.CONFLICT);
+
+    scanner.attempt = Attempt.AFTER_CONFLICT;
+    assertThat(scanner.logWrite(NODE_A, second).outcome()).isEqualTo(Outcome.CONFLICT);
+
+    healNetwork();
+    assertThat(scanner.listExceptions(NODE_A)).isEmpty();
+  }
+
   private void receiveStock() {
     commitAtHeadquarters(
         "receive_stock", Map.of("partition", PARTITION, "sku", "A", "quantity", 5));

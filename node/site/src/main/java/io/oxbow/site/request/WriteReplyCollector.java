@@ -131,10 +131,11 @@ public final class WriteReplyCollector {
   /** Adds the result of a write that was just appended as {@code logged}. */
   void addAcceptedWrite(
       SessionKey session, WriteSubmission submission, Write logged, WriteStatus status) {
-    if (mayWithholdConflict(submission, status)) {
+    WriteStatus result = repeatReportedConflict(submission, logged, status);
+    if (mayWithholdConflict(submission, result)) {
       loggedCopies.put(results.size(), logged);
     }
-    addResult(session, submission, status);
+    addResult(session, submission, result);
   }
 
   /** Adds what is {@code known} about the first copy of a write that was sent again. */
@@ -146,8 +147,9 @@ public final class WriteReplyCollector {
     WriteResult result = checkContent(submission, known);
     if (result instanceof WriteStatus status && status.isTentative()) {
       Stamp stamp = support.published().getSession(session).findStamp(status.sequence());
-      loggedCopies.put(
-          results.size(), support.published().readWrite(Objects.requireNonNull(stamp)));
+      Write logged = support.published().readWrite(Objects.requireNonNull(stamp));
+      loggedCopies.put(results.size(), logged);
+      result = repeatReportedConflict(submission, logged, status);
     }
     addResult(session, submission, result);
   }
@@ -395,6 +397,16 @@ public final class WriteReplyCollector {
    */
   private static boolean isDecided(Refusal refusal) {
     return refusal.code() == ErrorCode.EXPIRED || refusal.code() == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
+  /** A client that already knows of the conflict needs neither a confirmation nor a prediction. */
+  private static WriteStatus repeatReportedConflict(
+      WriteSubmission submission, Write logged, WriteStatus status) {
+    byte[] reason =
+        submission.attempt() == WriteSubmission.Attempt.AFTER_CONFLICT
+            ? logged.getBindingReason()
+            : null;
+    return reason == null ? status : status.withConflict(reason);
   }
 
   private static boolean mayWithholdConflict(WriteSubmission submission, WriteStatus status) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param first true if no write precedes this one, whatever its sequence
  * @param previous the preceding write; by default, the session's previous sequence
  * @param skip the refused writes between the preceding write and this one
+ * @param observations in a retry, those of the write's first acknowledgement
  */
 public record WriteBody(
     @Nullable String session,
@@ -30,7 +31,38 @@ public record WriteBody(
     @Nullable Boolean writesFollowReads,
     @Nullable Boolean first,
     @Nullable WriteReference previous,
-    @Nullable List<WriteReference> skip) {
+    @Nullable List<WriteReference> skip,
+    @Nullable String observations) {
+  /** Creates a write that has not been acknowledged. */
+  public WriteBody(
+      @Nullable String session,
+      @Nullable Long sequence,
+      String procedure,
+      @Nullable JsonNode args,
+      @Nullable List<WriteReference> dependencies,
+      @Nullable String onPredictedConflict,
+      @Nullable Integer minCopies,
+      @Nullable Long acknowledgedSequence,
+      @Nullable Boolean writesFollowReads,
+      @Nullable Boolean first,
+      @Nullable WriteReference previous,
+      @Nullable List<WriteReference> skip) {
+    this(
+        session,
+        sequence,
+        procedure,
+        args,
+        dependencies,
+        onPredictedConflict,
+        minCopies,
+        acknowledgedSequence,
+        writesFollowReads,
+        first,
+        previous,
+        skip,
+        null);
+  }
+
   /** Creates a write that names no other session. */
   public WriteBody(
       @Nullable String session,

@@ -12,6 +12,7 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.fleet.ProcessGroup;
+import io.oxbow.testkit.ExpectedFailure;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -260,6 +261,24 @@ class CommandLineTest {
       assertThat(result.output()).contains(expectedOutput, "1 were rejected");
       assertThat(result.errors()).contains("line 3: dock_unavailable");
     }
+  }
+
+  /** With the apostrophe, the file gives the calls that release 0.2.0 made without it. */
+  @Test
+  void importOfAnEarlierReleaseRepeatsNoCall() throws Exception {
+    String load = "import %s --procedure receive_stock --partition global --dir %s";
+    String rows = "sku,quantity\nupgraded,5\n%s=\"007\",1\n";
+    runForJson(
+        load, Files.writeString(files.resolve("earlier.csv"), rows.formatted("'")), directory);
+    runForJson(load, Files.writeString(files.resolve("later.csv"), rows.formatted("")), directory);
+    int available =
+        runForJson("get global stock/upgraded --view latest --dir %s", directory)
+            .at("/value/available")
+            .asInt();
+
+    assertThat(available).isPositive();
+    ExpectedFailure.expectFailure(
+        "import-restarts-after-upgrade", () -> assertThat(available).isEqualTo(5));
   }
 
   /** The last of 17 chunks is the fourth of its session, and a marker rejects it twice. */

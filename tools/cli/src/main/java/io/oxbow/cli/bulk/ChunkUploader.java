@@ -10,6 +10,7 @@ import io.oxbow.api.Problem;
 import io.oxbow.api.Protocol;
 import io.oxbow.api.Reason;
 import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReference;
 import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.TextTable;
@@ -17,7 +18,9 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.fleet.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,10 @@ final class ChunkUploader {
   private final ImportPlan plan;
   private final Checkpoint checkpoint;
   private final Listener listener;
+
+  /** Those of each undecided write's first acknowledgement. Used by the batch in flight. */
+  private final Map<Long, String> observationsBySequence = new HashMap<>();
+
   private List<PendingChunk> batch = new ArrayList<>();
   private int batchBytes;
   private long sequence;
@@ -119,7 +126,14 @@ final class ChunkUploader {
       return true;
     }
     List<WriteBody> bodies = remaining.stream().map(this::createBody).toList();
-    for (BatchReply.Result result : client.sendBatch(bodies, VERDICT_WAIT).results()) {
+    List<BatchReply.Result> results = client.sendBatch(bodies, VERDICT_WAIT).results();
+    for (BatchReply.Result result : results) {
+      WriteReply reply = result.write();
+      if (reply != null && reply.observations() != null) {
+        observationsBySequence.putIfAbsent(reply.sequence(), reply.observations());
+      }
+    }
+    for (BatchReply.Result result : results) {
       Problem problem = result.error();
       WriteReply reply = result.write();
       if (problem != null && !problem.retrySafe()) {
@@ -128,6 +142,7 @@ final class ChunkUploader {
       if (reply == null || !reply.hasVerdict()) {
         return false;
       }
+      observationsBySequence.remove(reply.sequence());
       reportVerdict(remaining.removeFirst(), reply.reason());
     }
     return true;
@@ -168,8 +183,10 @@ final class ChunkUploader {
             ? JsonNodeFactory.instance.objectNode()
             : JsonNodeFactory.instance.rawValueNode(
                 new RawValue(new String(pending.chunk().argumentsJson(), UTF_8)));
-    List<Long> requires =
-        plan.isCallPerRow() || pending.sequence() == 1 ? null : List.of(pending.sequence() - 1);
+    List<WriteReference> requires =
+        plan.isCallPerRow() || pending.sequence() == 1
+            ? null
+            : List.of(new WriteReference(null, pending.sequence() - 1));
     return new WriteBody(
         checkpoint.session(),
         pending.sequence(),
@@ -179,6 +196,10 @@ final class ChunkUploader {
         null,
         null,
         null,
-        null);
+        null,
+        null,
+        null,
+        null,
+        observationsBySequence.get(pending.sequence()));
   }
 }

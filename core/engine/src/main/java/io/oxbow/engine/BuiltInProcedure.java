@@ -49,6 +49,11 @@ abstract class BuiltInProcedure {
     checkArguments(catalog, write);
   }
 
+  /** Returns whether {@link CredentialSelector#checkName} applies. */
+  boolean needsKnownCredential() {
+    return false;
+  }
+
   boolean changesCatalog() {
     return false;
   }

@@ -155,7 +155,15 @@ final class CatalogProcedures {
   /** A procedure whose arguments name one credential or one principal. */
   abstract static class RevocationProcedure extends CatalogProcedure {
     RevocationProcedure(String name, String furtherParametersJson) {
-      super(name, CredentialSelector.createParametersJson(furtherParametersJson));
+      super(
+          name,
+          CredentialSelector.createParametersJson(
+              furtherParametersJson + CredentialSelector.FORCE_PARAMETER_JSON));
+    }
+
+    @Override
+    final boolean needsKnownCredential() {
+      return true;
     }
 
     @Override

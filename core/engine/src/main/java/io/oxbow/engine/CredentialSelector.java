@@ -1,9 +1,38 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
+import java.util.function.Predicate;
 
 /** The arguments that name one credential by its id, or all credentials of a principal. */
-record CredentialSelector(boolean isPrincipal, String name) {
+public record CredentialSelector(boolean isPrincipal, String name) {
+  /** The bool argument with which a call names a credential that the node does not know. */
+  public static final String FORCE = "force";
+
+  static final String FORCE_PARAMETER_JSON = "\"force\": {\"type\": \"bool\", \"optional\": true},";
+
+  /**
+   * Refuses the validated {@code write} if it has no {@link #FORCE} and names a credential that
+   * fails {@code isKnown}. Only the accepting node checks this, so no verdict depends on it.
+   */
+  public static void checkName(Write write, Predicate<CredentialSelector> isKnown)
+      throws WriteRefusedException {
+    BuiltInProcedure procedure =
+        write.getProcedureVersion() == 0 ? BuiltInProcedure.find(write) : null;
+    if (procedure == null || !procedure.needsKnownCredential()) {
+      return;
+    }
+    ValueNode arguments = BuiltInProcedure.decodeArguments(write);
+    CredentialSelector selector = fromArguments(arguments);
+    if (!arguments.getField(FORCE).withDefault(false).getBoolean() && !isKnown.test(selector)) {
+      throw WriteValidator.createRefusal(
+          new InvalidFieldException(
+              selector.isPrincipal ? "args.principal" : "args.credential_id",
+              "is '%s', which this node does not know; check its spelling, or set force to true"
+                  .formatted(selector.name)));
+    }
+  }
+
   static String createParametersJson(String furtherParametersJson) {
     return """
         {%s "credential_id": {"type": "name", "optional": true},

@@ -71,8 +71,17 @@ public record DeviceBlocks(Set<String> credentialIds, Set<String> principals) {
     private final boolean isBlocking;
 
     SetBlock(String name, boolean isBlocking) {
-      super(name, Role.SUPERVISOR, CredentialSelector.createParametersJson(""));
+      super(
+          name,
+          Role.SUPERVISOR,
+          CredentialSelector.createParametersJson(
+              isBlocking ? CredentialSelector.FORCE_PARAMETER_JSON : ""));
       this.isBlocking = isBlocking;
+    }
+
+    @Override
+    boolean needsKnownCredential() {
+      return isBlocking;
     }
 
     @Override

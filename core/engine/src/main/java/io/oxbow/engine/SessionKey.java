@@ -1,5 +1,6 @@
 package io.oxbow.engine;
 
+import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -113,6 +114,16 @@ public final class SessionKey implements Comparable<SessionKey> {
 
   static SessionKey copyOf(byte[] buffer, int start, int separator, int end) {
     return new SessionKey(Arrays.copyOfRange(buffer, start, end), separator - start);
+  }
+
+  /**
+   * Returns the prefix of the keys that have a session of {@code principal} after {@code prefix}.
+   */
+  public static RecordKey appendPrincipal(RecordKey prefix, String principal) {
+    ByteWriter output = new ByteWriter(64);
+    output.writeRaw(prefix.getEncoded());
+    output.writeRaw((principal + '\0').getBytes(StandardCharsets.UTF_8));
+    return RecordKey.wrap(output.toByteArray());
   }
 
   /** Returns the key of another session of this principal. */

@@ -282,7 +282,7 @@ public final class WriteValidator {
     return new WriteRefusedException(Kind.FORBIDDEN, Execution.FORBIDDEN, null, message);
   }
 
-  private static WriteRefusedException createRefusal(InvalidFieldException error) {
+  static WriteRefusedException createRefusal(InvalidFieldException error) {
     String message = Objects.requireNonNull(error.getMessage());
     return error.isForbidden()
         ? new WriteRefusedException(Kind.FORBIDDEN, Execution.FORBIDDEN, error.getPath(), message)

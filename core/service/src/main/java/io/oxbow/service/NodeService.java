@@ -139,6 +139,9 @@ public interface NodeService extends ReadService, AutoCloseable {
     return token;
   }
 
+  /** Returns whether this node has a record of any session of {@code principal}. */
+  boolean hasSessions(String principal);
+
   /** Returns the blocks of the node's site, tentative ones included. Headquarters has none. */
   default DeviceBlocks getDeviceBlocks() {
     return DeviceBlocks.NONE;

@@ -1,19 +1,34 @@
 package io.oxbow.service;
 
 import io.oxbow.engine.Caller;
+import io.oxbow.engine.CredentialSelector;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRequest;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Who sent a request, and the session token that came with it.
  *
  * @param validationScope the only {@link ValidationScope} in which its writes may be accepted
+ * @param isKnownName whether its writes may revoke or block a name without {@code force}
  */
-public record RequestContext(Caller caller, SessionToken token, @Nullable String validationScope) {
+public record RequestContext(
+    Caller caller,
+    SessionToken token,
+    @Nullable String validationScope,
+    Predicate<CredentialSelector> isKnownName) {
+  public RequestContext(Caller caller, SessionToken token, @Nullable String validationScope) {
+    this(caller, token, validationScope, _ -> true);
+  }
+
   public RequestContext(Caller caller, SessionToken token) {
     this(caller, token, null);
+  }
+
+  public RequestContext withKnownNames(Predicate<CredentialSelector> isKnown) {
+    return new RequestContext(caller, token, validationScope, isKnown);
   }
 
   /** Returns whether the token shows that the client's write with that id has other content. */

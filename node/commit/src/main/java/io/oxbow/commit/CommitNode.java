@@ -20,6 +20,7 @@ import io.oxbow.commit.requests.WriteForwarder;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
+import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.consensus.LogListener;
 import io.oxbow.consensus.MemberHealth;
@@ -369,6 +370,12 @@ public final class CommitNode implements NodeService {
     // A blocked member cannot learn that its term has ended.
     boolean isLeader = admission.isLeader() && log.getHealth() != MemberHealth.BLOCKED;
     return new NodeStatus(readiness.isReady(), isLeader, applied.csn(), 0, details);
+  }
+
+  @Override
+  public boolean hasSessions(String principal) {
+    return state.readView(
+        view -> !view.scan(SessionRecord.createPrincipalPrefix(principal), null, 1).isEmpty());
   }
 
   @Override

@@ -217,6 +217,11 @@ final class FakeService implements NodeService {
   }
 
   @Override
+  public boolean hasSessions(String principal) {
+    return lastSequences.keySet().stream().anyMatch(key -> key.getPrincipal().equals(principal));
+  }
+
+  @Override
   public void getSession(
       RequestContext context, String session, Responder<SessionStatus> responder) {
     long last =

@@ -144,6 +144,35 @@ abstract class CredentialScenarios extends SecureScenarios {
   }
 
   @Test
+  void directCallRefusesAMistypedName() {
+    Token unused = fleet.issueToken("spare", "scanner", SECOND_SITE);
+    commitWrite(
+        fleet.createClient(fleet.issueToken("forklift", "scanner", SECOND_SITE), "site-002-a"),
+        NOOP);
+    fleet.waitUntilCurrent(SECOND_SITE);
+    Token admin = fleet.issueToken("direct-admin", "admin", "hq," + SECOND_SITE);
+    String id = unused.credentialId();
+    String mistypedId = id.substring(0, 15) + (id.endsWith("0") ? "1" : "0");
+
+    for (String procedure : List.of("block_device", "revoke", "reinstate")) {
+      OxbowClient client =
+          fleet.createClient(admin, procedure.equals("block_device") ? "site-002-b" : "hq");
+      for (Map<String, String> mistyped :
+          List.of(
+              Map.of("principal", "forklif"),
+              Map.of("principal", "site-002-c"),
+              Map.of("credential_id", "forklift"),
+              Map.of("credential_id", mistypedId))) {
+        assertRefused(
+            () -> client.sendWrite(ProcedureCall.of(procedure, mistyped), TIMEOUT), "spelling");
+      }
+      commitWrite(client, ProcedureCall.of(procedure, Map.of("principal", "forklift")));
+      commitWrite(client, ProcedureCall.of(procedure, Map.of("credential_id", id)));
+      commitWrite(client, ProcedureCall.of(procedure, Map.of("principal", "spare", "force", true)));
+    }
+  }
+
+  @Test
   void unrecordedTokenIsRevokedByForce() throws Exception {
     Token token = fleet.signUnrecordedToken("00ab00cd00ef0012", Instant.EPOCH);
     fleet.waitForAcceptance(token, SECOND_SITE);

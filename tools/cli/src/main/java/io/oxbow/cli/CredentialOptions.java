@@ -1,7 +1,12 @@
 package io.oxbow.cli;
 
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.ProcedureCall;
+import io.oxbow.client.RefusedException;
+import io.oxbow.engine.CredentialSelector;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +48,22 @@ public final class CredentialOptions {
     return isPrincipal() || !digits.matches("[0-9a-f]{16}")
         ? List.of(getName())
         : Stream.of(getName(), digits).distinct().toList();
+  }
+
+  /**
+   * Returns a call of {@code procedure} that skips the node's check of the name, for a command that
+   * has made its own. {@code unblock_device} and the nodes of release 0.2.0 have no such argument.
+   */
+  public ProcedureCall createForcedCall(
+      OxbowClient client, String procedure, Map<String, ?> arguments) {
+    ProcedureCall call = ProcedureCall.of(procedure, arguments);
+    ProcedureCall forced = call.withArgument(CredentialSelector.FORCE, true);
+    try {
+      client.dryRunWrite(forced.withArgument(getField(), getName()));
+      return forced;
+    } catch (RefusedException e) {
+      return ("args." + CredentialSelector.FORCE).equals(e.getProblem().field()) ? call : forced;
+    }
   }
 
   @Override

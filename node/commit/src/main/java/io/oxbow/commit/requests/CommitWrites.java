@@ -6,6 +6,7 @@ import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.CredentialSelector;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
@@ -227,6 +228,7 @@ public final class CommitWrites {
             context.caller(),
             Catalog.HEADQUARTERS,
             clock.getWallClockMillis());
+    CredentialSelector.checkName(validated, context.isKnownName());
     Write write = submission.addFirstAcceptance(validated, applied.catalog(), context.caller());
     if (payload.getLength() + Integer.BYTES + write.getLength() > Admission.MAX_SECTION_BYTES) {
       return new Refusal(

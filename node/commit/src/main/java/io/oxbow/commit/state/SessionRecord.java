@@ -52,6 +52,10 @@ public final class SessionRecord {
     return RecordKey.wrap(output.getBuffer());
   }
 
+  public static RecordKey createPrincipalPrefix(String principal) {
+    return SessionKey.appendPrincipal(RecordKey.wrap(SESSION_PREFIX), principal);
+  }
+
   public static RecordKey createOriginKey(long originId) {
     ByteWriter output = new ByteWriter(ORIGIN_PREFIX.length + Long.BYTES);
     output.writeRaw(ORIGIN_PREFIX);

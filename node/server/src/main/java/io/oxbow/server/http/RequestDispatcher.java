@@ -39,7 +39,7 @@ final class RequestDispatcher {
     budgets = context.budgets();
     counters = context.counters();
     pages = new PageScheduler(api.threads().getMainLoop(), System::nanoTime);
-    writes = new WriteEndpoints(api);
+    writes = new WriteEndpoints(api, new KnownCredentials(api, authenticator));
     sessions = new SessionEndpoints(api, authenticator);
     records = new RecordEndpoints(api.service(), pages);
     writeLog = new LogEndpoint(api, authenticator);

@@ -34,6 +34,7 @@ final class WriteEndpoints {
   private static final int MAX_OPEN_SITE_BATCHES = 3;
 
   private final ApiContext api;
+  private final KnownCredentials credentials;
   private final BatchGate batchGate;
 
   /** Parses large batches. The budget for request bodies bounds its queue. */
@@ -42,8 +43,9 @@ final class WriteEndpoints {
   /** Compiles expressions. The first compilation loads cel-java, which takes about a second. */
   private final Executor compiler;
 
-  WriteEndpoints(ApiContext api) {
+  WriteEndpoints(ApiContext api, KnownCredentials credentials) {
     this.api = api;
+    this.credentials = credentials;
     // A commit node answers only after a Raft round, and has a large heap.
     batchGate =
         new BatchGate(
@@ -196,7 +198,12 @@ final class WriteEndpoints {
     }
     exchange.<List<WriteResult>>callService(
         responder ->
-            api.service().submitWrites(exchange.getContext(), submissions, waitMillis, responder),
+            api.service()
+                .submitWrites(
+                    exchange.getContext().withKnownNames(credentials::isKnown),
+                    submissions,
+                    waitMillis,
+                    responder),
         results -> {
           if (results.size() != submissions.size()) {
             Invariants.check(false, "%s results for %s writes", results.size(), submissions.size());

@@ -183,7 +183,7 @@ public final class FleetAuthority {
       X500Name issuer, X500Name subject, PublicKey publicKey, Duration lifetime)
       throws IOException {
     Instant now = Instant.now();
-    BigInteger serialNumber = new BigInteger(62, RANDOM).setBit(62);
+    BigInteger serialNumber = new BigInteger(CredentialIds.generateId(), 16);
     return new JcaX509v3CertificateBuilder(
             issuer,
             serialNumber,

@@ -19,14 +19,12 @@ import io.oxbow.server.config.ConfigurationException;
 import io.oxbow.server.config.ConfigurationFiles;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Date;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 
@@ -37,8 +35,6 @@ import java.util.Locale;
 public final class TokenIssuer {
   /** Far longer than any outage, since a disconnected site's scanners cannot get new tokens. */
   public static final Duration DEFAULT_LIFETIME = Duration.ofDays(90);
-
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final ECKey signingKey;
 
@@ -137,7 +133,7 @@ public final class TokenIssuer {
     }
     Credential credential =
         new Credential(
-            HexFormat.of().toHexDigits(RANDOM.nextLong()),
+            CredentialIds.generateId(),
             principal,
             role,
             List.copyOf(sites),

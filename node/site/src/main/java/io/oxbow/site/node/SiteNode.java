@@ -327,6 +327,11 @@ public final class SiteNode implements NodeService {
   }
 
   @Override
+  public boolean hasSessions(String principal) {
+    return deviceBlockReads.hasSessions(principal);
+  }
+
+  @Override
   public DeviceBlocks getDeviceBlocks() {
     return deviceBlockReads.readBlocks();
   }

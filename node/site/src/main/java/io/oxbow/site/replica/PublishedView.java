@@ -50,6 +50,10 @@ public final class PublishedView {
     return replica.subtractCommitted(vector);
   }
 
+  public boolean hasSessions(String principal) {
+    return replica.hasSessions(principal);
+  }
+
   public SessionState getSession(SessionKey key) {
     return replica.getSession(key);
   }

@@ -156,6 +156,10 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return rebaseMillis;
   }
 
+  public boolean hasSessions(String principal) {
+    return sessions.hasSessions(principal);
+  }
+
   public SessionState getSession(SessionKey key) {
     return sessions.getSession(key);
   }

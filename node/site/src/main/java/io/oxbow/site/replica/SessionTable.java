@@ -2,10 +2,12 @@ package io.oxbow.site.replica;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.PageCache;
+import io.oxbow.replication.SetReader;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -56,6 +58,14 @@ public final class SessionTable {
     }
     refreshSession(session);
     return session;
+  }
+
+  /** Returns whether {@code principal} has a cached session, or one with a verdict. */
+  boolean hasSessions(String principal) {
+    SetReader reader = published.getSetReader();
+    RecordKey prefix = SessionKey.appendPrincipal(reader.records().getVerdictPrefix(), principal);
+    return !reader.state().scan(prefix, null, 1).isEmpty()
+        || cachedSessions.keySet().stream().anyMatch(key -> key.getPrincipal().equals(principal));
   }
 
   /**

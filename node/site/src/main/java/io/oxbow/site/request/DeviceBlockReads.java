@@ -31,6 +31,10 @@ public final class DeviceBlockReads {
     this.siteName = siteName;
   }
 
+  public boolean hasSessions(String principal) {
+    return published.hasSessions(principal);
+  }
+
   public DeviceBlocks readBlocks() {
     CommittedPrefix current = published.getPrefix();
     if (!current.getDeviceBlocksEpoch().equals(epoch)) {

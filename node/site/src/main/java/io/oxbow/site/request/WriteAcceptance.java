@@ -2,6 +2,7 @@ package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.CredentialSelector;
 import io.oxbow.engine.DeferredObservations;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.FirstAcceptance;
@@ -396,6 +397,7 @@ public final class WriteAcceptance {
             context.caller(),
             support.identity().siteName(),
             support.environment().getClock().getWallClockMillis());
+    CredentialSelector.checkName(write, context.isKnownName());
     return submission.addFirstAcceptance(write, catalog, context.caller());
   }
 }

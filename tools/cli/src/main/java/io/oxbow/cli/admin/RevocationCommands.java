@@ -7,6 +7,7 @@ import io.oxbow.cli.Connection;
 import io.oxbow.cli.CredentialOptions;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
+import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
 import io.oxbow.engine.Catalog;
@@ -69,14 +70,13 @@ final class RevocationCommands {
         Map<String, Object> options,
         String summary,
         String consequence) {
+      OxbowClient client = connection.createClient();
+      ProcedureCall call = credential.createForcedCall(client, procedure, options);
       WriteReply verdict =
-          new CatalogAdmin(connection.createClient())
+          new CatalogAdmin(client)
               .commitCalls(
                   names.stream()
-                      .map(
-                          name ->
-                              ProcedureCall.of(procedure, options)
-                                  .withArgument(credential.getField(), name))
+                      .map(name -> call.withArgument(credential.getField(), name))
                       .toList())
               .getLast();
       output.printResult(

@@ -74,11 +74,11 @@ public final class DevicesCommand {
     /** Calls {@code procedure} for each of {@code names}, and fails unless the site applies it. */
     void sendChange(String procedure, List<String> names, String summary) {
       OxbowClient client = connection.createClient();
+      ProcedureCall call = credential.createForcedCall(client, procedure, Map.of());
       List<WriteReply> replies = new ArrayList<>();
       for (String name : names) {
         WriteReply reply =
-            client.sendWrite(
-                ProcedureCall.of(procedure, Map.of(credential.getField(), name)), Duration.ZERO);
+            client.sendWrite(call.withArgument(credential.getField(), name), Duration.ZERO);
         if (reply.outcome() != WriteReply.Outcome.APPLIED) {
           throw new CommandException(procedure + " is " + WriteText.describeStatus(reply));
         }

@@ -24,6 +24,13 @@ public record SiteHistory(
     Map<String, Long> removedWritablePartitions,
     List<String> removedNodes) {
 
+  /** Returns the removed nodes that can still upload, because they are not revoked. */
+  public List<String> listUploadingRemovedNodes(Catalog catalog) {
+    return removedNodes.stream()
+        .filter(node -> !catalog.isPrincipalRevoked(Catalog.NODE_PRINCIPAL_PREFIX + node))
+        .toList();
+  }
+
   /** Returns the last CSN that took a right away, or 0. */
   long getCutoffCsn() {
     return Math.max(findMaximum(removedSubscriptions), findMaximum(removedWritablePartitions));

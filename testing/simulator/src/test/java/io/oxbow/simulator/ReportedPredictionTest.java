@@ -4,15 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.Caller;
+import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
+import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.Entry;
+import io.oxbow.runtime.ByteWriter;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.service.WriteSubmission.Attempt;
+import io.oxbow.site.log.LogDirectories;
+import io.oxbow.storage.SegmentLog;
+import io.oxbow.storage.SegmentLogOptions;
+import io.oxbow.testkit.SimulatedNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -212,6 +221,65 @@ final class ReportedPredictionTest extends SessionTestBase {
 
     healNetwork();
     assertThat(scanner.listExceptions(NODE_A)).isEmpty();
+  }
+
+  @Test
+  void conflictThatAnEarlierReleaseReportedIsRepeatedAndIsNoException() {
+    isolateNodes(SITE_NODES);
+    byte[] encoded =
+        Write.create(binding, scanner.caller, "site-001", 0)
+            .withPrediction(Execution.createConflict("insufficient_stock", "none left", Map.of()))
+            .getEncoded();
+    encoded[0] = 2;
+    restartWithLoggedWrite(NODE_A, Write.wrap(encoded));
+
+    assertThat(SITE_NODES)
+        .map(node -> scanner.logWrite(node, binding).outcome())
+        .containsOnly(Outcome.CONFLICT);
+
+    healNetwork();
+    assertThat(scanner.awaitVerdict(NODE_A, binding).isRejected()).isTrue();
+    assertThat(scanner.listExceptions(NODE_A)).isEmpty();
+  }
+
+  @Test
+  void conflictIsNotReportedWhileARemovedNodeCanUploadACopy() {
+    scanner.caller = LOCAL_CALLER;
+    registerNodes(SITE_NODES);
+    isolateNodes(List.of(NODE_C));
+    registerNodes(List.of(NODE_A, NODE_B));
+    blockUploads();
+
+    assertThat(scanner.logWrite(NODE_A, binding).outcome()).isEqualTo(Outcome.DEFERRED);
+
+    commitAtHeadquarters("revoke", Map.of("principal", "node:" + NODE_C));
+    WriteRequest later = createReservation("later", 1, 5).withRejectOnPredictedConflict(true);
+    assertThat(scanner.logWrite(NODE_A, later).outcome()).isEqualTo(Outcome.CONFLICT);
+  }
+
+  private void registerNodes(List<String> nodes) {
+    Map<String, Object> site = new HashMap<>(cluster.describeSite("site-001", false, List.of()));
+    site.put("nodes", nodes);
+    commitAtHeadquarters("put_site", site);
+  }
+
+  private void restartWithLoggedWrite(String name, Write write) {
+    SimulatedNode node = cluster.getSimulation().getNode(name);
+    node.kill();
+    Entry entry = Entry.fromWrites(7, 1000, List.of(write));
+    ByteWriter record = new ByteWriter(256);
+    record.writeByte(1);
+    record.writeLong(entry.originId());
+    record.writeVarint(entry.timestamp());
+    entry.writeBody(record);
+    try (SegmentLog log =
+        SegmentLog.open(
+            node.getDisk(), LogDirectories.TAIL_DIRECTORY, SegmentLogOptions.DEFAULTS)) {
+      log.append(record.toByteArray());
+      log.sync();
+    }
+    cluster.startNode(name);
+    cluster.getSimulation().runFor(5000);
   }
 
   private void receiveStock() {

@@ -1,5 +1,7 @@
 package io.oxbow.site.peer;
 
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.site.replica.Replica;
@@ -34,6 +36,16 @@ public final class EntryStability {
 
   public boolean areAllPeersAlive() {
     return sitePeers.stream().allMatch(PeerState::isAlive);
+  }
+
+  /** Returns whether a former node of {@code siteName} may upload entries that no peer reports. */
+  public boolean hasUploadingRemovedNode(String siteName) {
+    Catalog catalog = replica.getPrefix().getCatalog();
+    SiteRecord site = catalog.getSite(siteName);
+    return site != null
+        // The peers follow a removal before the view publishes it.
+        && (site.nodes().size() > sitePeers.size() + 1
+            || !site.history().listUploadingRemovedNodes(catalog).isEmpty());
   }
 
   public boolean isStable(Stamp stamp) {

@@ -22,15 +22,18 @@ public final class BindingConflicts {
 
   /** Returns whether no copy of the write can commit before the one with {@code stamp}. */
   boolean isConfirmed(Caller caller, SessionState session, long sequence, Stamp stamp) {
-    return caller.sites().equals(ownSite)
-        && !session.hasOtherCopy(sequence)
-        && stability.isStable(stamp);
+    return areCopiesLimitedToPeers(caller, session, sequence) && stability.isStable(stamp);
   }
 
   /** Returns whether {@link #isConfirmed} is expected to become true without a commit. */
   boolean canBeConfirmed(Caller caller, SessionState session, long sequence) {
+    return areCopiesLimitedToPeers(caller, session, sequence) && stability.areAllPeersAlive();
+  }
+
+  /** Returns whether this node knows of no other copy, and only its site's peers can have one. */
+  private boolean areCopiesLimitedToPeers(Caller caller, SessionState session, long sequence) {
     return caller.sites().equals(ownSite)
         && !session.hasOtherCopy(sequence)
-        && stability.areAllPeersAlive();
+        && !stability.hasUploadingRemovedNode(ownSite.getFirst());
   }
 }

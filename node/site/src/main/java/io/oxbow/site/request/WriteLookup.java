@@ -102,12 +102,14 @@ public final class WriteLookup {
       Caller caller, SessionState session, Stamp stamp, Prediction current) {
     Write write = published.readWrite(stamp);
     long sequence = write.getSequence();
+    // Earlier releases reported each binding conflict at once, so its client has acted on it.
+    boolean wasReported = write.getFormatVersion() < 3 && !session.hasOtherCopy(sequence);
     // The client of such a write takes any conflict for final.
     boolean isUnconfirmed =
         current.outcome() == Outcome.CONFLICT
             && write.isRejectOnPredictedConflict()
             && (write.getBindingReason() == null
-                || !conflicts.isConfirmed(caller, session, sequence, stamp));
+                || !(wasReported || conflicts.isConfirmed(caller, session, sequence, stamp)));
     Prediction prediction = isUnconfirmed ? DEFERRED : current;
     return new WriteStatus(
         session.getKey().getSession(),

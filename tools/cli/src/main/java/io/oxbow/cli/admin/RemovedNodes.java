@@ -13,8 +13,7 @@ final class RemovedNodes {
 
   /** Returns an explanation for each removed node of {@code site} that may still upload. */
   static List<String> listBlockers(Catalog catalog, SiteRecord site) {
-    return site.history().removedNodes().stream()
-        .filter(node -> !catalog.isPrincipalRevoked(Catalog.NODE_PRINCIPAL_PREFIX + node))
+    return site.history().listUploadingRemovedNodes(catalog).stream()
         .map(
             node ->
                 ("%1$s was removed and may hold tentative writes; once its tentative_count is 0, or"

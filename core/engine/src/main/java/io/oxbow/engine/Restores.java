@@ -3,7 +3,9 @@ package io.oxbow.engine;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The restores that led to a history. Immutable and thread-safe. */
@@ -31,6 +33,18 @@ public final class Restores {
 
   public List<RestoreRecord> listRecords() {
     return List.copyOf(recordsByStartCsn.values());
+  }
+
+  /** Returns the generations that name another history in {@code others}. */
+  public Set<Integer> listReusedGenerations(Restores others) {
+    Set<Integer> generations = new TreeSet<>();
+    for (RestoreRecord other : others.listRecords()) {
+      RestoreRecord own = recordsByStartCsn.get(other.getStartCsn());
+      if (own != null && own.historyId() != other.historyId()) {
+        generations.add(own.generation());
+      }
+    }
+    return generations;
   }
 
   /** Returns the restore that lost the commit at {@code csn}, or null if the history holds it. */

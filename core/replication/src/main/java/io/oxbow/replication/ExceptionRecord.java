@@ -33,11 +33,17 @@ public record ExceptionRecord(Write write, Verdict verdict, List<byte[]> causes)
 
   /** Returns whether this record, of {@code version}, lists a copy whose sequence was decided. */
   public boolean isOfDuplicate(long version) {
+    return version != verdict.csn() || hasReason("sequence_reused") || !showsVerdict();
+  }
+
+  /** Returns false for a rejected copy of a write that may have committed. */
+  public boolean showsVerdict() {
+    return !hasReason("duplicate_unverifiable");
+  }
+
+  private boolean hasReason(String code) {
     byte[] reason = verdict.outcome() == Outcome.CONFLICT ? verdict.detail() : null;
-    Object code = reason == null ? null : Values.toJavaMap(reason).get("code");
-    return version != verdict.csn()
-        || "sequence_reused".equals(code)
-        || "duplicate_unverifiable".equals(code);
+    return reason != null && code.equals(Values.toJavaMap(reason).get("code"));
   }
 
   public byte[] encode() {

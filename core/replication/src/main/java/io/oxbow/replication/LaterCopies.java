@@ -6,12 +6,17 @@ import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.Write;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Marks the copies of a write that reached the commit group after another of the same replica set.
  * Copies differ in what their nodes observed, so a recovery must run the one that ran before. A
  * mark is {@code 'd' verdictCsn copyHash} in the set's partition. It holds the time of its command,
  * and expires with the acknowledged verdicts.
+ *
+ * <p>The executed writes of an interrupted entry arrive again too. They get a mark with a trailing
+ * byte, which says that this copy was the first.
  */
 public record LaterCopies(String replicaSet) {
   private static final byte KEY_TAG = 'd';
@@ -20,6 +25,15 @@ public record LaterCopies(String replicaSet) {
     ByteWriter value = new ByteWriter(10);
     value.writeVarint(timeMillis);
     return value.toByteArray();
+  }
+
+  public static byte[] encodeFirstCopy(long timeMillis) {
+    byte[] time = encodeTime(timeMillis);
+    return Arrays.copyOf(time, time.length + 1);
+  }
+
+  public static boolean isLaterCopy(byte @Nullable [] mark) {
+    return mark != null && mark.length == ByteWriter.computeVarintLength(decodeTime(mark));
   }
 
   public static long decodeTime(byte[] value) {

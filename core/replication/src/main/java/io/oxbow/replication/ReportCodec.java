@@ -48,6 +48,9 @@ public final class ReportCodec {
       writes
           .getSessionEndsList()
           .forEach(end -> SessionKey.wrap(end.getSessionKey().toByteArray()));
+      writes
+          .getPositionsList()
+          .forEach(position -> SessionKey.wrap(position.getSessionKey().toByteArray()));
       if (!writes.getFormerCsnsList().stream()
           .allMatch(former -> SessionKey.isValidName(former.getExceptionId()))) {
         throw new MalformedDataException("report chunk has an invalid exception_id");
@@ -84,7 +87,6 @@ public final class ReportCodec {
 
   private static void checkWrite(ReportedWrite reported) {
     Write write = Write.wrap(reported.getWrite().toByteArray());
-    Verdict verdict = decodeVerdict(write.getSequence(), reported.getVerdict());
     byte[] cause = reported.getChangeCause().toByteArray();
     if (cause.length > 0) {
       Values.validate(cause);
@@ -92,6 +94,12 @@ public final class ReportCodec {
         throw new MalformedDataException("reported write " + write + " has an invalid cause");
       }
     }
+    checkVerdict(write, reported.getVerdict());
+    checkVerdict(write, reported.getListedVerdict());
+  }
+
+  private static void checkVerdict(Write write, ByteString encoded) {
+    Verdict verdict = decodeVerdict(write.getSequence(), encoded);
     if (verdict == null) {
       return;
     }

@@ -21,11 +21,14 @@ import java.util.Arrays;
  *   <li>{@code 'd' csn hash}: one of the {@link LaterCopies}.
  *   <li>{@code 'e' csn}: an {@link ExceptionRecord}, which was listed at that CSN.
  *   <li>{@code 'f' csn}: the id of the exception that had this CSN before a restore.
+ *   <li>{@code 'k' csn} and {@code 'n' csn}: the {@link RecoveryNotes}.
  *   <li>{@code 'l' csn}: the session of the retry that has locked that exception.
+ *   <li>{@code "marker"}: the set's {@link io.oxbow.engine.Seal}.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.
  *   <li>{@code 'p' csn}: the resolution that the exception had when it was last reopened.
  *   <li>{@code 'r' csn}: that exception's {@link ExceptionResolution}.
  *   <li>{@code 's' csn}: one of the {@link ScheduledRuns}.
+ *   <li>{@code 'u' session 0x00 sequence hash}: one of the {@link UnpredictedVerdicts}.
  *   <li>{@code 'v' session 0x00 lastSequence}: a {@link VerdictRun}.
  * </ul>
  *
@@ -146,7 +149,7 @@ public final class SetRecords {
     return new ByteReader(value).readVarint();
   }
 
-  private static RecordKey appendNumber(RecordKey prefix, long number) {
+  static RecordKey appendNumber(RecordKey prefix, long number) {
     ByteWriter output = new ByteWriter(prefix.getEncoded().length + Long.BYTES);
     output.writeRaw(prefix.getEncoded());
     output.writeLong(number);

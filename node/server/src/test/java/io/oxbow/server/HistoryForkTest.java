@@ -8,7 +8,10 @@ import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.service.SessionToken;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +83,24 @@ final class HistoryForkTest extends FleetTestBase {
     SessionToken dropped = scanner.get("/v1/status?drop_read_guarantees=true", headers).getToken();
     assertThat(scanner.get(RECORD_PATH, SESSION_TOKEN_HEADER, dropped.encode()).getStatus())
         .isEqualTo(200);
+  }
+
+  @Test
+  void endsAnOpenStreamWithAnErrorEvent() throws Exception {
+    long forkCsn = 3 * GENERATION_CSNS + 7;
+    TestClient admin = createClient("operator", Role.ADMIN);
+    HttpRequest request =
+        admin
+            .createRequest("/v1/log?after=" + (forkCsn + 1), "Accept", "text/event-stream")
+            .build();
+    try (Stream<String> lines = admin.http().send(request, BodyHandlers.ofLines()).body()) {
+      service.addRestore(new RestoreRecord(4, 0x54, forkCsn, true));
+
+      assertThat(lines.filter(line -> !line.isEmpty() && !line.startsWith("id: ")))
+          .satisfiesExactly(
+              line -> assertThat(line).isEqualTo("event: error"),
+              line -> assertThat(line).contains("history_forked", "\"fork_csn\":" + forkCsn));
+    }
   }
 
   private List<TestClient.Reply> sendReads(long csn) throws Exception {

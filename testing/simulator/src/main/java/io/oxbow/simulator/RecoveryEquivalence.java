@@ -111,7 +111,11 @@ final class RecoveryEquivalence {
     }
     for (int index = 0; index < restoreCount; index++) {
       // A second restore with an archive replays the first recovery from that.
-      recoverFleet(backup, lostLog, index == 0 ? mistakeCsn : 0);
+      long undoneCsn = index == 0 ? mistakeCsn : 0;
+      if (random.nextInt(3) == 0) {
+        interruptRecovery(backup, lostLog, undoneCsn);
+      }
+      recoverFleet(backup, lostLog, undoneCsn);
       compareLogs(lostLog, readLog(backupCsn), mistakeCsn);
       compareStates(lostState, readState.get());
     }
@@ -142,8 +146,7 @@ final class RecoveryEquivalence {
     if (random.nextInt(3) == 0) {
       replaceDisks(run.drawSite());
     }
-    // A retired site follows no recovery, so its writes would be late in a second one.
-    if (random.nextInt(3) == 0 && !recoversTwiceFromSites()) {
+    if (random.nextInt(3) == 0) {
       run.recorder().incrementCount("recovered_retirements");
       operator.commitCall("remove_site", Values.fromJava(Map.of("site", RETIRED_SITE)));
       waitUntilSettled();
@@ -162,10 +165,6 @@ final class RecoveryEquivalence {
       operator.waitUntil(() -> cluster.isReady(name), name + " is not ready");
       waitUntilSettled();
     }
-  }
-
-  private boolean recoversTwiceFromSites() {
-    return mode == Mode.BACKUP && restoreCount > 1;
   }
 
   private List<Participant> startParticipants() {
@@ -190,7 +189,33 @@ final class RecoveryEquivalence {
     return participants;
   }
 
+  /** Leaves a recovery that still waits for a cut site, so the next restore has to repeat it. */
+  private void interruptRecovery(Path backup, List<LoggedWrite> lostLog, long mistakeCsn) {
+    run.recorder().incrementCount("interrupted_recoveries");
+    PendingRestore restore = restoreCatalog(backup, lostLog, mistakeCsn);
+    operator.stopFaults();
+    cluster
+        .getSimulation()
+        .getNetwork()
+        .isolate(SimulatedCluster.getNodeNames(SimulatedCluster.SITES.getFirst()));
+    operator.startRecovery(restore, /* timeoutSeconds= */ 600);
+    cluster.getSimulation().runFor(random.nextInt(4000));
+    operator.healAtNextRestore();
+  }
+
   private void recoverFleet(Path backup, List<LoggedWrite> lostLog, long mistakeCsn) {
+    PendingRestore restore = restoreCatalog(backup, lostLog, mistakeCsn);
+    // An operator whose command was interrupted repeats it.
+    for (int count = random.nextInt(1, 3); count > 0; count--) {
+      operator.startRecovery(restore, /* timeoutSeconds= */ 600);
+      cluster.getSimulation().runFor(random.nextInt(8000));
+    }
+    operator.stopFaults();
+    waitUntilSettled();
+  }
+
+  /** Takes the runbook's steps before the recovery, and leaves the faults running. */
+  private PendingRestore restoreCatalog(Path backup, List<LoggedWrite> lostLog, long mistakeCsn) {
     ArchiveReplay replay =
         mode == Mode.BACKUP
             ? null
@@ -204,10 +229,7 @@ final class RecoveryEquivalence {
         operator.commitCall(logged.write().getProcedure(), logged.write().getArgs());
       }
     }
-    operator.startRecovery(restore, /* timeoutSeconds= */ 600);
-    cluster.getSimulation().runFor(random.nextInt(8000));
-    operator.stopFaults();
-    waitUntilSettled();
+    return restore;
   }
 
   /** Waits until the history is authorized, and no node has changed for five seconds. */

@@ -46,6 +46,7 @@ final class RestoreOperator {
   private final int meanFaultGapMillis;
   private FaultActions actions;
   private boolean areMemberFaultsPaused;
+  private boolean healsAtRestore;
   private int callCount;
 
   /** {@code directory} takes the backups. */
@@ -66,6 +67,16 @@ final class RestoreOperator {
 
   void stopFaults() {
     actions.stop();
+  }
+
+  void cutSite(String site) {
+    run.trace().accept("cut of " + site);
+    actions.isolateNodes(SimulatedCluster.getNodeNames(site));
+  }
+
+  /** Ends the present cuts only once the group is lost. */
+  void healAtNextRestore() {
+    healsAtRestore = true;
   }
 
   Path takeBackup() {
@@ -92,6 +103,10 @@ final class RestoreOperator {
       simulation.getNode(name).getDisk().wipe();
       // A crash that is still armed would hit the restore, which runs outside the node.
       simulation.getNode(name).getDisk().clearFaults();
+    }
+    if (healsAtRestore) {
+      healsAtRestore = false;
+      simulation.getNetwork().healAll();
     }
     PendingRestore restore =
         Backups.restoreBackup(

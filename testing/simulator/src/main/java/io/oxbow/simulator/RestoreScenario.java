@@ -51,8 +51,19 @@ final class RestoreScenario implements Participant {
         simulation.runFor(random.nextInt(2000));
         backup = operator.takeBackup();
       }
+      writers.startRoamingSessions();
       simulation.runFor(random.nextInt(6000));
-      PendingRestore restore = operator.restoreGroup(backup, null, this::recordVerdicts);
+      PendingRestore restore =
+          operator.restoreGroup(
+              backup,
+              null,
+              member -> {
+                writers.endRoamingSessions();
+                recordVerdicts(member);
+              });
+      if (random.nextBoolean()) {
+        operator.cutSite(run.drawSite());
+      }
       long timeoutSeconds = random.nextLong(6);
       isWaitAbandoned |= timeoutSeconds == 0;
       operator.startRecovery(restore, timeoutSeconds);
@@ -96,6 +107,15 @@ final class RestoreScenario implements Participant {
               if (isWaitAbandoned) {
                 recordLateWrites(view);
               }
+              run.recorder()
+                  .getCounts()
+                  .merge(
+                      "late_recovery_rounds",
+                      keys.readTotals(view).getFinishedCsn()
+                              > keys.readTotals(view).getAuthorizedCsn()
+                          ? 1L
+                          : 0L,
+                      Long::sum);
               run.recorder()
                   .getCounts()
                   .merge("recovered_writes", keys.readTotals(view).getExecutedCount(), Long::sum);

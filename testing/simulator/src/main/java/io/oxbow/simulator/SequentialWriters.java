@@ -15,20 +15,29 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Clients without an outbox or a token, for a {@link RestoreScenario}. Each repeats a write until a
- * node acknowledges it and never afterwards, so only the sites can bring it back.
+ * Clients without an outbox, for a {@link RestoreScenario}. Each repeats a write until a node
+ * acknowledges it and never afterwards, so only the sites can bring it back. A roaming session
+ * awaits each verdict, and takes the token to any site.
  */
 final class SequentialWriters {
   private static final int WRITERS_PER_SITE = 2;
+  private static final int ROAMING_SESSION_COUNT = 3;
   private static final int MEAN_PAUSE_MILLIS = 60;
   private static final RequestContext CONTEXT =
       new RequestContext(RunContext.createCaller("writer"), SessionToken.EMPTY);
 
   private final RunContext run;
   private final List<WriteId> sentIds = new ArrayList<>();
+
+  /** The last write of each roaming session, which has no known verdict. */
+  private final Set<WriteId> roamingIds = new LinkedHashSet<>();
+
   private int runningCount;
   private boolean isStopped;
 
@@ -40,6 +49,24 @@ final class SequentialWriters {
         startWrite(site, new WriteId("writer-" + site + "-" + index, 1));
       }
     }
+  }
+
+  void startRoamingSessions() {
+    for (int index = 0; index < ROAMING_SESSION_COUNT; index++) {
+      runningCount++;
+      startRoamingWrite(new WriteId("roamer-" + sentIds.size(), 1), SessionToken.EMPTY);
+    }
+  }
+
+  /**
+   * Call it when the group is lost. A session's last write may not have reached the group, and can
+   * then overtake a late site's; see journal/bug-new-write-overtakes-late-site.md.
+   */
+  void endRoamingSessions() {
+    for (WriteId id : roamingIds) {
+      run.recorder().recordEvent(new HistoryEvent.LateWrite(id.session(), id.sequence()));
+    }
+    roamingIds.clear();
   }
 
   void stop() {
@@ -85,6 +112,44 @@ final class SequentialWriters {
         () -> startWrite(site, new WriteId(id.session(), id.sequence() + 1)));
   }
 
+  private void startRoamingWrite(WriteId id, SessionToken token) {
+    roamingIds.add(id);
+    sendUntilDecided(run.drawSite(), createRequest(id), token);
+  }
+
+  private void sendUntilDecided(String site, WriteRequest request, SessionToken token) {
+    WriteId id = new WriteId(request.session(), request.sequence());
+    RequestContext context = new RequestContext(CONTEXT.caller(), token);
+    run.cluster()
+        .<List<WriteResult>>sendRequest(
+            run.drawSiteNode(site),
+            500,
+            (service, responder) ->
+                service.submitWrites(
+                    context, List.of(new WriteSubmission(request)), 300, responder),
+            answer -> {
+              WriteStatus status = recordAcknowledgement(answer.value());
+              if (!roamingIds.contains(id)) {
+                runningCount--;
+              } else if (status == null || status.isTentative()) {
+                run.scheduleTask(MEAN_PAUSE_MILLIS, () -> sendUntilDecided(site, request, token));
+              } else {
+                roamingIds.remove(id);
+                run.recorder().incrementCount("roaming_writes_before_restore");
+                startRoamingWrite(new WriteId(id.session(), id.sequence() + 1), answer.token());
+              }
+            });
+  }
+
+  private @Nullable WriteStatus recordAcknowledgement(@Nullable List<WriteResult> results) {
+    if (results == null || !(results.getFirst() instanceof WriteStatus status)) {
+      return null;
+    }
+    run.recorder()
+        .recordEvent(new HistoryEvent.Acknowledgement(status.session(), status.sequence()));
+    return status;
+  }
+
   private WriteRequest createRequest(WriteId id) {
     Operation operation =
         new ContendedWorkload(run.getRandom(), id.session())
@@ -107,11 +172,7 @@ final class SequentialWriters {
                 service.submitWrites(CONTEXT, List.of(new WriteSubmission(request)), 0, responder),
             answer -> {
               Runnable next = () -> sendUntilAcknowledged(site, request, onAcknowledged);
-              if (answer.value() != null
-                  && answer.value().getFirst() instanceof WriteStatus status) {
-                run.recorder()
-                    .recordEvent(
-                        new HistoryEvent.Acknowledgement(status.session(), status.sequence()));
+              if (recordAcknowledgement(answer.value()) != null) {
                 next = onAcknowledged;
               }
               run.scheduleTask(run.getRandom().nextInt(2 * MEAN_PAUSE_MILLIS), next);

@@ -13,9 +13,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ReadView;
+import io.oxbow.site.log.SingleDiskRange;
 import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,22 +169,87 @@ final class RecoveryOrderTest extends RecoveryTestBase {
     assertThat(getVerdict(RECEIPT).csn()).isLessThan(getVerdict(last).csn());
   }
 
-  @Test
-  void roamingSessionKeepsItsOrderAlthoughASiteIsLate() {
+  /** The other session's reservation needs the roaming session's second receipt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void roamingSessionKeepsItsOrderAlthoughASiteIsLate(boolean changesLeader) {
     startFleet(SETTINGS);
     fleet.commitWrite(NODE_A, RECEIPT);
     runbook.waitForCommonStock();
     fleet.commitWrite(OTHER_NODE, RESERVATION);
+    fleet.commitWrite(OTHER_NODE, createReceipt("a", 3, 500));
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 1, 500));
     fleet.cutSite(SITE);
+
     recoverGroup(3);
+    assertThat(getStatus()).containsEntry("held_replica_sets", List.of(OTHER_SITE));
+    if (changesLeader) {
+      fleet.killNodes(MEMBERS);
+      fleet.startNodes(MEMBERS);
+    }
+    assertThat(fleet.submitWrite(OTHER_NODE, createReservation("a", 4, 30), 20_000).isTentative())
+        .isTrue();
+    network.healAll();
+
+    assertRecoveredInOrder(0);
+  }
+
+  /** The predecessor was headquarters', so no report fills the gap. */
+  @Test
+  void heldSetFollowsOnceTheMissingNodeOfAnotherSetIsReplaced() {
+    startFleet(SETTINGS);
+    fleet.commitWrite("hq-1", RECEIPT);
+    runbook.waitForCommonStock();
+    fleet.commitWrite(OTHER_NODE, createReceipt("a", 2, 5));
+    fleet.wipeNode(NODE_C);
+    recoverGroup(3);
+    fleet.simulation.runFor(10_000);
+    assertThat(getStatus()).containsEntry("held_replica_sets", List.of(OTHER_SITE));
+
+    fleet.cluster.startNode(NODE_C);
+    fleet.simulation.runFor(1000);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(105);
+  }
+
+  @Test
+  void newWriteAtAnotherSiteDoesNotOvertakeALateSite() {
+    startFleet(SETTINGS);
+    long lostCsn = fleet.commitWrite(NODE_A, RECEIPT).csn();
+    runbook.waitForCommonStock();
+    fleet.cutSite(SITE);
+    PendingRestore restore = restoreGroup();
+    fleet.simulation.runFor(10_000);
+    fleet.submitWrite(OTHER_NODE, RESERVATION, 0);
+    recoverHistory(restore, 3);
+    fleet.simulation.runFor(10_000);
     network.healAll();
     runbook.waitForCommonStock();
     long receiptCsn = getVerdict(RECEIPT).csn();
     long reservationCsn = getVerdict(RESERVATION).csn();
+    assertThat(receiptCsn).isGreaterThan(lostCsn);
 
     ExpectedFailure.expectFailure(
-        "late-site-reorders-roaming-session",
-        () -> assertThat(receiptCsn).isLessThan(reservationCsn));
+        "new-write-overtakes-late-site", () -> assertThat(receiptCsn).isLessThan(reservationCsn));
+  }
+
+  /** The retired nodes stay in generation 0, and the receipt's site moves on. */
+  @Test
+  void retiredSiteKeepsItsPositionThroughFurtherRestores() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    runbook.waitForCommonStock();
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 1, 120));
+    commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
+
+    for (int count = 0; count < 3; count++) {
+      fleet.simulation.runFor(10_000);
+      PendingRestore restore = restoreGroup();
+      commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
+      recoverHistory(restore, 600);
+
+      assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(30);
+    }
   }
 
   @Test
@@ -211,7 +278,10 @@ final class RecoveryOrderTest extends RecoveryTestBase {
     fleet.killNodes(List.of(NODE_B, NODE_C));
     fleet.simulation.runFor(10_000);
     fleet.commitWrite(NODE_A, RECEIPT);
-    fleet.startNodes(List.of(NODE_B, NODE_C));
+    // As after a power loss before the node has recorded that its peers need a copy.
+    fleet.killNodes(List.of(NODE_A));
+    SingleDiskRange.EMPTY.write(fleet.getDisk(NODE_A));
+    fleet.startNodes(List.of(NODE_A, NODE_B, NODE_C));
     runbook.waitForCommonStock();
     fleet.killNodes(List.of(NODE_A));
     fleet.simulation.runFor(10_000);

@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.Outcome;
-import io.oxbow.testkit.ExpectedFailure;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteSubmission;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -54,6 +57,28 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     assertThat(runbook.waitForCommonStock()).isEqualTo(wereGivenUp ? 107 : 307);
     assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
     assertThat(listWrites()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void singleDiskWritesOutliveTheirDiskOnceAPeerHasReturned(boolean restartsNode) {
+    startFleet(SETTINGS);
+    fleet.killNodes(List.of(RecoveryCluster.NODE_B, RecoveryCluster.NODE_C));
+    for (int sequence = 1; sequence <= 200; sequence++) {
+      fleet.commitWrite(NODE_A, createReceipt("a", sequence, 1));
+    }
+    if (restartsNode) {
+      fleet.simulation.runFor(1000);
+      fleet.simulation.getNode(NODE_A).crash();
+    }
+    fleet.startNodes(SimulatedCluster.getNodeNames(SITE));
+    fleet.simulation.runFor(10_000);
+    fleet.wipeNode(NODE_A);
+    fleet.startNodes(List.of(NODE_A));
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(300);
   }
 
   /** Only node a is up when the reservation is rejected, and its disk is lost with the group's. */
@@ -102,37 +127,112 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
   @Test
   void rejectionOutlivesItsResolvedException() {
     rejectPredictedReservation();
-    long csn = listExceptions(NODE_A).getFirst().verdict().csn();
-    commitCall(NODE_A, "resolve_exceptions", Map.of("csns", List.of(csn)));
-    fleet.simulation.runFor(120_000);
-    assertThat(listExceptions(NODE_A)).isEmpty();
+    expireException();
 
     recoverGroup(600);
 
-    long stock = runbook.waitForCommonStock();
-    ExpectedFailure.expectFailure(
-        "recovery-forgets-resolved-rejection", () -> assertThat(stock).isEqualTo(100));
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
   }
 
   @Test
-  void reportOutlivesASecondRestore() {
+  void commitOfAPredictedRejectionOutlivesItsResolvedException() {
+    startFleetWithShortRetention();
+    fleet.cutSite(SITE);
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 1, 50));
+    fleet.simulation.runFor(10_000);
+    assertThat(fleet.submitWrite(NODE_A, createReservation("a", 1, 120), 0).outcome())
+        .isEqualTo(Outcome.CONFLICT);
+    network.healAll();
+    assertThat(runbook.waitForCommonStock()).isEqualTo(30);
+    expireException();
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(30);
+  }
+
+  /** Only the copy that arrives first is listed, and the one that was accepted first runs first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectionOfAnUnlistedCopyOutlivesItsVerdict(boolean isReversed) {
+    startFleetWithShortRetention();
+    fleet.cutSite(RecoveryCluster.OTHER_SITE);
+    fleet.cutSite(SITE);
+    fleet.commitWrite("hq-1", createReservation("hq", 1, 100));
+    for (String node : isReversed ? List.of(OTHER_NODE, NODE_A) : List.of(NODE_A, OTHER_NODE)) {
+      fleet.submitWrite(node, createReservation("a", 1, 60), 0);
+      fleet.simulation.runFor(5000);
+    }
+    network.healAll();
+    fleet.simulation.runFor(120_000);
+    assertThat(listExceptions(NODE_A).size() + listExceptions(OTHER_NODE).size()).isOne();
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+  }
+
+  @Test
+  void reportOutlivesFurtherRestores() {
     startFleet(SETTINGS);
     fleet.commitWrite("hq-1", createReceipt("hq", 1, 50));
     runbook.waitForCommonStock();
     fleet.commitWrite(NODE_A, createReservation("a", 1, 120));
-    recoverGroup(600);
-    runbook.waitForCommonStock();
-    assertThat(listWrites()).containsExactly("changed a 1");
+    RestoreRunbook.MEMBERS.forEach(member -> fleet.simulation.getNode(member).pause());
+    fleet.submitWrite(NODE_A, createReceipt("a", 2, 1), 0);
+    fleet.simulation.runFor(500);
+
+    for (int count = 0; count < 3; count++) {
+      recoverGroup(600);
+
+      assertThat(runbook.waitForCommonStock()).isEqualTo(101);
+      assertThat(listWrites()).containsExactly("changed a 1", "unknown a 2");
+    }
+  }
+
+  /** Node b's copy of the count has the earlier stamp, and has not observed the receipt. */
+  @Test
+  void firstCopyRunsAgainAlthoughABudgetInterruptedItsEntry() {
+    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
+    startFleetWithComponent(
+        "admission",
+        SettingsRecords.replaceComponents(
+            settings.admission(), Map.of("commandMemoryBytes", 2L << 10)));
+    List<WriteSubmission> batch = new ArrayList<>();
+    Map<String, ?> count = Map.of("partition", "global", "sku", "bolt", "counted", 10);
+    batch.add(new WriteSubmission(WriteRequest.createCall("a", 1, "count_stock", count)));
+    for (int sequence = 2; sequence <= 40; sequence++) {
+      Map<String, ?> receipt = Map.of("partition", "global", "sku", "s" + sequence, "quantity", 1);
+      batch.add(
+          new WriteSubmission(WriteRequest.createCall("a", sequence, "receive_stock", receipt)));
+    }
+    network.isolate(List.of(RecoveryCluster.NODE_B));
+    fleet.simulation.runFor(10_000);
+    for (int sequence = 1; sequence <= 5; sequence++) {
+      fleet.commitWrite(NODE_A, createReceipt("b", sequence, 10));
+    }
+    for (String node : List.of(NODE_A, RecoveryCluster.NODE_B)) {
+      fleet.<List<WriteResult>>sendRequest(
+          node,
+          (service, responder) -> service.submitWrites(NodePair.CONTEXT, batch, 5000, responder));
+    }
+    network.healAll();
+    assertThat(runbook.waitForCommonStock()).isEqualTo(10);
 
     recoverGroup(600);
 
-    List<String> listed = listWrites();
-    ExpectedFailure.expectFailure(
-        "second-restore-loses-report", () -> assertThat(listed).containsExactly("changed a 1"));
+    assertThat(runbook.waitForCommonStock()).isEqualTo(10);
+  }
+
+  private void expireException() {
+    long csn = listExceptions(NODE_A).getFirst().verdict().csn();
+    commitCall(NODE_A, "resolve_exceptions", Map.of("csns", List.of(csn)));
+    fleet.simulation.runFor(120_000);
+    assertThat(listExceptions(NODE_A)).isEmpty();
   }
 
   /** Starts a fleet whose verdicts and resolved exceptions expire after five seconds. */
-  private void rejectPredictedReservation() {
+  private void startFleetWithShortRetention() {
     CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
     RetentionSettings retention =
         SettingsRecords.replaceComponents(
@@ -146,14 +246,23 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
                 5000L,
                 "sweepMillis",
                 100));
+    startFleetWithComponent("retention", retention);
+  }
+
+  private void startFleetWithComponent(String name, Object component) {
     runbook =
         RestoreRunbook.startFleetAndBackUp(
             1,
             SETTINGS,
-            SettingsRecords.replaceComponents(settings, Map.of("retention", retention)),
+            SettingsRecords.replaceComponents(
+                RecoveryCluster.COMMIT_SETTINGS, Map.of(name, component)),
             backup);
     fleet = runbook.fleet();
     network = fleet.simulation.getNetwork();
+  }
+
+  private void rejectPredictedReservation() {
+    startFleetWithShortRetention();
     fleet.cutSite(SITE);
     fleet.commitWrite("hq-1", createReservation("hq", 1, 100));
     assertThat(fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 0).outcome())

@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.Histories;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Two restores never share a generation unnoticed. */
 final class RestoreGenerationTest extends RecoveryTestBase {
@@ -46,6 +48,39 @@ final class RestoreGenerationTest extends RecoveryTestBase {
     fleet.simulation.runFor(20_000);
     assertThat(getStatus()).containsEntry("authorized", false);
     assertThat(getStatus().get("blockers").toString()).contains("--generation 2");
+  }
+
+  /** Only the cut site knows of the first restore, so nothing can refuse its generation. */
+  @Test
+  void furtherRestoreRecoversASiteWhoseGenerationWasReused(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    fleet.cutSite(RecoveryCluster.OTHER_SITE);
+    fleet.cutSite(RestoreRunbook.THIRD_SITE);
+    recoverWithFirstGeneration();
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 7));
+    fleet.simulation.runFor(2000);
+    MEMBERS.forEach(fleet::wipeNode);
+    network.healAll();
+    fleet.cutSite(RecoveryCluster.SITE);
+    recoverWithFirstGeneration();
+    for (int sequence = 1; sequence <= 50; sequence++) {
+      fleet.commitWrite(OTHER_NODE, createReceipt("b", sequence, 10));
+    }
+    network.healAll();
+    fleet.simulation.runFor(20_000);
+    String details = fleet.getStatus(NODE_A).details().toString();
+
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(607);
+    assertThat(details).contains("--generation 2");
+  }
+
+  private void recoverWithFirstGeneration() {
+    PendingRestore restore = runbook.startRestore(1);
+    fleet.startNodes(MEMBERS);
+    recoverHistory(restore, 3);
   }
 
   private void putSites() {

@@ -86,7 +86,7 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     fleet.commitWrite(OTHER_NODE, createReservation("roaming", 2, 120));
     fleet.cutSite(SITE);
 
-    recoverGroup(3);
+    recoverWithoutMissingNodes(3);
     assertThat(getStatus()).containsEntry("missing_nodes", SimulatedCluster.getNodeNames(SITE));
     assertThat(getMissingCsns()).containsEntry("count", 1L);
     network.healAll();
@@ -431,7 +431,7 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     if (hasOlderCopies) {
       fleet.killNodes(List.of(NODE_A));
     }
-    recoverGroup(5);
+    recoverWithoutMissingNodes(5);
     fleet.waitUntil(() -> fleet.getStatus(NODE_B).csn() > 1L << 45);
     fleet.simulation.runFor(5000);
     MEMBERS.forEach(fleet::wipeNode);
@@ -479,6 +479,14 @@ final class SiteRecoveryTest extends RecoveryTestBase {
 
     assertThat(fleet.getStatus(NODE_B).csn()).isGreaterThan(1L << 45);
     assertThat(fleet.readStock(NODE_C, ReadView.COMMITTED)).isEqualTo(110);
+  }
+
+  /** Waits {@code timeoutSeconds} for the reports, and then ends every hold. */
+  private void recoverWithoutMissingNodes(long timeoutSeconds) {
+    PendingRestore restore = restoreGroup();
+    recoverHistory(restore, timeoutSeconds);
+    recoverHistory(restore, 0);
+    fleet.waitUntil(() -> getStatus().get("held_replica_sets").equals(List.of()));
   }
 
   /** Commits a receipt of 10, whose verdict a one-way cut keeps from the site. */

@@ -11,6 +11,7 @@ import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.replication.LaterCopies;
+import io.oxbow.replication.RecoveryNotes;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.VerdictRun;
@@ -216,8 +217,14 @@ public final class VerdictExpiry {
     if (afterKey == null || !afterKey.startsWith(set.getVerdictPrefix())) {
       RecordKey runs = new ScheduledRuns(set.getReplicaSet()).getPrefix();
       RecordKey copies = new LaterCopies(set.getReplicaSet()).getPrefix();
+      RecoveryNotes notes = new RecoveryNotes(set.getReplicaSet());
       if (addOldestRecords(view, runs, ScheduledRuns::decodeTime, acknowledgedCutoff, payload)
-          || addOldestRecords(view, copies, LaterCopies::decodeTime, acknowledgedCutoff, payload)) {
+          || addOldestRecords(view, copies, LaterCopies::decodeTime, acknowledgedCutoff, payload)
+          || Stream.of(notes.getListingPrefix(), notes.getPositionPrefix())
+              .anyMatch(
+                  prefix ->
+                      addOldestRecords(
+                          view, prefix, RecoveryNotes::decodeTime, acknowledgedCutoff, payload))) {
         return new Step(payload.toByteArray(), runs);
       }
     }

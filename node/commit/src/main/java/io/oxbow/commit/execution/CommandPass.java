@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -241,10 +242,12 @@ final class CommandPass {
     if (entry.writes().isEmpty()) {
       csn++;
     }
+    long startCsn = csn;
     for (CommandWrite write : entry.writes()) {
       if (csn >= maxCsn
           || records.getBudget().isExhausted()
           || steps.isExhausted(source.replicaSet())) {
+        markFirstCopies(source, entry, startCsn);
         return false;
       }
       if (!(write instanceof HintedWrite hinted && tryInstallWrite(source, hinted))) {
@@ -252,6 +255,17 @@ final class CommandPass {
       }
     }
     return true;
+  }
+
+  /**
+   * Each visited write of the interrupted {@code entry} has taken one CSN after {@code startCsn}.
+   */
+  private void markFirstCopies(Source source, StampedWrites entry, long startCsn) {
+    VerdictWriter writer = records.isSpeculating() ? null : recorder.getVerdicts();
+    for (int index = 0; writer != null && startCsn + index < csn; index++) {
+      // A duplicate's mark names no verdict, and is never read.
+      writer.markFirstCopy(source, entry.writes().get(index).getWrite(), startCsn + index + 1);
+    }
   }
 
   /** Gives the write the next CSN and its hinted verdict, or returns false if it must run. */
@@ -362,6 +376,7 @@ final class CommandPass {
     RecoveryWriter writer =
         finalVerdicts == null ? null : new RecoveryWriter(records, finalVerdicts, recovery.step());
     RecoveryRules rules = recovery.rules();
+    Set<String> stalledSets = new TreeSet<>(recovery.step().getRules().getStalledReplicaSetsList());
     int visitedCount = 0;
     for (DecodedSection.RecoveredWrite recovered : recovery.writes()) {
       if (csn >= maxCsn
@@ -374,7 +389,9 @@ final class CommandPass {
       PendingWrite pending = recovered.pending();
       SessionRecord record = sessions.getRecord(pending.session);
       boolean isHeld =
-          rules != null && !record.isDecided(pending.sequence) && rules.isHeld(recovered, sessions);
+          rules != null
+              && !record.isDecided(pending.sequence)
+              && rules.isHeld(recovered, sessions, stalledSets);
       if (recovered.report().getListedCsn() != 0 && !isHeld) {
         csn++;
         if (writer != null) {
@@ -390,14 +407,16 @@ final class CommandPass {
           && recovered.report().getListedCsn() == 0
           && writer.tryPostponeWrite(recovered, record, csn + 1)) {
         csn++;
-      } else if (!isHeld) {
+      } else if (isHeld) {
+        stalledSets.add(recovered.getReportingSet());
+      } else {
         if (rules != null) {
           record.suspendGapLimit();
         }
         Verdict verdict =
             executeWrite(recovered.source(), pending, record, recovered.findRejection());
         if (writer != null && verdict != null) {
-          writer.addExecution(recovered, verdict);
+          writer.addExecution(recorder.getCatalog(), recovered, verdict);
         }
         if (rules != null && recovered.report().getUndone()) {
           reserveUndoneVersion(recovered);
@@ -409,8 +428,8 @@ final class CommandPass {
     }
     csn++;
     if (writer != null) {
-      recorder.setCatalog(
-          writer.finishStep(recovery.staged(), visitedCount, recorder.getCatalog(), csn));
+      writer.recordProgress(visitedCount, stalledSets);
+      recorder.setCatalog(writer.finishStep(recovery.staged(), recorder.getCatalog(), csn));
     }
     return Status.COMPLETED;
   }

@@ -43,6 +43,10 @@ final class CommandSessions {
     this.records = records;
   }
 
+  int getCommandVersion() {
+    return commandVersion;
+  }
+
   SessionProgress getSession(SessionKey key) {
     SessionProgress session = sessions.get(key);
     if (session == null) {

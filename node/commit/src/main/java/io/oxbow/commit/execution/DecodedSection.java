@@ -94,6 +94,10 @@ sealed interface DecodedSection {
       return pending.execution;
     }
 
+    String getReportingSet() {
+      return report.getKeeperSet().isEmpty() ? source.replicaSet() : report.getKeeperSet();
+    }
+
     /** Keeps the write listed if an earlier recovery changed its verdict. */
     Execution addChangeCause(Execution execution) {
       return report.getChangeCause().isEmpty()
@@ -185,19 +189,20 @@ sealed interface DecodedSection {
       staged.addWrites(assignReplicaSet(report, chunk.getReplicaSet()));
     }
     for (ReportedWrite report : reported.getScheduledRunsList()) {
-      staged.addWrites(assignReplicaSet(report, Catalog.HEADQUARTERS));
+      staged.addWrites(
+          assignReplicaSet(report, Catalog.HEADQUARTERS).setKeeperSet(chunk.getReplicaSet()));
     }
     return staged.build();
   }
 
   /** Also clears the fields that only the commit group may set. */
-  private static ReportedWrite assignReplicaSet(ReportedWrite report, String replicaSet) {
+  private static ReportedWrite.Builder assignReplicaSet(ReportedWrite report, String replicaSet) {
     return report.toBuilder()
         .setReplicaSet(replicaSet)
         .clearUndone()
         .clearPostponed()
         .clearArchived()
-        .build();
+        .clearKeeperSet();
   }
 
   private static List<PendingWrite> prepareWrites(

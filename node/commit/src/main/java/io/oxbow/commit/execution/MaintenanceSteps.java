@@ -8,7 +8,9 @@ import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.LockedRetry;
 import io.oxbow.engine.Seal;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.UnpredictedVerdicts;
 import io.oxbow.replication.state.Effect;
 import java.util.Arrays;
 import java.util.Objects;
@@ -25,7 +27,7 @@ final class MaintenanceSteps {
       long csn) {
     for (Effect replacement : expiry.replacements()) {
       if (ExceptionResolution.isExceptionOrResolutionKey(replacement.key())) {
-        expireException(records, replacement, csn);
+        expireException(records, replacement, sessions.getCommandVersion(), csn);
         continue;
       }
       if (ExceptionResolution.isRetryLockKey(replacement.key())) {
@@ -46,16 +48,34 @@ final class MaintenanceSteps {
   }
 
   /** Deletes an exception, unless it was reopened after the leader saw {@code resolution}. */
-  private static void expireException(WorkingSet records, Effect resolution, long csn) {
+  private static void expireException(
+      WorkingSet records, Effect resolution, int commandVersion, long csn) {
     Slot slot = records.getSlot(resolution.key());
     if (Arrays.equals(records.readNow(slot), resolution.value())) {
       records.write(slot, csn, null);
       ExceptionLocation location = SetRecords.toExceptionLocation(resolution.key());
-      records.write(records.getSlot(location.createExceptionKey()), csn, null);
+      Slot entry = records.getSlot(location.createExceptionKey());
+      byte[] listed = commandVersion >= 3 ? records.readNow(entry) : null;
+      if (listed != null) {
+        keepUnpredictedVerdict(records, location.replicaSet(), ExceptionRecord.decode(listed), csn);
+      }
+      records.write(entry, csn, null);
       Slot previous = records.getSlot(location.createPreviousResolutionKey());
       if (records.readNow(previous) != null) {
         records.write(previous, csn, null);
       }
+    }
+  }
+
+  private static void keepUnpredictedVerdict(
+      WorkingSet records, String replicaSet, ExceptionRecord entry, long csn) {
+    if (!replicaSet.equals(Catalog.HEADQUARTERS)
+        && entry.showsVerdict()
+        && UnpredictedVerdicts.isUnpredicted(entry.write(), entry.verdict())) {
+      records.write(
+          records.getSlot(new UnpredictedVerdicts(replicaSet).createKey(entry.write())),
+          csn,
+          UnpredictedVerdicts.encodeVerdict(entry.verdict()));
     }
   }
 

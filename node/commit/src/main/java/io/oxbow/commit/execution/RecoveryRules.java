@@ -62,13 +62,18 @@ final class RecoveryRules {
 
   /**
    * Returns whether the write stays staged, since a missing node may report its predecessor, or the
-   * write of which it is a listed duplicate.
+   * write of which it is a listed duplicate. It also stays behind a staged write of its own set,
+   * which is then in {@code stalledSets}, since it may have read that write's effects.
    */
-  boolean isHeld(RecoveredWrite recovered, CommandSessions sessions) {
+  boolean isHeld(RecoveredWrite recovered, CommandSessions sessions, Set<String> stalledSets) {
     ReportedWrite report = recovered.report();
-    return !report.getArchived()
-        && !report.getFollowsOtherSet()
-        && incompleteSets.contains(recovered.source().replicaSet())
-        && (report.getListedCsn() != 0 || sessions.lacksPredecessor(recovered.pending()));
+    if (report.getArchived() || incompleteSets.isEmpty()) {
+      return false;
+    }
+    boolean mayGetPredecessor =
+        report.getFollowsOtherSet() || incompleteSets.contains(recovered.source().replicaSet());
+    return stalledSets.contains(recovered.getReportingSet())
+        || report.getListedCsn() != 0
+        || (mayGetPredecessor && sessions.lacksPredecessor(recovered.pending()));
   }
 }

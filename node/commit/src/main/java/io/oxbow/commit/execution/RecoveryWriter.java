@@ -16,6 +16,7 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.RecoveryNotes;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.wire.CatalogChange;
@@ -23,6 +24,7 @@ import io.oxbow.replication.wire.CsnRanges;
 import io.oxbow.replication.wire.FormerCsn;
 import io.oxbow.replication.wire.ListedWrite;
 import io.oxbow.replication.wire.NodeReport;
+import io.oxbow.replication.wire.RecoveryNote;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.replication.wire.ReportedWrite;
@@ -37,6 +39,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,12 +104,14 @@ final class RecoveryWriter {
   }
 
   /** Records that the write has run, with the verdict {@code current}. */
-  void addExecution(RecoveredWrite recovered, Verdict current) {
+  void addExecution(Catalog catalog, RecoveredWrite recovered, Verdict current) {
     totals.setExecutedCount(totals.getExecutedCount() + 1);
     Verdict previous = recovered.previousVerdict();
     if (previous == null || isChanged(previous, current)) {
       listWrite(recovered, current, current.csn());
     }
+    repeatListing(recovered, current, current.csn());
+    notePosition(catalog, recovered, current.csn());
     unstageWrite(recovered, current.csn());
   }
 
@@ -123,6 +128,7 @@ final class RecoveryWriter {
     if (previous == null ? !wasReported(recovered, current) : isChanged(previous, current)) {
       listWrite(recovered, current, csn);
     }
+    repeatListing(recovered, current, csn);
     verdicts.addDuplicate(catalog, recovered.source(), pending, session, csn);
   }
 
@@ -136,10 +142,19 @@ final class RecoveryWriter {
     }
   }
 
-  /** Applies the rest of the step at {@code csn}, and returns the catalog after it. */
-  Catalog finishStep(ReportedWrites chunk, int visitedCount, Catalog catalog, long csn) {
+  /** Records what the round's next replay step continues from. */
+  void recordProgress(int visitedCount, Set<String> stalledSets) {
     if (step.hasRules()) {
       totals.setVisitedCount(visitedCount);
+      totals.clearStalledReplicaSets().addAllStalledReplicaSets(stalledSets);
+    }
+  }
+
+  /** Applies the rest of the step at {@code csn}, and returns the catalog after it. */
+  Catalog finishStep(ReportedWrites chunk, Catalog catalog, long csn) {
+    for (RecoveryNote position : chunk.getPositionsList()) {
+      SessionKey session = SessionKey.wrap(position.getSessionKey().toByteArray());
+      writeOrderCsn(session, position.getSequence(), position.getCsn(), csn);
     }
     chunk.getCatalogChangesList().forEach(change -> stageCatalogChange(change, csn));
     chunk.getSessionEndsList().forEach(end -> stageSessionEnd(end, csn));
@@ -212,18 +227,34 @@ final class RecoveryWriter {
         && verdicts.findRun(recovered.source().replicaSet(), recovered.pending()) != null;
   }
 
-  /** Lists a write once. Only a changed verdict replaces an unknown one. */
   private void listWrite(RecoveredWrite recovered, @Nullable Verdict current, long csn) {
-    PendingWrite pending = recovered.pending();
     Verdict previous = recovered.previousVerdict();
+    if (tryAddListing(recovered, ReportCodec.encodeVerdict(previous), current, csn)
+        && previous != null
+        && current != null) {
+      addException(recovered, previous, current, csn);
+    }
+  }
+
+  /** Keeps the write in the report if that of a lost recovery had it. */
+  private void repeatListing(RecoveredWrite recovered, @Nullable Verdict current, long csn) {
+    if (recovered.report().hasListedVerdict()) {
+      var _ = tryAddListing(recovered, recovered.report().getListedVerdict(), current, csn);
+    }
+  }
+
+  /** Lists a write once. Only a changed verdict replaces an unknown one. */
+  private boolean tryAddListing(
+      RecoveredWrite recovered, ByteString previous, @Nullable Verdict current, long csn) {
+    PendingWrite pending = recovered.pending();
     RecordKey key = keys.createListedKey(pending.session.key, pending.sequence);
     byte[] listed = read(key);
     if (listed != null) {
-      if (previous == null
+      if (previous.isEmpty()
           || !RecoveryRecords.decodeValue(ListedWrite.parser(), listed)
               .getPreviousVerdict()
               .isEmpty()) {
-        return;
+        return false;
       }
       totals.setUnknownCount(totals.getUnknownCount() - 1);
     }
@@ -233,17 +264,45 @@ final class RecoveryWriter {
             .setSequence(pending.sequence)
             .setSite(pending.write.getSite())
             .setProcedure(pending.write.getProcedure())
-            .setPreviousVerdict(ReportCodec.encodeVerdict(previous))
+            .setPreviousVerdict(previous)
             .setCurrentVerdict(ReportCodec.encodeVerdict(current));
     write(key, csn, entry.build().toByteArray());
-    if (previous == null) {
+    if (previous.isEmpty()) {
       totals.setUnknownCount(totals.getUnknownCount() + 1);
-      return;
+    } else {
+      totals.setChangedCount(totals.getChangedCount() + 1);
     }
-    totals.setChangedCount(totals.getChangedCount() + 1);
-    if (current != null) {
-      addException(recovered, previous, current, csn);
+    if (step.hasRules() && current != null) {
+      write(
+          new RecoveryNotes(recovered.source().replicaSet()).createListingKey(current.csn()),
+          csn,
+          createNote(pending, current.csn()).setPreviousVerdict(previous).build().toByteArray());
     }
+    return true;
+  }
+
+  /** Gives an active replica set the position of a write that only retired nodes may hold. */
+  private void notePosition(Catalog catalog, RecoveredWrite recovered, long csn) {
+    String keeperSet = recovered.report().getKeeperSet();
+    boolean isRetired =
+        keeperSet.isEmpty()
+            ? catalog.getRetiredSite(recovered.pending().write.getSite()) != null
+            : catalog.getReplicaSetMembers(keeperSet).isEmpty();
+    if (step.hasRules() && isRetired && !catalog.getSites().isEmpty()) {
+      RecoveryNotes notes = new RecoveryNotes(catalog.getSites().getFirst().replicaSet());
+      write(
+          notes.createPositionKey(csn),
+          csn,
+          createNote(recovered.pending(), csn).build().toByteArray());
+    }
+  }
+
+  private RecoveryNote.Builder createNote(PendingWrite pending, long verdictCsn) {
+    return RecoveryNote.newBuilder()
+        .setSessionKey(ByteString.copyFrom(pending.session.key.getEncoded()))
+        .setSequence(pending.sequence)
+        .setCsn(verdictCsn)
+        .setTimeMillis(verdicts.getTimeMillis());
   }
 
   /** Shows a changed verdict to the supervisors of the write's replica set. */

@@ -9,10 +9,12 @@ import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.Write;
 import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.UnpredictedVerdicts;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
@@ -82,6 +84,10 @@ final class VerdictWriter {
     exceptions = new ExceptionWriter(state, records, commandVersion);
   }
 
+  long getTimeMillis() {
+    return timeMillis;
+  }
+
   /** Records the verdict of an executed write. */
   Verdict addVerdict(
       Source source, PendingWrite pending, SessionRecord record, Execution execution, long csn) {
@@ -100,6 +106,14 @@ final class VerdictWriter {
       byte[] run = ScheduledRuns.encodeRun(pending.write, verdict);
       pending.session.derivedSlots.add(
           writeRecord(keeper.createKey(verdict.csn()), verdict.csn(), run));
+    }
+  }
+
+  /** Keeps a write that has run at {@code csn} from counting as a later copy when it returns. */
+  void markFirstCopy(Source source, Write write, long csn) {
+    if (commandVersion >= 3) {
+      RecordKey key = new LaterCopies(source.replicaSet()).createKey(write, csn);
+      writeRecord(key, csn, LaterCopies.encodeFirstCopy(timeMillis));
     }
   }
 
@@ -186,6 +200,11 @@ final class VerdictWriter {
       if (complete != null) {
         exceptions.addCopyException(catalog, source, pending, record, complete, verdict, csn);
       }
+      // The write is listed only once, so this set may have no exception that shows the verdict.
+      if (commandVersion >= 3 && UnpredictedVerdicts.isUnpredicted(pending.write, verdict)) {
+        RecordKey key = new UnpredictedVerdicts(source.replicaSet()).createKey(pending.write);
+        writeRecord(key, csn, UnpredictedVerdicts.encodeVerdict(verdict));
+      }
     }
     // A recovery also meets a write's first copy as a duplicate, if the archive has it too.
     if (commandVersion >= 3
@@ -193,7 +212,9 @@ final class VerdictWriter {
         && first != null
         && (!pending.isRecovered || pending.isLaterCopy)) {
       RecordKey key = new LaterCopies(source.replicaSet()).createKey(pending.write, first.csn());
-      writeRecord(key, csn, LaterCopies.encodeTime(timeMillis));
+      if (records.readNow(records.getTable().getRuleSlot(key)) == null) {
+        writeRecord(key, csn, LaterCopies.encodeTime(timeMillis));
+      }
     }
     if (ownRun == null) {
       OpenRun run = extendRun(source, pending, verdict == null, csn);

@@ -36,9 +36,10 @@ import org.slf4j.LoggerFactory;
  * were unreachable, and expect only their replica sets. All progress is in the replicated state, so
  * the next leader continues. Owned by the main loop.
  *
- * <p>A node holds only some of its replica set's writes. If a round ends with a gap in a session of
- * a set whose reports are incomplete, the set is <em>held</em>: that session's later writes stay
- * staged, and the set's nodes go on as if they were cut off, until the reports are complete.
+ * <p>A node holds only some of its replica set's writes, and a session may use several sets. If a
+ * session has a gap that a missing report may fill, the set of its next write is <em>held</em>: its
+ * writes stay staged from there on, and its nodes go on as if they were cut off, until the reports
+ * are complete.
  */
 final class RecoveryCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryCoordinator.class);
@@ -71,7 +72,10 @@ final class RecoveryCoordinator {
   private Phase phase = Phase.LOADING;
   private Set<String> heldSets = Set.of();
 
-  /** The sites that were retired after the fork point, according to {@link #retirementCatalog}. */
+  /** The held sets whose own reports were incomplete, so that completing them may end the hold. */
+  private Set<String> incompleteHeldSets = Set.of();
+
+  /** The retired sites whose reports are awaited, according to {@link #retirementCatalog}. */
   private List<SiteRecord> retiredSites = List.of();
 
   private Catalog retirementCatalog = Catalog.EMPTY;
@@ -129,15 +133,19 @@ final class RecoveryCoordinator {
       return;
     }
     links.forEach(link -> roster.addFollowingNodes(link.listPeersFollowing(restore.historyId())));
+    for (SiteRecord site : catalog.getSites()) {
+      roster.addFollowingNodes(admission.getReports().findSummary(site.name()), restore);
+    }
     // A timeout of 0 gives up on the missing nodes.
     Set<String> incompleteSets =
         restore.recoveryTimeoutSeconds() == 0
             ? Set.of()
-            : roster.listIncompleteSets(catalog.getSites());
+            : roster.listIncompleteSets(listExpectedSites(catalog));
     boolean isRoundOpen =
         !restore.authorized()
             || !unreplayedNodes.isEmpty()
-            || !incompleteSets.containsAll(heldSets);
+            || (incompleteSets.isEmpty() && !heldSets.isEmpty())
+            || !incompleteSets.containsAll(incompleteHeldSets);
     roundMillis = isRoundOpen ? roundMillis + RecoveryServer.TICK_MILLIS : 0;
     boolean hasTimedOut =
         roundMillis
@@ -159,7 +167,7 @@ final class RecoveryCoordinator {
         // No node is offered the history before the first round has been replayed.
         if (restore.authorized()
             ? !unreplayedNodes.contains(nodeName) && !heldSets.contains(link.getReplicaSet())
-            : !incompleteSets.contains(link.getReplicaSet())) {
+            : !roster.mayBeHeld(catalog, link.getReplicaSet(), incompleteSets)) {
           link.release(restore, state.getApplied().csn());
         }
       } else if (reportingCount < MAX_CONCURRENT_REPORTS
@@ -189,9 +197,14 @@ final class RecoveryCoordinator {
         });
   }
 
-  private boolean haveExpectedNodesReported(Catalog catalog, boolean isLateRound) {
+  private List<SiteRecord> listExpectedSites(Catalog catalog) {
     List<SiteRecord> sites = new ArrayList<>(catalog.getSites());
     sites.addAll(retiredSites);
+    return sites;
+  }
+
+  private boolean haveExpectedNodesReported(Catalog catalog, boolean isLateRound) {
+    List<SiteRecord> sites = listExpectedSites(catalog);
     Set<String> incompleteSets = roster.listIncompleteSets(sites);
     // Release 0.1.0 registered a site without its nodes, so only the timeout ends the wait for it.
     return sites.stream()
@@ -219,13 +232,22 @@ final class RecoveryCoordinator {
                     }
                   });
           heldSets = Set.copyOf(totals.getHeldReplicaSetsList());
+          incompleteHeldSets = heldSets;
           phase = Phase.COLLECTING;
         });
   }
 
   private void loadRetiredSites(Catalog catalog, RestoreRecord restore) {
     readState(
-        view -> RecoveryRoster.readRetiredSites(view, catalog, restore),
+        view -> {
+          // A retirement after the first round gives up on the site's report.
+          long authorizedCsn = keys.readTotals(view).getAuthorizedCsn();
+          return RecoveryRoster.readRetiredSites(
+              view,
+              catalog,
+              restore.forkCsn(),
+              !restore.isRecovered() ? 0 : restore.authorized() ? authorizedCsn : Long.MAX_VALUE);
+        },
         sites -> {
           retiredSites = sites;
           retirementCatalog = catalog;
@@ -253,7 +275,7 @@ final class RecoveryCoordinator {
                   Invariants.check(
                       status == CommandResult.Status.COMPLETED, "a replay step is %s", status);
                   if (step.hasFinish()) {
-                    finishRound(step.getHeldReplicaSetsList());
+                    finishRound(step.getHeldReplicaSetsList(), planner.incompleteSets());
                   } else {
                     replayAfter(
                         planner,
@@ -262,12 +284,13 @@ final class RecoveryCoordinator {
                 }));
   }
 
-  private void finishRound(List<String> newHeldSets) {
+  private void finishRound(List<String> newHeldSets, Set<String> incompleteSets) {
     LOG.info(
         "replayed the reports of {} site nodes; held replica sets: {}",
         unreplayedNodes.size(),
         newHeldSets);
     heldSets = Set.copyOf(newHeldSets);
+    incompleteHeldSets = Set.copyOf(newHeldSets.stream().filter(incompleteSets::contains).toList());
     unreplayedNodes.clear();
     requestedNodes.clear();
     roundMillis = 0;

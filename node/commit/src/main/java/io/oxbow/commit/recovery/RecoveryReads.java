@@ -138,7 +138,9 @@ public final class RecoveryReads {
     status.put("reported_node_count", nodeRecords.size());
     status.put(
         "missing_nodes",
-        Stream.of(catalog.getSites(), RecoveryRoster.readRetiredSites(view, catalog, restore))
+        Stream.of(
+                catalog.getSites(),
+                RecoveryRoster.readRetiredSites(view, catalog, restore.forkCsn(), Long.MAX_VALUE))
             .flatMap(List::stream)
             // Release 0.1.0 registered a site without its nodes.
             .flatMap(

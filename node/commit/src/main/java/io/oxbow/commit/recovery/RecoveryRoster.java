@@ -8,6 +8,7 @@ import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.NodeReport;
+import io.oxbow.replication.wire.SiteSummary;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Which site nodes have reported, and which reports are still of use. Owned by the main loop. */
 final class RecoveryRoster {
@@ -28,14 +30,18 @@ final class RecoveryRoster {
   /** These follow the restored history, so they have reported or have an empty disk. */
   private final Set<String> followingNodes = new HashSet<>();
 
-  /** Returns the sites that were retired after the fork point, whose nodes hold lost writes. */
-  static List<SiteRecord> readRetiredSites(StateView view, Catalog catalog, RestoreRecord restore) {
+  /**
+   * Returns the sites that were retired after {@code forkCsn} and by {@code lastCsn}. Their nodes
+   * hold lost writes.
+   */
+  static List<SiteRecord> readRetiredSites(
+      StateView view, Catalog catalog, long forkCsn, long lastCsn) {
     RecordKey prefix = RecordKey.of(Catalog.SYSTEM_PARTITION, RETIRED_SITE_PREFIX);
     List<SiteRecord> sites = new ArrayList<>();
     for (Effect record : view.scan(prefix, null, Integer.MAX_VALUE)) {
       SiteRecord site =
           catalog.getRetiredSite(record.key().getKey().substring(RETIRED_SITE_PREFIX.length()));
-      if (site != null && record.version() > restore.forkCsn()) {
+      if (site != null && record.version() > forkCsn && record.version() <= lastCsn) {
         sites.add(site);
       }
     }
@@ -50,9 +56,28 @@ final class RecoveryRoster {
     followingNodes.addAll(nodeNames);
   }
 
+  /** Adds the nodes that follow the history of {@code restore}, according to a site's uplink. */
+  void addFollowingNodes(@Nullable SiteSummary summary, RestoreRecord restore) {
+    if (summary != null) {
+      summary.getReport().getNodesList().stream()
+          .filter(node -> node.getHistoryId() == restore.historyId())
+          .forEach(node -> followingNodes.add(node.getName()));
+    }
+  }
+
   boolean hasReport(String nodeName, long offeredCsn) {
     NodeReport report = reportsByNode.get(nodeName);
     return report != null && report.getOfferedCsn() == offeredCsn;
+  }
+
+  /** Returns whether a replay without the reports of {@code incompleteSets} may hold the set. */
+  boolean mayBeHeld(Catalog catalog, String replicaSet, Set<String> incompleteSets) {
+    return incompleteSets.contains(replicaSet)
+        || (!incompleteSets.isEmpty()
+            && catalog.getReplicaSetMembers(replicaSet).stream()
+                .flatMap(site -> site.nodes().stream())
+                .map(node -> reportsByNode.getOrDefault(node, NodeReport.getDefaultInstance()))
+                .anyMatch(NodeReport::getDependsOnOtherSets));
   }
 
   /** Returns the replica sets of {@code sites} from whose nodes another report is due. */

@@ -24,7 +24,7 @@ import java.util.TreeSet;
 /**
  * Plans the steps of one round's replay. It reads on a reader.
  *
- * @param incompleteSets the replica sets whose missing reports may fill the gaps in their sessions
+ * @param incompleteSets the replica sets whose missing reports may fill the gaps in sessions
  */
 record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets) {
   private static final int STEP_BYTES = 1 << 20;
@@ -37,6 +37,9 @@ record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets) {
         writes.isEmpty() ? Long.MAX_VALUE : RecoveryRecords.getSortCsn(writes.getFirst());
     ReplayRules.Builder rules =
         ReplayRules.newBuilder().addAllIncompleteReplicaSets(incompleteSets);
+    if (!previousStep.isEmpty()) {
+      rules.addAllStalledReplicaSets(keys.readTotals(view).getStalledReplicaSetsList());
+    }
     RecoveryStep.Builder positions = RecoveryStep.newBuilder();
     // An undo runs the changes in order, and a late round follows them all anyway.
     boolean marksPositions =

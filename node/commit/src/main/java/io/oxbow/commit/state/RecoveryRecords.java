@@ -72,6 +72,7 @@ public record RecoveryRecords(int generation) {
         .setOfferedCsn(lastChunk.getOfferedCsn())
         .setIncomplete(lastChunk.getChunk().getIncomplete())
         .setHasTentativeWrites(lastChunk.getChunk().getHasTentativeWrites())
+        .setDependsOnOtherSets(lastChunk.getChunk().getDependsOnOtherSets())
         .build();
   }
 
@@ -146,9 +147,10 @@ public record RecoveryRecords(int generation) {
         'w',
         key -> {
           key.writeLong(getSortCsn(write));
+          // Keys compare as unsigned bytes, so a later copy's -1 sorts last.
           key.writeLong(
               write.getVerdict().isEmpty() || write.getPostponed()
-                  ? Long.MAX_VALUE
+                  ? (write.getLaterCopy() ? -1 : Long.MAX_VALUE)
                   : write.getRunVersion());
           key.writeLong(write.getTimestamp());
           key.writeLong(write.getOriginId());

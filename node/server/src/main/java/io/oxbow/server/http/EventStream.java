@@ -84,7 +84,10 @@ final class EventStream {
       return;
     }
     ByteBuf event = socket.alloc().ioBuffer();
-    appendEvent(event, "error", json -> ResponseJson.writeProblem(json, refusal, _ -> {}));
+    appendEvent(
+        event,
+        "error",
+        json -> ResponseJson.writeProblem(json, refusal, exchange.getProblemFields()));
     var _ =
         socket
             .writeAndFlush(new DefaultLastHttpContent(event))

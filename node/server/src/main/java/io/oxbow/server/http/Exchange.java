@@ -64,6 +64,7 @@ final class Exchange {
   private QueryParameters query = QueryParameters.EMPTY;
   private Authenticator.@Nullable Identity identity;
   private boolean isStreaming;
+  private JsonBody problemFields = _ -> {};
   private @Nullable Runnable onFinish;
   private boolean isFinished;
   private FairBudget.@Nullable Lease pageReservation;
@@ -201,14 +202,14 @@ final class Exchange {
 
   <T> void callService(
       Consumer<Responder<T>> call, Consumer<T> onValue, Consumer<Refusal> onRefusal) {
-    if (refuseAcrossFork()) {
+    if (refuseAcrossFork(onRefusal)) {
       return;
     }
     Responder<T> responder =
         new Responder<>() {
           @Override
           public void respond(T value, SessionToken newToken) {
-            if (refuseAcrossFork() || refuseLongPollOfInvalidToken()) {
+            if (refuseAcrossFork(onRefusal) || refuseLongPollOfInvalidToken()) {
               return;
             }
             token = newToken;
@@ -242,15 +243,28 @@ final class Exchange {
     }
   }
 
-  /** Answers with {@code history_forked} if a restore has lost what the request builds on. */
-  private boolean refuseAcrossFork() {
+  /**
+   * Answers with {@code history_forked} if a restore has lost what the request builds on. An open
+   * stream has sent its head, so {@code onRefusal} ends it.
+   */
+  private boolean refuseAcrossFork(Consumer<Refusal> onRefusal) {
     ForkGuard.Violation violation =
         forkGuard.checkRequest(server.api().service().getCatalog().getRestores());
-    if (violation != null) {
-      sendProblem(
-          violation.refusal(), json -> json.writeNumberField("fork_csn", violation.forkCsn()));
+    if (violation == null) {
+      return false;
     }
-    return violation != null;
+    problemFields = json -> json.writeNumberField("fork_csn", violation.forkCsn());
+    if (isStreaming) {
+      onRefusal.accept(violation.refusal());
+    } else {
+      sendProblem(violation.refusal(), problemFields);
+    }
+    return true;
+  }
+
+  /** Returns the extra fields of the problem with which a stream ends. */
+  JsonBody getProblemFields() {
+    return problemFields;
   }
 
   /** Runs a step that precedes the service call, and answers with whatever it throws. */

@@ -27,6 +27,7 @@ import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.recovery.CatchUp;
 import io.oxbow.site.recovery.DirectoryOwnership;
 import io.oxbow.site.recovery.RetainedCopier;
+import io.oxbow.site.recovery.SingleDiskCopier;
 import io.oxbow.site.recovery.SiteRepair;
 import io.oxbow.site.recovery.TailSalvage;
 import io.oxbow.site.replica.CommittedPrefix;
@@ -166,12 +167,11 @@ final class Components implements AutoCloseable {
     fanOut = new FanOut(environment, peers, durability, tail, policy, requestRound);
     catchUp =
         new CatchUp(disk, replica, membership.getSitePeers(), peerLinks, durability, settings);
-    new RetainedCopier(
-            environment,
-            new RetainedCopier.Parts(disk, storeLoop, storage, replica, membership.getSitePeers()),
-            catchUp,
-            3 * settings.siteDiskReserveBytes())
+    RetainedCopier.Parts copyParts =
+        new RetainedCopier.Parts(disk, storeLoop, storage, replica, membership.getSitePeers());
+    new RetainedCopier(environment, copyParts, catchUp, 3 * settings.siteDiskReserveBytes())
         .start();
+    new SingleDiskCopier(environment, copyParts, settings.siteFailureTimeoutMillis()).start();
     uplink =
         new Uplink(
             environment,

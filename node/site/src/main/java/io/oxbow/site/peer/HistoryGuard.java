@@ -76,7 +76,16 @@ public final class HistoryGuard {
       return true;
     }
     Position own = commitLog.getPosition();
-    if (historyRule.isReleased(own, offered.getHistoryId())) {
+    int generation = Histories.getGeneration(own.getCsn());
+    if (!HistoryRule.areUnrelated(own, offered)
+        && generation == Histories.getGeneration(offered.getCsn())) {
+      refuseHistory(
+          link,
+          offered.getHistoryId(),
+          "history %x is not a later restore of this node's history %x, since both have generation %d; take a backup, restore it with --generation %d or higher, and recover"
+              .formatted(offered.getHistoryId(), own.getHistoryId(), generation, generation + 1));
+    } else if (HistoryRule.isLaterGeneration(offered, own)
+        && historyRule.isReleased(own, offered.getHistoryId())) {
       // The sender has yet to apply the replay of this node's report. A peer repeats its offer.
       if (link.getPeerSite().equals(Catalog.HEADQUARTERS)) {
         link.close();

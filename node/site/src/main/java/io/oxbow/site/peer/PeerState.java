@@ -139,6 +139,7 @@ public final class PeerState {
         .setName(identity.name())
         .setReady(isServing())
         .setSoftwareVersion(softwareVersion)
+        .setHistoryId(getPosition().getHistoryId())
         .build();
   }
 

@@ -5,6 +5,7 @@ import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.RecoveryMessage;
 import io.oxbow.replication.wire.RetainedChunk;
 import io.oxbow.runtime.ByteReader;
@@ -70,7 +71,7 @@ public final class RetainedCopier implements MessageLink.Handler {
         environment.getMainLoop(),
         MessageLink.Timeouts.DEFAULT,
         Channel.RECOVERY,
-        _ -> new RetainedSender(environment.getMainLoop(), parts));
+        _ -> new RetainedSender(environment.getMainLoop(), parts, _ -> true, this));
     scheduleAttempt();
   }
 
@@ -119,14 +120,53 @@ public final class RetainedCopier implements MessageLink.Handler {
           "unexpected " + message.getRecovery().getBodyCase() + " in a copy of retained writes");
     }
     RetainedChunk chunk = message.getRecovery().getRetained();
+    long previousCsn = progress.getNextCsn(source.getPeerName());
+    storeChunk(
+        source,
+        chunk,
+        chunk.getLast() ? Long.MAX_VALUE : Math.max(previousCsn, chunk.getCsn()),
+        () -> {
+          if (chunk.getLast() || !hasSpace()) {
+            source.close();
+          } else {
+            requestChunk(source);
+          }
+        });
+  }
+
+  /** Takes a chunk of a peer's {@link SingleDiskCopier}, which tries again if the link closes. */
+  void storeSingleDiskChunk(MessageLink source, RetainedChunk chunk) {
+    if (link != null || isStoring || !hasSpace()) {
+      source.close();
+      return;
+    }
+    storeChunk(
+        source,
+        chunk.toBuilder().clearDroppedCsn().build(),
+        progress.getNextCsn(source.getPeerName()),
+        () ->
+            source.send(
+                Envelope.newBuilder()
+                    .setRecovery(RecoveryMessage.newBuilder().setChunkAcknowledged(true))));
+  }
+
+  private void storeChunk(
+      MessageLink source, RetainedChunk chunk, long nextCsn, Runnable onStored) {
     List<byte[]> records = chunk.getRecordsList().stream().map(ByteString::toByteArray).toList();
     records.forEach(TentativeLog::decodeEntry);
     VersionVector discarded =
         Vectors.readVector(new ByteReader(chunk.getDiscardedVector().toByteArray()));
-    // An entry that is still tentative at the peer may have committed here.
-    long csn = chunk.getCsn() != 0 ? chunk.getCsn() : parts.replica().getCommitLog().getCsn();
+    Position own = parts.replica().getCommitLog().getPosition();
+    // An entry of the peer's live log may have committed at any node of the site.
+    long csn =
+        chunk.getCsn() != 0
+            ? chunk.getCsn()
+            : parts.sitePeers().stream()
+                .map(PeerState::getPosition)
+                .filter(position -> position.getHistoryId() == own.getHistoryId())
+                .mapToLong(Position::getCsn)
+                .reduce(own.getCsn(), Math::max);
     long previousCsn = progress.getNextCsn(source.getPeerName());
-    long nextCsn = chunk.getLast() ? Long.MAX_VALUE : Math.max(previousCsn, chunk.getCsn());
     RetainedCopy withVector = progress.withProgress(source.getPeerName(), previousCsn, discarded);
     RetainedWrites retained = parts.storage().getRetainedWrites();
     storeProgress(
@@ -139,13 +179,7 @@ public final class RetainedCopier implements MessageLink.Handler {
           }
           retained.advanceDroppedCsn(chunk.getDroppedCsn());
         },
-        () -> {
-          if (chunk.getLast() || !hasSpace()) {
-            source.close();
-          } else {
-            requestChunk(source);
-          }
-        });
+        onStored);
   }
 
   @Override

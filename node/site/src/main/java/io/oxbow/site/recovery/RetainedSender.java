@@ -3,6 +3,7 @@ package io.oxbow.site.recovery;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.Entry;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.Envelope;
@@ -12,10 +13,12 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.site.log.RetainedCopy;
+import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.replica.RetainedScan;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Serves one link of a peer's {@link RetainedCopier}. Owned by the main loop. */
+/** Sends retained writes over one link to a peer. Owned by the main loop. */
 final class RetainedSender implements MessageLink.Handler {
   private static final int CHUNK_BYTES = 1 << 20;
 
@@ -24,12 +27,22 @@ final class RetainedSender implements MessageLink.Handler {
 
   private final EventLoop mainLoop;
   private final RetainedCopier.Parts parts;
+  private final Predicate<Entry> isSelected;
+  private final @Nullable RetainedCopier receiver;
   private EventLoop.@Nullable Timer timeout;
+  private boolean hasSentLastChunk;
 
   /** Owned by the store's loop. */
   private @Nullable RetainedScan scan;
 
-  RetainedSender(EventLoop mainLoop, RetainedCopier.Parts parts) {
+  /** {@code receiver} gets the chunks that a peer sends unasked, on a link that it has opened. */
+  RetainedSender(
+      EventLoop mainLoop,
+      RetainedCopier.Parts parts,
+      Predicate<Entry> isSelected,
+      @Nullable RetainedCopier receiver) {
+    this.isSelected = isSelected;
+    this.receiver = receiver;
     this.mainLoop = mainLoop;
     this.parts = parts;
   }
@@ -45,9 +58,20 @@ final class RetainedSender implements MessageLink.Handler {
   @Override
   public void onMessage(MessageLink link, Envelope message) {
     RecoveryMessage request = message.getRecovery();
-    if (!request.hasCopyFromCsn()) {
+    if (request.hasCopyFromCsn()) {
+      sendChunk(link, request.getCopyFromCsn());
+    } else if (request.hasRetained() && receiver != null) {
+      receiver.storeSingleDiskChunk(link, request.getRetained());
+    } else {
       throw new MalformedDataException("unexpected " + request.getBodyCase() + " from a peer");
     }
+  }
+
+  boolean hasSentLastChunk() {
+    return hasSentLastChunk;
+  }
+
+  void sendChunk(MessageLink link, long fromCsn) {
     cancelTimeout();
     timeout = mainLoop.schedule(REQUEST_TIMEOUT_MILLIS, link::close);
     VersionVector discarded = parts.storage().getDiscardedVector();
@@ -55,12 +79,14 @@ final class RetainedSender implements MessageLink.Handler {
         .storeLoop()
         .execute(
             () -> {
-              RetainedChunk chunk = readChunk(request.getCopyFromCsn(), discarded);
+              RetainedChunk chunk = readChunk(fromCsn, discarded);
               mainLoop.execute(
-                  () ->
-                      link.send(
-                          Envelope.newBuilder()
-                              .setRecovery(RecoveryMessage.newBuilder().setRetained(chunk))));
+                  () -> {
+                    hasSentLastChunk = chunk.getLast();
+                    link.send(
+                        Envelope.newBuilder()
+                            .setRecovery(RecoveryMessage.newBuilder().setRetained(chunk)));
+                  });
             });
   }
 
@@ -96,7 +122,9 @@ final class RetainedSender implements MessageLink.Handler {
       if (record == null) {
         chunk.setLast(true);
       } else {
-        chunk.addRecords(UnsafeByteOperations.unsafeWrap(record));
+        if (isSelected.test(TentativeLog.decodeEntry(record))) {
+          chunk.addRecords(UnsafeByteOperations.unsafeWrap(record));
+        }
         chunk.setCsn(records.getBatchCsn() == Long.MAX_VALUE ? 0 : records.getBatchCsn());
         bytes += record.length;
       }

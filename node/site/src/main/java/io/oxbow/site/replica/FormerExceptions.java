@@ -2,12 +2,14 @@ package io.oxbow.site.replica;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.Histories;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.UnpredictedVerdicts;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
@@ -39,12 +41,19 @@ final class FormerExceptions {
     this.isLost = isLost;
   }
 
-  /** Returns the verdict of {@code write} if that has expired, and a lost entry still shows it. */
+  /**
+   * Returns the verdict of {@code write} if that has expired, and a lost entry or the {@link
+   * UnpredictedVerdicts} still show it.
+   */
   @Nullable Verdict findExpiredVerdict(Write write) {
     expiredCsns = expiredCsns == null ? readExpiredCsns() : expiredCsns;
     Long csn = expiredCsns.get(WriteKey.fromWrite(write));
     ExceptionRecord listed = csn == null ? null : findEntry(csn);
-    return listed == null ? null : listed.verdict();
+    if (listed != null) {
+      return listed.verdict();
+    }
+    RecordKey key = new UnpredictedVerdicts(set.records().getReplicaSet()).createKey(write);
+    return UnpredictedVerdicts.decodeVerdict(write, set.state().readValue(key));
   }
 
   /** Returns the cause {@code verdict_changed} of the entry at {@code csn}, or no bytes. */
@@ -70,8 +79,10 @@ final class FormerExceptions {
     try (StateCursor cursor = set.state().openCursor(range, StateCursor.Direction.ASCENDING)) {
       for (Effect record; (record = cursor.readNextLive()) != null; ) {
         if (isLost.test(record.version())) {
-          Write write = ExceptionRecord.decode(record.getLiveValue()).write();
-          if (set.findVerdict(write.getSessionKey(), write.getSequence()) == null) {
+          ExceptionRecord entry = ExceptionRecord.decode(record.getLiveValue());
+          Write write = entry.write();
+          if (entry.showsVerdict()
+              && set.findVerdict(write.getSessionKey(), write.getSequence()) == null) {
             csns.putIfAbsent(WriteKey.fromWrite(write), SetRecords.getKeyNumber(record.key()));
           }
         }

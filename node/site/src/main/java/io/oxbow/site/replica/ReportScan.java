@@ -1,6 +1,7 @@
 package io.oxbow.site.replica;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
@@ -8,8 +9,11 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.LaterCopies;
+import io.oxbow.replication.RecoveryNotes;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
@@ -26,6 +30,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,11 +69,17 @@ public final class ReportScan implements AutoCloseable {
   private final StoreReport storeReport;
   private final FormerExceptions exceptions;
   private final LaterCopies laterCopies;
+  private final RecoveryNotes notes;
+
+  /** The generations whose CSNs name other commits in the restored history than at this node. */
+  private final Set<Integer> reusedGenerations;
+
   private final Map<SessionKey, StoredRun> runsBySession = new HashMap<>();
   private final Map<Long, Long> lastCsnsByOrigin = new HashMap<>();
   private Iterator<Map.Entry<Stamp, Write>> entryWrites = Collections.emptyIterator();
   private long cachedBytes;
   private boolean hasTentativeWrites;
+  private boolean dependsOnOtherSets;
 
   public ReportScan(Disk disk, SiteStorage storage, Scope scope) {
     this.scope = scope;
@@ -77,6 +88,8 @@ public final class ReportScan implements AutoCloseable {
     storeReport = new StoreReport(prefix.getState(), prefix.getSetRecords(), this::isLost);
     exceptions = new FormerExceptions(prefix.getSetReader(), this::isLost);
     laterCopies = new LaterCopies(prefix.getSetRecords().getReplicaSet());
+    notes = new RecoveryNotes(prefix.getSetRecords().getReplicaSet());
+    reusedGenerations = scope.restores().listReusedGenerations(prefix.getCatalog().getRestores());
     records = new RetainedScan(disk, storage, this::isLost);
     hasDroppedWrites = isLost(storage.getRetainedWrites().getDroppedCsn());
     discardedVector = scope.discardedVector().merge(RetainedCopy.read(disk).discardedVector());
@@ -94,10 +107,11 @@ public final class ReportScan implements AutoCloseable {
       if (!entryWrites.hasNext()) {
         byte[] record = records.readRecord();
         if (record == null) {
-          return ReportCodec.compressWrites(writes.build())
+          return finishChunk(writes.build())
               .setLast(true)
               .setIncomplete(hasDroppedWrites || records.getDamagedCsn() != 0)
               .setHasTentativeWrites(hasTentativeWrites)
+              .setDependsOnOtherSets(dependsOnOtherSets)
               .build();
         }
         scannedBytes += record.length;
@@ -115,7 +129,14 @@ public final class ReportScan implements AutoCloseable {
         chunkBytes += reported.getSerializedSize();
       }
     }
-    return ReportCodec.compressWrites(writes.build()).build();
+    return finishChunk(writes.build()).build();
+  }
+
+  private ReportChunk.Builder finishChunk(ReportedWrites writes) {
+    dependsOnOtherSets |=
+        writes.getWritesList().stream()
+            .anyMatch(write -> write.getFollowsOtherSet() || write.getListedCsn() != 0);
+    return ReportCodec.compressWrites(writes);
   }
 
   @Override
@@ -127,7 +148,9 @@ public final class ReportScan implements AutoCloseable {
   /** Returns false also for a commit that an admin gave up, by a restore without a recovery. */
   private boolean isLost(long csn) {
     RestoreRecord fork = scope.restores().findFork(csn);
-    return fork != null && (fork.isRecovered() || !fork.authorized());
+    return fork == null
+        ? reusedGenerations.contains(Histories.getGeneration(csn))
+        : fork.isRecovered() || !fork.authorized();
   }
 
   /** Returns null if the restored history needs no report of {@code write}. */
@@ -140,24 +163,35 @@ public final class ReportScan implements AutoCloseable {
       if (isCommitted) {
         lastCsnsByOrigin.merge(stamp.originId(), verdict.csn(), Math::max);
       }
-      if (verdict.contentHash() != write.getContentHash() || !isLost(verdict.csn())) {
+      Effect note =
+          Histories.getGeneration(verdict.csn()) == 0
+              ? null
+              : prefix.getState().get(notes.createListingKey(verdict.csn()));
+      if (note != null && note.value() != null && isLost(note.version())) {
+        report.setListedVerdict(RecoveryNotes.decodeNote(note.getLiveValue()).getPreviousVerdict());
+      }
+      if (verdict.contentHash() != write.getContentHash()
+          || !(isLost(verdict.csn()) || report.hasListedVerdict())) {
         return null;
       }
       boolean isLaterCopy =
-          prefix.getState().get(laterCopies.createKey(write, verdict.csn())) != null;
+          LaterCopies.isLaterCopy(
+              prefix.getState().readValue(laterCopies.createKey(write, verdict.csn())));
       report
           .setVerdict(ReportCodec.encodeVerdict(verdict))
           .setOrderCsn(verdict.csn())
           .setRunVersion(2 * stored.version() + (isLaterCopy ? 1 : 0))
           .setLaterCopy(isLaterCopy)
-          .setChangeCause(exceptions.findChangeCause(verdict.csn()))
-          .setFollowsOtherSet(followsOtherSet(write, stored.run()));
+          .setChangeCause(exceptions.findChangeCause(verdict.csn()));
     } else if (discardedVector.covers(stamp.originId(), stamp.timestamp())) {
       // An earlier restore was authorized without a recovery, which gave the write up.
       return null;
     } else if (isCommitted) {
       Verdict listed = exceptions.findExpiredVerdict(write);
-      // A write that is no exception got its predicted outcome.
+      if (listed != null && !isLost(listed.csn())) {
+        return null;
+      }
+      // Any other write was rejected exactly if that was predicted.
       report
           .setVerdict(ReportCodec.encodeVerdict(listed))
           .setWasRejected(listed == null && write.getPredictedOutcome() == Outcome.CONFLICT)
@@ -171,6 +205,7 @@ public final class ReportScan implements AutoCloseable {
       }
     }
     return report
+        .setFollowsOtherSet(lacksPredecessorVerdict(write))
         .setWrite(
             UnsafeByteOperations.unsafeWrap(
                 write.getBuffer(), write.getOffset(), write.getLength()))
@@ -180,14 +215,17 @@ public final class ReportScan implements AutoCloseable {
         .build();
   }
 
-  /**
-   * Returns whether the set has no verdict for the sequence before {@code write} of {@code run}.
-   */
-  private boolean followsOtherSet(Write write, VerdictRun run) {
-    long sequence = write.getSequence();
-    return sequence > 1
-        && sequence == run.firstSequence()
-        && prefix.getSetReader().findRun(write.getSessionKey(), sequence - 1) == null;
+  private boolean lacksPredecessorVerdict(Write write) {
+    WriteLink link = write.getLink();
+    WriteId linked = link == null ? null : link.previous();
+    SessionKey session = write.getSessionKey();
+    long sequence = linked == null ? write.getSequence() - 1 : linked.sequence();
+    if (sequence == 0) {
+      return false;
+    }
+    StoredRun stored =
+        findRun(linked == null ? session : session.withSession(linked.session()), sequence);
+    return stored == null || stored.run().findVerdict(sequence) == null;
   }
 
   /** Returns the session's first run that ends at or after {@code sequence}. */

@@ -6,6 +6,7 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.replication.CatalogChanges;
 import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.RecoveryNotes;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.VerdictRun;
@@ -17,23 +18,26 @@ import io.oxbow.replication.wire.ReportedWrites;
 import io.oxbow.replication.wire.SessionEnd;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link ReportScan} that comes from the committed state alone: when the catalog
- * changed, which scheduled calls ran, which duplicates were listed, and how far each session got.
- * It has the owner of its scan.
+ * changed, which scheduled calls ran, which duplicates were listed, where retired sites' writes
+ * ran, and how far each session got. It has the owner of its scan.
  */
 final class StoreReport {
   private final StateView state;
   private final SetRecords set;
   private final LongPredicate isLost;
   private final ScheduledRuns runs;
+  private final RecordKey positionPrefix;
 
   /** The key after which each listing continues, or null once it has ended. */
   private @Nullable RecordKey lastRunKey;
 
+  private @Nullable RecordKey lastPositionKey;
   private @Nullable RecordKey lastExceptionKey;
   private @Nullable RecordKey lastVerdictKey;
   private boolean hasListedCatalog;
@@ -44,6 +48,8 @@ final class StoreReport {
     this.isLost = isLost;
     runs = new ScheduledRuns(set.getReplicaSet());
     lastRunKey = runs.getPrefix();
+    positionPrefix = new RecoveryNotes(set.getReplicaSet()).getPositionPrefix();
+    lastPositionKey = positionPrefix;
     lastExceptionKey = set.getExceptionPrefix();
     lastVerdictKey = set.getVerdictPrefix();
   }
@@ -61,6 +67,9 @@ final class StoreReport {
     }
     if (lastExceptionKey != null) {
       return readExceptionRecord(chunk, lastExceptionKey);
+    }
+    if (lastPositionKey != null) {
+      return readPosition(chunk, lastPositionKey);
     }
     return lastRunKey != null
         ? readScheduledRun(chunk, lastRunKey)
@@ -107,17 +116,36 @@ final class StoreReport {
   }
 
   private long readScheduledRun(ReportedWrites.Builder chunk, RecordKey afterKey) {
-    List<Effect> next = state.scan(runs.getPrefix(), afterKey, 1);
+    Effect record =
+        readNextRecord(
+            runs.getPrefix(),
+            afterKey,
+            run -> chunk.addScheduledRuns(ScheduledRuns.decodeRun(run)));
+    lastRunKey = record == null ? null : record.key();
+    return record == null ? 0 : record.getSizeBytes();
+  }
+
+  private long readPosition(ReportedWrites.Builder chunk, RecordKey afterKey) {
+    Effect record =
+        readNextRecord(
+            positionPrefix, afterKey, note -> chunk.addPositions(RecoveryNotes.decodeNote(note)));
+    lastPositionKey = record == null ? null : record.key();
+    return record == null ? 0 : record.getSizeBytes();
+  }
+
+  /**
+   * Returns the record after {@code afterKey}, and gives {@code onLost} the value of a lost one.
+   */
+  private @Nullable Effect readNextRecord(
+      RecordKey prefix, RecordKey afterKey, Consumer<byte[]> onLost) {
+    List<Effect> next = state.scan(prefix, afterKey, 1);
     if (next.isEmpty()) {
-      lastRunKey = null;
-      return 0;
+      return null;
     }
-    Effect record = next.getFirst();
-    lastRunKey = record.key();
-    if (isLost.test(record.version())) {
-      chunk.addScheduledRuns(ScheduledRuns.decodeRun(record.getLiveValue()));
+    if (isLost.test(next.getFirst().version())) {
+      onLost.accept(next.getFirst().getLiveValue());
     }
-    return record.getSizeBytes();
+    return next.getFirst();
   }
 
   private long readSessionEnd(ReportedWrites.Builder chunk, RecordKey afterKey) {

@@ -213,6 +213,7 @@ public final class Uplink {
             .setName(nodeName)
             .setReady(!watchdog.isStalled())
             .setSoftwareVersion(Release.VERSION)
+            .setHistoryId(replica.getCommitLog().getPosition().getHistoryId())
             .build();
     return Stream.concat(Stream.of(self), peers.stream().map(PeerState::createReport)).toList();
   }

@@ -41,7 +41,7 @@ final class RecoveryCommands {
         paramLabel = "N",
         defaultValue = "120",
         description =
-            "How long to wait for unreachable site nodes, which otherwise report late. With 0, no replica set is held for its missing nodes. Default: ${DEFAULT-VALUE}.")
+            "How long to wait for unreachable site nodes, which otherwise report late. With 0, no replica set is held for missing nodes. Default: ${DEFAULT-VALUE}.")
     private long timeoutSeconds;
 
     @Mixin private Connection connection;
@@ -154,7 +154,7 @@ final class RecoveryCommands {
       lines.add(
           "Some replica sets"
               + formatNames(report.path("held_replica_sets"))
-              + " work as if cut off, because their missing nodes may hold earlier writes."
+              + " work as if cut off, because missing nodes may hold earlier writes of their sessions."
               + " Start or replace those nodes, or repeat `recover` with --wait-seconds 0.");
     }
     if (!report.path("blockers").isEmpty()) {

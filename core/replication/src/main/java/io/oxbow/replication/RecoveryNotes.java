@@ -1,0 +1,51 @@
+package io.oxbow.replication;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.wire.RecoveryNote;
+import io.oxbow.runtime.MalformedDataException;
+
+/**
+ * What a recovery stores in a replica set's partition for the next one, which may start from the
+ * same backup. Each record is a {@code RecoveryNote} under the new CSN of a recovered write, and
+ * expires with the acknowledged verdicts.
+ *
+ * <ul>
+ *   <li>{@code 'k' csn}: the recovery's report lists this write of the set.
+ *   <li>{@code 'n' csn}: the position of a retired site's write. That site follows no history, so
+ *       its nodes know only the former CSN.
+ * </ul>
+ */
+public record RecoveryNotes(String replicaSet) {
+  private static final byte LISTING_TAG = 'k';
+  private static final byte POSITION_TAG = 'n';
+
+  public static RecoveryNote decodeNote(byte[] value) {
+    try {
+      return RecoveryNote.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("the record of a recovery note holds no message", e);
+    }
+  }
+
+  public static long decodeTime(byte[] value) {
+    return decodeNote(value).getTimeMillis();
+  }
+
+  public RecordKey getListingPrefix() {
+    return RecordKey.of(Catalog.getSetPartition(replicaSet), new byte[] {LISTING_TAG});
+  }
+
+  public RecordKey getPositionPrefix() {
+    return RecordKey.of(Catalog.getSetPartition(replicaSet), new byte[] {POSITION_TAG});
+  }
+
+  public RecordKey createListingKey(long csn) {
+    return SetRecords.appendNumber(getListingPrefix(), csn);
+  }
+
+  public RecordKey createPositionKey(long csn) {
+    return SetRecords.appendNumber(getPositionPrefix(), csn);
+  }
+}

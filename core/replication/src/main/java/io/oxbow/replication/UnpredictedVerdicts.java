@@ -1,0 +1,45 @@
+package io.oxbow.replication;
+
+import com.google.protobuf.ByteString;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Write;
+import io.oxbow.runtime.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The verdicts that a recovery could not derive from a replica set's copy of the write: rejections
+ * that the copy did not predict, and commits of a copy that predicted a rejection. One is stored
+ * when no exception of the set shows it any longer, as {@code 'u' session 0x00 sequence
+ * contentHash} in the set's partition. It never expires, since a site retains writes by size and
+ * not by age.
+ */
+public record UnpredictedVerdicts(String replicaSet) {
+  private static final byte KEY_TAG = 'u';
+
+  public static boolean isUnpredicted(Write copy, Verdict verdict) {
+    return (copy.getPredictedOutcome() == Outcome.CONFLICT)
+        != (verdict.outcome() == Outcome.CONFLICT);
+  }
+
+  public static byte[] encodeVerdict(Verdict verdict) {
+    return ReportCodec.encodeVerdict(verdict).toByteArray();
+  }
+
+  public static @Nullable Verdict decodeVerdict(Write write, byte @Nullable [] value) {
+    return value == null
+        ? null
+        : ReportCodec.decodeVerdict(write.getSequence(), ByteString.copyFrom(value));
+  }
+
+  public RecordKey createKey(Write write) {
+    ByteWriter key = new ByteWriter(64);
+    key.writeByte(KEY_TAG);
+    key.writeRaw(write.getSessionKey().getEncoded());
+    key.writeByte(0);
+    key.writeLong(write.getSequence());
+    key.writeLong(write.getContentHash());
+    return RecordKey.of(Catalog.getSetPartition(replicaSet), key.toByteArray());
+  }
+}

@@ -44,7 +44,7 @@ final class IndexProcedures {
       IndexRecord existing = catalog.getIndex(name);
       if (existing != null) {
         boolean isDropping = existing.state() == IndexRecord.State.DROPPING;
-        return !isDropping && existing.prefix().equals(prefix) && existing.fields().equals(fields)
+        return !isDropping && existing.hasDefinition(prefix, fields)
             ? Execution.NO_CHANGE
             : Execution.createConflict(
                 "index_exists",
@@ -80,8 +80,7 @@ final class IndexProcedures {
       }
       return index.state() == IndexRecord.State.DROPPING
           ? Execution.NO_CHANGE
-          : Execution.createApplied(
-              null, IndexRecord.createKey(name), index.encodeWithState(IndexRecord.State.DROPPING));
+          : Execution.createApplied(null, IndexRecord.createKey(name), index.encodeDrop());
     }
   }
 }

@@ -7,6 +7,7 @@ import io.oxbow.engine.value.Values;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * A secondary index in the {@link Catalog}. {@link IndexEntries} describes its rows.
@@ -75,6 +76,25 @@ public record IndexRecord(
             fields,
             "program",
             Values.toJavaMap(program)));
+  }
+
+  /** Returns the value of the record of a new index with this definition. */
+  public byte[] encodeRegistration() {
+    byte[] linked = Objects.requireNonNull(MapValues.splitMap(encoded).get("program"));
+    return encodeRegistration(name, prefix, fields, linked);
+  }
+
+  public byte[] encodeDrop() {
+    return encodeWithState(State.DROPPING);
+  }
+
+  public boolean hasDefinition(String otherPrefix, List<String> otherFields) {
+    return prefix.equals(otherPrefix) && fields.equals(otherFields);
+  }
+
+  /** Returns the execution that stores this record. */
+  public Execution createUpdate() {
+    return Execution.createApplied(null, createKey(name), encoded);
   }
 
   byte[] encodeWithState(State newState) {

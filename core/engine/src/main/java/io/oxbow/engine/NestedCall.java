@@ -16,16 +16,19 @@ record NestedCall(
     boolean overridesOwners,
     boolean isScheduled,
     UnaryOperator<Execution> completion) {
+  static WriteId getId(Write write) {
+    return new WriteId(write.getSessionKey().getSession(), write.getSequence());
+  }
+
   /** Returns a call of the latest version of {@code procedure}, or null if there is none. */
   static @Nullable Write createWrite(
-      Catalog catalog, Write enclosing, Caller caller, String procedure, byte[] args) {
+      Catalog catalog, Write enclosing, WriteId id, Caller caller, String procedure, byte[] args) {
     ProcedureRecord record = catalog.getProcedure(procedure, WriteRequest.LATEST_VERSION);
     if (record == null && !(BuiltInProcedure.find(procedure) instanceof PutRecords)) {
       return null;
     }
     WriteRequest request =
-        WriteRequest.createCall(
-                enclosing.getSessionKey().getSession(), enclosing.getSequence(), procedure, args)
+        WriteRequest.createCall(id.session(), id.sequence(), procedure, args)
             .withVersion(record == null ? 0 : record.version());
     return Write.create(
         request, caller, caller.sites().getFirst(), enclosing.getAcceptTimeMillis());

@@ -31,6 +31,7 @@ final class OverrideOwner extends BuiltInProcedure {
         NestedCall.createWrite(
             catalog,
             write,
+            NestedCall.getId(write),
             new Caller(principal, write.getCredentialId(), write.getRole(), Catalog.HEADQUARTERS),
             decodeArguments(write).getField("procedure").getString(),
             Objects.requireNonNull(MapValues.splitMap(write.getArgs()).get("args")));

@@ -46,6 +46,7 @@ public final class RecoveredExecutor {
   private final NavigableSet<Long> changeCsns;
   private final Map<Long, Catalog> catalogsByNextChangeCsn = new HashMap<>();
   private final Map<Grant, Catalog> catalogsByGrant = new HashMap<>();
+  private final Map<Catalog, Catalog> ownerlessCatalogs = new HashMap<>();
   private Catalog currentCatalog = Catalog.EMPTY;
 
   /**
@@ -172,6 +173,7 @@ public final class RecoveredExecutor {
    * both granted and removed after the backup, so the verdict is the evidence of it, and the write
    * is listed.
    *
+   * @param result that of the verdict
    * @param partitions those of the verdict
    */
   public Execution repeatCommit(
@@ -179,12 +181,19 @@ public final class RecoveredExecutor {
       Catalog catalog,
       Write write,
       long csn,
+      byte @Nullable [] result,
       @Nullable List<String> partitions,
       RecordReader reader) {
     Catalog former = getCatalogAt(catalog, csn);
     if (write.getProcedureVersion() != 0 && former.getProcedure(write) == null) {
       // The position of a write whose verdict has expired is inexact.
       former = catalog;
+    }
+    if (isScheduledRun(write)
+        && result != null
+        && !Execution.FORBIDDEN.equals(Values.toJavaMap(result).get("rejection"))) {
+      // The catalog does not show when a partition got its owner, but no owner stopped this call.
+      former = ownerlessCatalogs.computeIfAbsent(former, RecoveredExecutor::removeOwners);
     }
     Execution execution = executor.execute(former, write, reader);
     SiteRecord site = former.getAcceptingOrRetiredSite(write);
@@ -215,6 +224,7 @@ public final class RecoveredExecutor {
       currentCatalog = catalog;
       catalogsByNextChangeCsn.clear();
       catalogsByGrant.clear();
+      ownerlessCatalogs.clear();
     }
     Long nextChangeCsn = changeCsns.higher(csn);
     return nextChangeCsn == null
@@ -261,6 +271,12 @@ public final class RecoveredExecutor {
   private static Catalog addRights(Grant grant, SiteRecord site) {
     Catalog.Builder builder = grant.catalog().toBuilder();
     putSite(builder, addWriteRights(site, grant.partitions()));
+    return builder.build();
+  }
+
+  private static Catalog removeOwners(Catalog catalog) {
+    Catalog.Builder builder = catalog.toBuilder();
+    catalog.getSites().forEach(site -> putSite(builder, site.withoutOwnedPartitions()));
     return builder.build();
   }
 

@@ -5,6 +5,7 @@ import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -71,6 +72,20 @@ public final class ScheduledCalls {
   /** Returns the request that runs the call under {@code key}, unless it has already run. */
   public static WriteRequest createRunRequest(String session, long sequence, RecordKey key) {
     return WriteRequest.createCall(session, sequence, RUN_PROCEDURE, Map.of("key", key.getKey()));
+  }
+
+  /** Returns the replica sets whose seals the call of {@code run} has awaited or requested. */
+  public static List<String> listSealedSets(Write run, Execution execution) {
+    List<String> sets = new ArrayList<>();
+    sets.add(Deadline.fromKey(RunScheduled.getKey(run)).queue());
+    sets.remove(CLOCK_QUEUE);
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      String replicaSet = Seal.findReplicaSet(execution.getEffectKey(index));
+      if (replicaSet != null) {
+        sets.add(replicaSet);
+      }
+    }
+    return sets;
   }
 
   /**
@@ -148,7 +163,12 @@ public final class ScheduledCalls {
       byte[] args = Objects.requireNonNull(MapValues.splitMap(record).get("args"));
       Write nested =
           NestedCall.createWrite(
-              catalog, write, caller, call.getField("procedure").getString(), args);
+              catalog,
+              write,
+              getNestedId(write),
+              caller,
+              call.getField("procedure").getString(),
+              args);
       if (nested == null
           || isRetired(catalog, site)
           || isStoppedByRevocation(catalog, caller, nested)) {
@@ -214,6 +234,17 @@ public final class ScheduledCalls {
 
     private static boolean isRetired(Catalog catalog, String site) {
       return !site.equals(Catalog.HEADQUARTERS) && catalog.getSite(site) == null;
+    }
+
+    /**
+     * The ids that a call creates derive from its own, and not from the write that runs it, which
+     * is another one if the scheduler runs the call again after a restore.
+     */
+    private static WriteId getNestedId(Write write) {
+      String key = getKey(write).getKey();
+      return write.getFormatVersion() >= 3
+          ? new WriteId("schedule." + key.substring(key.lastIndexOf('/') + 1), 1)
+          : NestedCall.getId(write);
     }
 
     private static RecordKey getKey(Write write) {

@@ -1,6 +1,8 @@
 package io.oxbow.replication;
 
+import com.google.protobuf.ByteString;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.IndexRecord;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.replication.state.Effect;
@@ -35,5 +37,21 @@ public final class CatalogChanges {
               });
     }
     return changes;
+  }
+
+  /** Returns the registrations of the present indexes whose CSNs pass {@code isSelected}. */
+  public static List<CatalogChange> readIndexRegistrations(
+      StateView state, LongPredicate isSelected) {
+    return state.scan(IndexRecord.createKey(""), null, Integer.MAX_VALUE).stream()
+        .map(record -> IndexRecord.decode(record.getLiveValue(), record.version()))
+        .filter(index -> isSelected.test(index.id()))
+        .map(
+            index ->
+                CatalogChange.newBuilder()
+                    .setKey(IndexRecord.KEY_PREFIX + index.id())
+                    .setCsn(index.id())
+                    .setIndexRecord(ByteString.copyFrom(index.encoded()))
+                    .build())
+        .toList();
   }
 }

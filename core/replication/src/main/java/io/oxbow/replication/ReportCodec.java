@@ -6,11 +6,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.IndexRecord;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.Values;
+import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.ReportChunk;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
@@ -44,6 +47,7 @@ public final class ReportCodec {
       int length = Blocks.CODEC.decompressBytes(payload, 0, payload.length, raw);
       ReportedWrites writes = ReportedWrites.parser().parseFrom(raw, 0, length);
       writes.getWritesList().forEach(ReportCodec::checkWrite);
+      writes.getCatalogChangesList().forEach(ReportCodec::checkIndexRecord);
       writes.getScheduledRunsList().forEach(ReportCodec::checkScheduledRun);
       writes
           .getSessionEndsList()
@@ -75,6 +79,18 @@ public final class ReportCodec {
     return encoded.isEmpty()
         ? null
         : VerdictRun.decode(sequence, encoded.toByteArray()).findVerdict(sequence);
+  }
+
+  private static void checkIndexRecord(CatalogChange change) {
+    if (change.hasIndexRecord()) {
+      byte[] record = change.getIndexRecord().toByteArray();
+      Values.validate(record);
+      try {
+        var _ = IndexRecord.decode(record, change.getCsn()).createUpdate();
+      } catch (InvalidFieldException | IllegalArgumentException e) {
+        throw new MalformedDataException("report chunk has an invalid index_record", e);
+      }
+    }
   }
 
   private static void checkScheduledRun(ReportedWrite reported) {

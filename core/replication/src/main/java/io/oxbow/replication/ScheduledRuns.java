@@ -3,8 +3,9 @@ package io.oxbow.replication;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.ScheduledCalls;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.wire.ReportedWrite;
@@ -12,7 +13,9 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * A replica set's copies of the writes with which the commit group ran scheduled calls. The sites'
@@ -24,24 +27,26 @@ public record ScheduledRuns(String replicaSet) {
   private static final byte KEY_TAG = 's';
 
   /**
-   * Returns the records of the set that keeps the run with {@code verdict}: that of the call's
-   * site, or else the first that may depend on the call. Returns null if no call ran.
+   * Returns the records of the sets that keep {@code run}: those whose seals the call awaited or
+   * requested, and that of the call's site, or else the first that may depend on the call. Returns
+   * none if no call ran.
    */
-  public static @Nullable ScheduledRuns findKeeper(Catalog catalog, Verdict verdict) {
+  public static List<ScheduledRuns> listKeepers(
+      Catalog catalog, Write run, Execution execution, Verdict verdict) {
     byte[] result = verdict.detail();
     if (result == null || !(Values.toJavaMap(result).get("site") instanceof String siteName)) {
-      return null;
+      return List.of();
     }
-    SiteRecord callSite = catalog.getSite(siteName);
-    if (callSite != null) {
-      return new ScheduledRuns(callSite.replicaSet());
-    }
+    Set<String> sets = new TreeSet<>(ScheduledCalls.listSealedSets(run, execution));
+    sets.removeIf(set -> catalog.getReplicaSetMembers(set).isEmpty());
     List<String> partitions = Objects.requireNonNullElse(verdict.partitions(), List.of());
-    return catalog.getSites().stream()
-        .filter(site -> !partitions.isEmpty() && verdict.showsOnly(site::canRead))
+    Stream.concat(
+            Stream.ofNullable(catalog.getSite(siteName)),
+            catalog.getSites().stream()
+                .filter(site -> !partitions.isEmpty() && verdict.showsOnly(site::canRead)))
         .findFirst()
-        .map(site -> new ScheduledRuns(site.replicaSet()))
-        .orElse(null);
+        .ifPresent(site -> sets.add(site.replicaSet()));
+    return sets.stream().map(ScheduledRuns::new).toList();
   }
 
   public static byte[] encodeRun(Write write, Verdict verdict) {

@@ -245,6 +245,114 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     }
   }
 
+  /** The scheduler announces the expiry again before the site reports. */
+  @Test
+  void lateReportRunsTheExpiryOfAReservationInTheBackup(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    commitCall(NODE_A, "reserve_stock", describeReservation("cart", 100, 5));
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    fleet.waitUntil(() -> fleet.readStock(NODE_A, ReadView.COMMITTED) > 0);
+    fleet.commitWrite(NODE_A, createReservation("order", 1, 70));
+    fleet.cutSite(SITE);
+
+    recoverGroup(3);
+    fleet.simulation.runFor(5000);
+    network.healAll();
+
+    assertThat(waitForConvergence()).isEqualTo(30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiryOfHeadquartersReservationIsRecovered(boolean getsOwner, @TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    String partition = getsOwner ? OTHER_SITE : "global";
+    commitCall(
+        "hq-1", "receive_stock", Map.of("partition", partition, "sku", "nut", "quantity", 9));
+    Map<String, Object> reservation = new HashMap<>(describeReservation("cart", 9, 5));
+    reservation.putAll(Map.of("partition", partition, "sku", "nut", "for_site", OTHER_SITE));
+    commitCall("hq-1", "reserve_stock", reservation);
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    fleet.cutSite(SITE);
+    fleet.simulation.runFor(30_000);
+    WriteRequest order =
+        commitCall(
+            OTHER_NODE,
+            "reserve_stock",
+            Map.of("partition", partition, "sku", "nut", "reservation_id", "order", "quantity", 9));
+    Map<String, Object> site =
+        new HashMap<>(fleet.cluster.describeSite(OTHER_SITE, false, List.of()));
+    site.put("owned_partitions", getsOwner ? List.of(partition) : List.of());
+    commitCall("hq-1", "put_site", site);
+    MEMBERS.forEach(fleet::wipeNode);
+    network.healAll();
+
+    PendingRestore restore = restoreGroup();
+    commitCall("hq-1", "put_site", site);
+    recoverHistory(restore, 600);
+
+    assertThat(getVerdict(order).isRejected()).isFalse();
+    assertThat(listWrites()).isEmpty();
+  }
+
+  @Test
+  void undoOfARecoveredWriteKeepsThePositionOfARepeatedRevocation() {
+    startFleetWithArchive(archive);
+    Map<String, Object> revocation = Map.of("principal", "ana", "all_pending_writes", true);
+    WriteRequest mistake = createReceipt("mistake", 1, 999);
+    fleet.commitWrite(NODE_A, mistake);
+    submitAsAna(createReceipt("a", 1, 50), 10_000);
+    commitCall("hq-1", "revoke", revocation);
+    waitForConvergence();
+    PendingRestore restore = restoreGroup();
+    commitCall("hq-1", "revoke", revocation);
+    recoverHistory(restore, 600);
+    waitForConvergence();
+
+    recoverHistory(restoreWithUndo(archive, getVerdict(mistake).csn()), 600);
+
+    assertThat(waitForConvergence()).isEqualTo(150);
+  }
+
+  /** Each call finds the pallet only under the definition of its time. */
+  @Test
+  void redefinitionOfAnIndexIsRepeatedAtItsPosition(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    Map<String, Object> put =
+        Map.of("partition", "partition", "key", "'note/' + text", "value", Map.of("text", "text"));
+    Map<String, Object> definition =
+        Map.of(
+            "name",
+            "inspect",
+            "parameters",
+            Map.of("partition", "partition", "text", "name"),
+            "check",
+            "size(lookup(partition, 'by_text', [text], 1)) > 0",
+            "update",
+            List.of(Map.of("put", put)));
+    registerIndex("value.location");
+    commitCall("hq-1", "register_procedure", Map.of("definition", definition));
+    commitCall(
+        "hq-1",
+        "create_pallet",
+        Map.of("partition", "global", "pallet_id", "p1", "location", "bay", "sku", "bolt"));
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    waitForConvergence();
+    commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bay"));
+    commitCall("hq-1", "drop_index", Map.of("name", "by_text"));
+    waitForConvergence();
+    registerIndex("value.sku");
+    commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bolt"));
+
+    for (int count = 0; count < 2; count++) {
+      recoverGroup(600);
+
+      waitForConvergence();
+      assertThat(getStatus()).containsEntry("recovered_writes", 2L);
+      assertThat(listWrites()).isEmpty();
+    }
+  }
+
   @Test
   void scheduledCallDoesNotOvertakeTheRecoveredWrites() {
     startFleetWithArchive(archive);
@@ -345,6 +453,14 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
   private long waitForConvergence() {
     fleet.simulation.runFor(10_000);
     return runbook.waitForCommonStock();
+  }
+
+  private void registerIndex(String field) {
+    commitCall(
+        "hq-1",
+        "register_index",
+        Map.of("name", "by_text", "prefix", "pallet/", "fields", List.of(field)));
+    waitForConvergence();
   }
 
   private void assertRefusedAsNotReady(WriteRequest request) {

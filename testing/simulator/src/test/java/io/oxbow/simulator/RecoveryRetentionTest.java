@@ -172,6 +172,24 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     assertThat(runbook.waitForCommonStock()).isEqualTo(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveredWritesOutliveTheirVerdicts(boolean replacesDisks) {
+    startFleetWithShortRetention();
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
+    recoverGroup(600);
+    fleet.simulation.runFor(120_000);
+    for (String node : replacesDisks ? SimulatedCluster.getNodeNames(SITE) : List.<String>of()) {
+      fleet.wipeNode(node);
+      fleet.startNodes(List.of(node));
+      fleet.simulation.runFor(10_000);
+    }
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+  }
+
   @Test
   void reportOutlivesFurtherRestores() {
     startFleet(SETTINGS);

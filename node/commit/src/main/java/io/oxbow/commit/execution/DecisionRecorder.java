@@ -181,7 +181,7 @@ final class DecisionRecorder {
           "the write at CSN " + csn + " read a record whose body is missing");
     }
     Verdict verdict = verdicts.addVerdict(source, pending, record, execution, csn);
-    verdicts.addScheduledRun(catalog, pending, verdict);
+    verdicts.addScheduledRun(catalog, pending, execution, verdict);
     verdicts.addExceptions(
         source,
         pending,

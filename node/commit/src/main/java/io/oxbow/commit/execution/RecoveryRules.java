@@ -4,6 +4,7 @@ import io.oxbow.commit.execution.DecodedSection.RecoveredWrite;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.RecoveredExecutor;
@@ -15,6 +16,7 @@ import io.oxbow.replication.wire.ReplayRules;
 import io.oxbow.replication.wire.ReportedWrite;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How a replay step reproduces what its writes depended on; docs/internals/recovery.md lists it. A
@@ -24,6 +26,7 @@ import java.util.stream.Collectors;
 final class RecoveryRules {
   private final Set<String> incompleteSets;
   private final RecoveredExecutor formerCatalogs;
+  private final RecoveredExecutor archivedCatalogs;
 
   /** Runs one recovered write in place of {@link WriteExecutor#execute}. */
   interface Rerun {
@@ -32,14 +35,20 @@ final class RecoveryRules {
 
   RecoveryRules(ReplayRules rules) {
     incompleteSets = Set.copyOf(rules.getIncompleteReplicaSetsList());
-    formerCatalogs =
-        new RecoveredExecutor(
-            rules.getCatalogChangesList().stream()
-                .collect(Collectors.toMap(CatalogChange::getKey, CatalogChange::getCsn)));
+    formerCatalogs = createExecutor(rules.getCatalogChangesList().stream());
+    archivedCatalogs =
+        createExecutor(
+            rules.getCatalogChangesList().stream().filter(CatalogChange::getPrecedesFork));
+  }
+
+  private static RecoveredExecutor createExecutor(Stream<CatalogChange> changes) {
+    return new RecoveredExecutor(
+        changes.collect(Collectors.toMap(CatalogChange::getKey, CatalogChange::getCsn)));
   }
 
   /**
-   * Prepares the execution of {@code recovered}. The archive repeats the catalog changes itself.
+   * Prepares the execution of {@code recovered}. The archive repeats the catalog changes itself,
+   * but an earlier recovery hid some of them from its writes.
    */
   void prepareWrite(RecoveredWrite recovered) {
     PendingWrite pending = recovered.pending();
@@ -48,15 +57,28 @@ final class RecoveryRules {
       return;
     }
     long orderCsn = Math.max(previous.csn(), recovered.report().getOrderCsn());
+    boolean isArchived = recovered.report().getArchived();
+    boolean precededRestore =
+        Histories.getGeneration(pending.write.getAcceptedCsn())
+                < Histories.getGeneration(previous.csn())
+            && (!pending.write.getSite().equals(Catalog.HEADQUARTERS)
+                || RecoveredExecutor.isScheduledRun(pending.write));
+    RecoveredExecutor catalogs = isArchived ? archivedCatalogs : formerCatalogs;
     pending.rerun =
         (executor, catalog, storeReader) -> {
           RecordReader reader = ExceptionRetry.createRecoveryReader(pending.write, storeReader);
           Write write = RecoveredExecutor.resolveScheduledCall(pending.write, reader);
           return recovered.addChangeCause(
-              recovered.report().getArchived()
+              isArchived && !precededRestore
                   ? executor.execute(catalog, write, reader)
-                  : formerCatalogs.repeatCommit(
-                      executor, catalog, write, orderCsn, previous.partitions(), reader));
+                  : catalogs.repeatCommit(
+                      executor,
+                      catalog,
+                      write,
+                      orderCsn,
+                      previous.detail(),
+                      previous.partitions(),
+                      reader));
         };
   }
 

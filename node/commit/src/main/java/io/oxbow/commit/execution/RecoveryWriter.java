@@ -9,6 +9,7 @@ import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.ExceptionLocation;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Histories;
+import io.oxbow.engine.IndexRecord;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecoveredExecutor;
@@ -187,6 +188,10 @@ final class RecoveryWriter {
     Catalog result = catalog;
     for (String change : step.getReachedChangesList()) {
       result = applyCatalogEffect(result, RecoveredExecutor.markPosition(change), csn);
+    }
+    if (step.hasIndexRecord()) {
+      byte[] record = step.getIndexRecord().toByteArray();
+      result = applyCatalogEffect(result, IndexRecord.decode(record, csn).createUpdate(), csn);
     }
     if (step.hasFinish()) {
       totals.setFinishedCsn(csn);

@@ -96,13 +96,14 @@ final class VerdictWriter {
     return verdict;
   }
 
-  /** Gives a replica set its copy of a write that has run a scheduled call. */
-  void addScheduledRun(Catalog catalog, PendingWrite pending, Verdict verdict) {
-    ScheduledRuns keeper =
-        commandVersion >= 3 && RecoveredExecutor.isScheduledRun(pending.write)
-            ? ScheduledRuns.findKeeper(catalog, verdict)
-            : null;
-    if (keeper != null) {
+  /** Gives replica sets their copies of a write that has run a scheduled call. */
+  void addScheduledRun(
+      Catalog catalog, PendingWrite pending, Execution execution, Verdict verdict) {
+    if (commandVersion < 3 || !RecoveredExecutor.isScheduledRun(pending.write)) {
+      return;
+    }
+    for (ScheduledRuns keeper :
+        ScheduledRuns.listKeepers(catalog, pending.write, execution, verdict)) {
       byte[] run = ScheduledRuns.encodeRun(pending.write, verdict);
       pending.session.derivedSlots.add(
           writeRecord(keeper.createKey(verdict.csn()), verdict.csn(), run));

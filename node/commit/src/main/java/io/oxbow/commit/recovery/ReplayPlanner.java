@@ -41,19 +41,33 @@ record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets) {
       rules.addAllStalledReplicaSets(keys.readTotals(view).getStalledReplicaSetsList());
     }
     RecoveryStep.Builder positions = RecoveryStep.newBuilder();
-    // An undo runs the changes in order, and a late round follows them all anyway.
-    boolean marksPositions =
-        keys.readTotals(view).getAuthorizedCsn() == 0 && view.get(keys.getUndoKey()) == null;
+    // A late round follows all changes anyway, and an undo runs the lost ones in order.
+    boolean isFirstRound = keys.readTotals(view).getAuthorizedCsn() == 0;
+    boolean repeatsChanges = isFirstRound && view.get(keys.getUndoKey()) == null;
     long endCsn = Long.MAX_VALUE;
+    if (repeatsChanges) {
+      RecoveryStep.Builder redefinition = IndexRedefinitions.planStep(view, keys, nextCsn);
+      if (redefinition != null) {
+        return redefinition;
+      }
+      endCsn = IndexRedefinitions.findNextCsn(view, keys, nextCsn);
+    }
     for (CatalogChange change :
         CatalogChanges.readChanges(view, csn -> Histories.getGeneration(csn) > 0)) {
       long oldCsn = findOldCsn(view, change, Histories.getGeneration(nextCsn));
-      rules.addCatalogChanges(CatalogChange.newBuilder().setKey(change.getKey()).setCsn(oldCsn));
-      if (marksPositions && isUnmarked(view, change)) {
-        if (oldCsn < nextCsn) {
+      long lostPositionCsn = findOldCsn(view, change, Histories.getGeneration(change.getCsn()));
+      boolean precedesFork = lostPositionCsn != change.getCsn();
+      rules.addCatalogChanges(
+          CatalogChange.newBuilder()
+              .setKey(change.getKey())
+              .setCsn(oldCsn)
+              .setPrecedesFork(precedesFork));
+      if (precedesFork ? isFirstRound : repeatsChanges && isUnmarked(view, change)) {
+        long positionCsn = precedesFork ? lostPositionCsn : oldCsn;
+        if (positionCsn < nextCsn) {
           positions.addReachedChanges(change.getKey());
         } else {
-          endCsn = Math.min(endCsn, oldCsn);
+          endCsn = Math.min(endCsn, positionCsn);
         }
       }
     }

@@ -19,6 +19,10 @@ public record HistoryRelease(long historyId, long csn, long minFollowedCsn) {
   private static final String FILE = "history-release";
   private static final int FORMAT_VERSION = 1;
 
+  public boolean followsReport() {
+    return minFollowedCsn != 0;
+  }
+
   /** Returns a release for no history if there is no readable one. It blocks on the disk. */
   public static HistoryRelease read(Disk disk) {
     try {

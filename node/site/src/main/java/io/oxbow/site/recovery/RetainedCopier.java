@@ -156,6 +156,11 @@ public final class RetainedCopier implements MessageLink.Handler {
     records.forEach(TentativeLog::decodeEntry);
     VersionVector discarded =
         Vectors.readVector(new ByteReader(chunk.getDiscardedVector().toByteArray()));
+    VersionVector abandoned =
+        Vectors.readVector(new ByteReader(chunk.getAbandonedVector().toByteArray()));
+    if (!parts.storage().getAbandonedEntries().getVector().dominates(abandoned)) {
+      parts.storage().getAbandonedEntries().addEntries(abandoned);
+    }
     Position own = parts.replica().getCommitLog().getPosition();
     // An entry of the peer's live log may have committed at any node of the site.
     long csn =
@@ -173,7 +178,7 @@ public final class RetainedCopier implements MessageLink.Handler {
         progress.withProgress(source.getPeerName(), nextCsn, discarded),
         () -> {
           if (!records.isEmpty()) {
-            // Without its vector, an entry that an admin gave up would be reported again.
+            // Without its vector, an entry of a former history would count as tentative.
             withVector.write(parts.disk());
             retained.addCopiedRecords(records, csn);
           }

@@ -75,11 +75,13 @@ final class RetainedSender implements MessageLink.Handler {
     cancelTimeout();
     timeout = mainLoop.schedule(REQUEST_TIMEOUT_MILLIS, link::close);
     VersionVector discarded = parts.storage().getDiscardedVector();
+    ByteString abandoned = encodeVector(parts.storage().getAbandonedEntries().getVector());
     parts
         .storeLoop()
         .execute(
             () -> {
-              RetainedChunk chunk = readChunk(fromCsn, discarded);
+              RetainedChunk chunk =
+                  readChunk(fromCsn, discarded).setAbandonedVector(abandoned).build();
               mainLoop.execute(
                   () -> {
                     hasSentLastChunk = chunk.getLast();
@@ -110,7 +112,7 @@ final class RetainedSender implements MessageLink.Handler {
     }
   }
 
-  private RetainedChunk readChunk(long fromCsn, VersionVector discarded) {
+  private RetainedChunk.Builder readChunk(long fromCsn, VersionVector discarded) {
     RetainedScan records =
         scan != null
             ? scan
@@ -129,12 +131,16 @@ final class RetainedSender implements MessageLink.Handler {
         bytes += record.length;
       }
     }
-    ByteWriter vector = new ByteWriter(64);
-    Vectors.writeVector(vector, discarded.merge(RetainedCopy.read(parts.disk()).discardedVector()));
     long droppedCsn = parts.storage().getRetainedWrites().getDroppedCsn();
     return chunk
-        .setDiscardedVector(ByteString.copyFrom(vector.toByteArray()))
-        .setDroppedCsn(Math.max(droppedCsn, records.getDamagedCsn()))
-        .build();
+        .setDiscardedVector(
+            encodeVector(discarded.merge(RetainedCopy.read(parts.disk()).discardedVector())))
+        .setDroppedCsn(Math.max(droppedCsn, records.getDamagedCsn()));
+  }
+
+  private static ByteString encodeVector(VersionVector vector) {
+    ByteWriter output = new ByteWriter(64);
+    Vectors.writeVector(output, vector);
+    return ByteString.copyFrom(output.toByteArray());
   }
 }

@@ -63,6 +63,7 @@ public final class ReportScan implements AutoCloseable {
   private final RetainedScan records;
   private final boolean hasDroppedWrites;
   private final VersionVector discardedVector;
+  private final VersionVector abandonedVector;
   private final Scope scope;
   private final CommittedPrefix prefix;
   private final VersionVector committedVector;
@@ -92,6 +93,7 @@ public final class ReportScan implements AutoCloseable {
     reusedGenerations = scope.restores().listReusedGenerations(prefix.getCatalog().getRestores());
     records = new RetainedScan(disk, storage, this::isLost);
     hasDroppedWrites = isLost(storage.getRetainedWrites().getDroppedCsn());
+    abandonedVector = storage.getAbandonedEntries().getVector();
     discardedVector = scope.discardedVector().merge(RetainedCopy.read(disk).discardedVector());
   }
 
@@ -156,7 +158,8 @@ public final class ReportScan implements AutoCloseable {
   /** Returns null if the restored history needs no report of {@code write}. */
   private @Nullable ReportedWrite createReport(Stamp stamp, Write write) {
     ReportedWrite.Builder report = ReportedWrite.newBuilder();
-    boolean isCommitted = committedVector.covers(stamp.originId(), stamp.timestamp());
+    // A recovered write does not advance the committed vector.
+    boolean isCommitted = committedVector.covers(stamp) || discardedVector.covers(stamp);
     StoredRun stored = findRun(write.getSessionKey(), write.getSequence());
     Verdict verdict = stored == null ? null : stored.run().findVerdict(write.getSequence());
     if (stored != null && verdict != null) {
@@ -183,7 +186,7 @@ public final class ReportScan implements AutoCloseable {
           .setRunVersion(2 * stored.version() + (isLaterCopy ? 1 : 0))
           .setLaterCopy(isLaterCopy)
           .setChangeCause(exceptions.findChangeCause(verdict.csn()));
-    } else if (discardedVector.covers(stamp.originId(), stamp.timestamp())) {
+    } else if (abandonedVector.covers(stamp)) {
       // An earlier restore was authorized without a recovery, which gave the write up.
       return null;
     } else if (isCommitted) {

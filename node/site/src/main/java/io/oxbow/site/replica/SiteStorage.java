@@ -1,5 +1,6 @@
 package io.oxbow.site.replica;
 
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
@@ -8,7 +9,9 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.site.log.AbandonedEntries;
 import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.HistoryRelease;
 import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.log.LogTruncator;
 import io.oxbow.site.log.RetainedWrites;
@@ -43,6 +46,7 @@ public final class SiteStorage implements AutoCloseable {
   private final SegmentLog tailSegments;
   private final SegmentLog commitSegments;
   private final RetainedWrites retainedWrites;
+  private final AbandonedEntries abandonedEntries;
   private final AtomicBoolean maintaining = new AtomicBoolean();
   private volatile long freeBytes;
   private VersionVector discardedVector;
@@ -76,11 +80,16 @@ public final class SiteStorage implements AutoCloseable {
       throw e;
     }
     retainedWrites = new RetainedWrites(disk);
+    abandonedEntries = new AbandonedEntries(disk, discardedVector);
     freeBytes = disk.getFreeBytes();
   }
 
   public RetainedWrites getRetainedWrites() {
     return retainedWrites;
+  }
+
+  public AbandonedEntries getAbandonedEntries() {
+    return abandonedEntries;
   }
 
   public CommittedStore getStore() {
@@ -114,6 +123,12 @@ public final class SiteStorage implements AutoCloseable {
    */
   public void discardEntries(VersionVector committed) {
     if (!discardedVector.dominates(committed)) {
+      HistoryRelease release = HistoryRelease.read(disk);
+      boolean areReported =
+          release.followsReport()
+              && Histories.getGeneration(release.csn())
+                  == Histories.getGeneration(store.getPosition().getCsn());
+      abandonedEntries.addEntries(areReported ? VersionVector.EMPTY : committed);
       discardedVector = discardedVector.merge(committed);
       ByteWriter output = new ByteWriter(64);
       Vectors.writeVector(output, discardedVector);

@@ -63,6 +63,7 @@ final class StoreReport {
     if (!hasListedCatalog) {
       hasListedCatalog = true;
       chunk.addAllCatalogChanges(CatalogChanges.readChanges(state, isLost));
+      chunk.addAllCatalogChanges(CatalogChanges.readIndexRegistrations(state, isLost));
       return 0;
     }
     if (lastExceptionKey != null) {

@@ -168,6 +168,9 @@ final class RestoreOperator {
   }
 
   CommitNode findLatestMember() {
+    waitUntil(
+        () -> MEMBERS.stream().anyMatch(name -> cluster.findService(name) != null),
+        "no member runs");
     return (CommitNode)
         MEMBERS.stream()
             .map(cluster::findService)

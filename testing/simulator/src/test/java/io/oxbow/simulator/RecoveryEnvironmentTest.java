@@ -144,6 +144,33 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     }
   }
 
+  /** Two copies predict a commit. The one of the first copy's own site arrives last. */
+  @Test
+  void exceptionOfACopyStaysOnItsList() {
+    startFleet(SETTINGS);
+    waitForConvergence();
+    String isolatedNode = OTHER_SITE + "-c";
+    WriteRequest reservation = createReservation("a", 1, 60);
+    fleet.cutSite(SITE);
+    network.isolate(List.of(isolatedNode));
+    fleet.simulation.runFor(10_000);
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 1, 100));
+    for (String node : List.of(OTHER_NODE, isolatedNode, NODE_A)) {
+      fleet.submitWrite(node, reservation, 2000);
+    }
+    network.healAll();
+    network.isolate(List.of(isolatedNode));
+    fleet.waitUntil(() -> !listExceptions(NODE_A).isEmpty());
+    network.healAll();
+    waitForConvergence();
+
+    recoverGroup(600);
+
+    waitForConvergence();
+    assertThat(listExceptions(NODE_A)).hasSize(1);
+    assertThat(listExceptions(OTHER_NODE)).isEmpty();
+  }
+
   @Test
   void writeKeepsARightThatWasGrantedAndRemovedAfterTheBackup() {
     startFleet(SETTINGS);

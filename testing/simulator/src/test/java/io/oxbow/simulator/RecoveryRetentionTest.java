@@ -151,18 +151,21 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     assertThat(runbook.waitForCommonStock()).isEqualTo(30);
   }
 
-  /** Only the copy that arrives first is listed, and the one that was accepted first runs first. */
+  /** Only the copy that arrives first is listed, and the one with the earlier stamp runs first. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rejectionOfAnUnlistedCopyOutlivesItsVerdict(boolean isReversed) {
     startFleetWithShortRetention();
+    fleet.simulation.runFor(2000);
     fleet.cutSite(RecoveryCluster.OTHER_SITE);
     fleet.cutSite(SITE);
     fleet.commitWrite("hq-1", createReservation("hq", 1, 100));
-    for (String node : isReversed ? List.of(OTHER_NODE, NODE_A) : List.of(NODE_A, OTHER_NODE)) {
+    for (String node : List.of(NODE_A, OTHER_NODE)) {
       fleet.submitWrite(node, createReservation("a", 1, 60), 0);
-      fleet.simulation.runFor(5000);
     }
+    network.healAll();
+    fleet.cutSite(isReversed ? SITE : RecoveryCluster.OTHER_SITE);
+    fleet.simulation.runFor(3000);
     network.healAll();
     fleet.simulation.runFor(120_000);
     assertThat(listExceptions(NODE_A).size() + listExceptions(OTHER_NODE).size()).isOne();

@@ -392,7 +392,11 @@ final class CommandPass {
           rules != null
               && !record.isDecided(pending.sequence)
               && rules.isHeld(recovered, sessions, stalledSets);
-      if (recovered.report().getListedCsn() != 0 && !isHeld) {
+      if (writer != null
+          && !record.isDecided(pending.sequence)
+          && writer.tryPostponeWrite(recovered, record, csn + 1)) {
+        csn++;
+      } else if (recovered.report().getListedCsn() != 0 && !isHeld) {
         csn++;
         if (writer != null) {
           writer.addListedDuplicate(recorder.getCatalog(), recovered, record, csn);
@@ -403,10 +407,6 @@ final class CommandPass {
         if (writer != null) {
           writer.addDuplicate(recorder.getCatalog(), recovered, record, csn);
         }
-      } else if (writer != null
-          && recovered.report().getListedCsn() == 0
-          && writer.tryPostponeWrite(recovered, record, csn + 1)) {
-        csn++;
       } else if (isHeld) {
         stalledSets.add(recovered.getReportingSet());
       } else {

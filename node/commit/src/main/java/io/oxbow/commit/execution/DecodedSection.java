@@ -165,6 +165,7 @@ sealed interface DecodedSection {
       PendingWrite pending = prepare.apply(Write.wrap(report.getWrite().toByteArray()));
       pending.isRecovered = true;
       pending.isLaterCopy = report.getLaterCopy();
+      pending.wasUnlisted = report.getUnlisted();
       pending.previousVerdict = ReportCodec.decodeVerdict(pending.sequence, report.getVerdict());
       writes.add(
           new RecoveredWrite(

@@ -53,6 +53,9 @@ final class PendingWrite extends CommandWrite {
   /** Whether it is reported as one of the {@code LaterCopies}. */
   boolean isLaterCopy;
 
+  /** Whether a recovered write's replica set had no exception at its previous verdict's CSN. */
+  boolean wasUnlisted;
+
   /** Set if the write committed before a restore. */
   RecoveryRules.@Nullable Rerun rerun;
 

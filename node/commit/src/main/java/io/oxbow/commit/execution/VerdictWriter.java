@@ -198,7 +198,12 @@ final class VerdictWriter {
       // The set's own run may have a withheld result, which differs from every prediction.
       Verdict complete =
           isMispredicted(pending, verdict) ? findFirstVerdict(pending, record) : null;
-      if (complete != null) {
+      // A recovery meets the copies in another order, which must not move the exception.
+      boolean staysUnlisted =
+          pending.wasUnlisted
+              && pending.previousVerdict != null
+              && !RecoveryWriter.isChanged(pending.previousVerdict, complete);
+      if (complete != null && !staysUnlisted) {
         exceptions.addCopyException(catalog, source, pending, record, complete, verdict, csn);
       }
       // The write is listed only once, so this set may have no exception that shows the verdict.

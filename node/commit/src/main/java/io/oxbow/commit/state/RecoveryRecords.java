@@ -150,7 +150,7 @@ public record RecoveryRecords(int generation) {
           // Keys compare as unsigned bytes, so a later copy's -1 sorts last.
           key.writeLong(
               write.getVerdict().isEmpty() || write.getPostponed()
-                  ? (write.getLaterCopy() ? -1 : Long.MAX_VALUE)
+                  ? (write.getLaterCopy() || write.getListedCsn() != 0 ? -1 : Long.MAX_VALUE)
                   : write.getRunVersion());
           key.writeLong(write.getTimestamp());
           key.writeLong(write.getOriginId());

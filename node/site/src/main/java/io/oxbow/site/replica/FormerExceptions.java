@@ -68,6 +68,10 @@ final class FormerExceptions {
             .orElse(ByteString.EMPTY);
   }
 
+  boolean hasEntry(long csn) {
+    return findEntry(csn) != null;
+  }
+
   private @Nullable ExceptionRecord findEntry(long csn) {
     byte[] stored = set.state().readValue(set.records().createExceptionKey(csn));
     return stored == null ? null : ExceptionRecord.decode(stored);

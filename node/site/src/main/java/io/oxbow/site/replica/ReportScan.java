@@ -185,6 +185,7 @@ public final class ReportScan implements AutoCloseable {
           .setOrderCsn(verdict.csn())
           .setRunVersion(2 * stored.version() + (isLaterCopy ? 1 : 0))
           .setLaterCopy(isLaterCopy)
+          .setUnlisted(!exceptions.hasEntry(verdict.csn()))
           .setChangeCause(exceptions.findChangeCause(verdict.csn()));
     } else if (abandonedVector.covers(stamp)) {
       // An earlier restore was authorized without a recovery, which gave the write up.

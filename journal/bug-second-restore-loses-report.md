@@ -1,9 +1,9 @@
-# A second restore of the same backup loses the first recovery's report
-
-This bug is open.
+# A second restore of the same backup lost the first recovery's report
 
 - **Found by** a review (by a model) of the manual's limits.
-- **Symptom.** `recovery-report` no longer lists the writes that the first recovery changed or ran without a known verdict.
-- **Cause.** The list is only on the commit group's disks, and the second restore starts from before it.
-- **Why it is open.** Changed verdicts now [stay in the exception lists](bug-recovery-commits-old-rejection.md). The unknown ones would need a record at the sites for every write that was in flight. That was not tried. An archive or a later backup keeps the records of the list.
-- **Test.** `RecoveryRetentionTest.reportOutlivesASecondRestore`, which is expected to fail.
+- **Symptom.** `recovery-report` no longer listed the writes that the first recovery had changed, or had run without a known verdict.
+- **Cause.** The list was only on the commit group's disks.
+- **Fix.** Each listed write gets a note in its replica set's partition (`replication.RecoveryNotes`). A node reports it with the write, which is then listed again.
+- **Cost.** One record for each listed write, for `retention.acknowledged_verdict_millis`.
+- **Why the checks missed it.** The simulator's operator saves each report before the group is lost.
+- **Test.** `RecoveryRetentionTest.reportOutlivesFurtherRestores`.

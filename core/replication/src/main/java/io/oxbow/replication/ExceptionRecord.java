@@ -1,9 +1,7 @@
 package io.oxbow.replication;
 
 import io.oxbow.engine.ExceptionIndex;
-import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Write;
-import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
@@ -33,17 +31,12 @@ public record ExceptionRecord(Write write, Verdict verdict, List<byte[]> causes)
 
   /** Returns whether this record, of {@code version}, lists a copy whose sequence was decided. */
   public boolean isOfDuplicate(long version) {
-    return version != verdict.csn() || hasReason("sequence_reused") || !showsVerdict();
+    return version != verdict.csn() || verdict.hasReason("sequence_reused") || !showsVerdict();
   }
 
   /** Returns false for a rejected copy of a write that may have committed. */
   public boolean showsVerdict() {
-    return !hasReason("duplicate_unverifiable");
-  }
-
-  private boolean hasReason(String code) {
-    byte[] reason = verdict.outcome() == Outcome.CONFLICT ? verdict.detail() : null;
-    return reason != null && code.equals(Values.toJavaMap(reason).get("code"));
+    return !verdict.hasReason("duplicate_unverifiable");
   }
 
   public byte[] encode() {

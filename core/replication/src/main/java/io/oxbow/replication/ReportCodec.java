@@ -65,6 +65,11 @@ public final class ReportCodec {
     }
   }
 
+  /** Returns whether the report is of a duplicate, whose first write any site may report. */
+  public static boolean followsAnotherCopy(ReportedWrite report) {
+    return report.getListedCsn() != 0 || report.getReusesSequence();
+  }
+
   /** Returns no bytes for null. */
   public static ByteString encodeVerdict(@Nullable Verdict verdict) {
     if (verdict == null) {

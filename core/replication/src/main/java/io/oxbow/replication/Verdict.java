@@ -111,4 +111,11 @@ public record Verdict(
     return new Verdict(
         sequence, csn, outcome, detail.length == 0 ? null : detail, contentHash, partitions);
   }
+
+  /** Returns whether this is a rejection whose reason has {@code code}. */
+  public boolean hasReason(String code) {
+    return outcome == Outcome.CONFLICT
+        && detail != null
+        && code.equals(Values.toJavaMap(detail).get("code"));
+  }
 }

@@ -233,6 +233,30 @@ final class RecoveryOrderTest extends RecoveryTestBase {
         "new-write-overtakes-late-site", () -> assertThat(receiptCsn).isLessThan(reservationCsn));
   }
 
+  /** The first write's site is late in the first recovery, or retired before two. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeThatReusedASequenceDoesNotReplaceTheFirst(boolean isRetired) {
+    startFleet(SETTINGS);
+    fleet.cutSite(SITE);
+    fleet.commitWrite(OTHER_NODE, RECEIPT);
+    fleet.submitWrite(NODE_A, createReceipt("a", 1, 7), 0);
+    network.healAll();
+    runbook.waitForCommonStock();
+    if (isRetired) {
+      commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
+      recoverWithRetiredSite();
+      recoverWithRetiredSite();
+    } else {
+      fleet.cutSite(OTHER_SITE);
+      recoverGroup(3);
+      network.healAll();
+    }
+    fleet.simulation.runFor(20_000);
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(150);
+  }
+
   /** The retired nodes stay in generation 0, and the receipt's site moves on. */
   @Test
   void retiredSiteKeepsItsPositionThroughFurtherRestores() {
@@ -243,10 +267,7 @@ final class RecoveryOrderTest extends RecoveryTestBase {
     commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
 
     for (int count = 0; count < 3; count++) {
-      fleet.simulation.runFor(10_000);
-      PendingRestore restore = restoreGroup();
-      commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
-      recoverHistory(restore, 600);
+      recoverWithRetiredSite();
 
       assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(30);
     }
@@ -285,6 +306,13 @@ final class RecoveryOrderTest extends RecoveryTestBase {
     runbook.waitForCommonStock();
     fleet.killNodes(List.of(NODE_A));
     fleet.simulation.runFor(10_000);
+  }
+
+  private void recoverWithRetiredSite() {
+    fleet.simulation.runFor(10_000);
+    PendingRestore restore = restoreGroup();
+    commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
+    recoverHistory(restore, 600);
   }
 
   private void assertRecoveredInOrder(long expectedStock) {

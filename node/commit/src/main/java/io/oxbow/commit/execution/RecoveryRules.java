@@ -10,6 +10,7 @@ import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
+import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.ReplayRules;
@@ -95,7 +96,7 @@ final class RecoveryRules {
     boolean mayGetPredecessor =
         report.getFollowsOtherSet() || incompleteSets.contains(recovered.source().replicaSet());
     return stalledSets.contains(recovered.getReportingSet())
-        || report.getListedCsn() != 0
+        || ReportCodec.followsAnotherCopy(report)
         || (mayGetPredecessor && sessions.lacksPredecessor(recovered.pending()));
   }
 }

@@ -386,6 +386,7 @@ final class RecoveryWriter {
   private static boolean hasOrderRecord(ReportedWrite report) {
     return !report.getVerdict().isEmpty()
         && !report.getPostponed()
+        && !report.getReusesSequence()
         && Histories.getGeneration(report.getOrderCsn()) > 0;
   }
 

@@ -190,7 +190,9 @@ final class RecoveryCoordinator {
         blockers -> {
           if (blockers.isEmpty()) {
             LOG.info("replaying the reports of {} site nodes", unreplayedNodes.size());
-            replayAfter(new ReplayPlanner(keys, incompleteSets), List.of());
+            boolean hasAllReports =
+                incompleteSets.isEmpty() && restore.recoveryTimeoutSeconds() != 0;
+            replayAfter(new ReplayPlanner(keys, incompleteSets, hasAllReports), List.of());
           } else {
             phase = Phase.COLLECTING;
           }

@@ -25,8 +25,9 @@ import java.util.TreeSet;
  * Plans the steps of one round's replay. It reads on a reader.
  *
  * @param incompleteSets the replica sets whose missing reports may fill the gaps in sessions
+ * @param hasAllReports false also if the admin has given up on the missing ones
  */
-record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets) {
+record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets, boolean hasAllReports) {
   private static final int STEP_BYTES = 1 << 20;
   private static final int MIN_STEP_WRITES = 4;
 
@@ -80,7 +81,8 @@ record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets) {
     ReportedWrites.Builder replay = ReportedWrites.newBuilder();
     for (ReportedWrite write : writes) {
       if (RecoveryRecords.getSortCsn(write) <= endCsn) {
-        replay.addWrites(write);
+        // The set that had the write's exception may be missing.
+        replay.addWrites(write.toBuilder().setUnlisted(hasAllReports && write.getUnlisted()));
       }
     }
     return RecoveryStep.newBuilder().setReplay(replay).setRules(rules);

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectBatch;
@@ -150,7 +151,9 @@ public record RecoveryRecords(int generation) {
           // Keys compare as unsigned bytes, so a later copy's -1 sorts last.
           key.writeLong(
               write.getVerdict().isEmpty() || write.getPostponed()
-                  ? (write.getLaterCopy() || write.getListedCsn() != 0 ? -1 : Long.MAX_VALUE)
+                  ? (write.getLaterCopy() || ReportCodec.followsAnotherCopy(write)
+                      ? -1
+                      : Long.MAX_VALUE)
                   : write.getRunVersion());
           key.writeLong(write.getTimestamp());
           key.writeLong(write.getOriginId());

@@ -137,7 +137,7 @@ public final class ReportScan implements AutoCloseable {
   private ReportChunk.Builder finishChunk(ReportedWrites writes) {
     dependsOnOtherSets |=
         writes.getWritesList().stream()
-            .anyMatch(write -> write.getFollowsOtherSet() || write.getListedCsn() != 0);
+            .anyMatch(write -> write.getFollowsOtherSet() || ReportCodec.followsAnotherCopy(write));
     return ReportCodec.compressWrites(writes);
   }
 
@@ -185,6 +185,7 @@ public final class ReportScan implements AutoCloseable {
           .setOrderCsn(verdict.csn())
           .setRunVersion(2 * stored.version() + (isLaterCopy ? 1 : 0))
           .setLaterCopy(isLaterCopy)
+          .setReusesSequence(verdict.hasReason("sequence_reused"))
           .setUnlisted(!exceptions.hasEntry(verdict.csn()))
           .setChangeCause(exceptions.findChangeCause(verdict.csn()));
     } else if (abandonedVector.covers(stamp)) {
@@ -198,6 +199,7 @@ public final class ReportScan implements AutoCloseable {
       // Any other write was rejected exactly if that was predicted.
       report
           .setVerdict(ReportCodec.encodeVerdict(listed))
+          .setReusesSequence(listed != null && listed.hasReason("sequence_reused"))
           .setWasRejected(listed == null && write.getPredictedOutcome() == Outcome.CONFLICT)
           .setOrderCsn(lastCsnsByOrigin.getOrDefault(stamp.originId(), 0L))
           .setRunVersion(Long.MAX_VALUE);

@@ -95,7 +95,7 @@ public final class ChangeReads {
   /** Reads on from {@code csn}, up to which {@code builder} has the request's changes. */
   private void readAfter(Request request, long csn, ChangePageBuilder builder) {
     if (runningReadCount == MAX_RUNNING_READS) {
-      waitingReads.add(request.principal(), () -> readAfter(request, csn, builder));
+      waitingReads.add(request.principal(), () -> resumeRead(request, csn, builder));
       return;
     }
     runningReadCount++;
@@ -109,6 +109,16 @@ public final class ChangeReads {
                   ChangePage page = range == null ? null : decodePage(csn, range, builder);
                   loop.execute(() -> handlePage(request, builder, range, page));
                 }));
+  }
+
+  /** Only a request that was queued asks, so an idle poll outlasts a full response budget. */
+  private void resumeRead(Request request, long csn, ChangePageBuilder builder) {
+    Refusal refusal = request.responder().findPageRefusal();
+    if (refusal == null) {
+      readAfter(request, csn, builder);
+    } else {
+      request.responder().refuse(refusal);
+    }
   }
 
   private @Nullable ChangePage decodePage(long csn, ChangeRange range, ChangePageBuilder builder) {
@@ -127,7 +137,7 @@ public final class ChangeReads {
       @Nullable ChangeRange range,
       @Nullable ChangePage page) {
     runningReadCount--;
-    if (!waitingReads.isEmpty()) {
+    while (runningReadCount < MAX_RUNNING_READS && !waitingReads.isEmpty()) {
       waitingReads.remove().run();
     }
     if (builder.isTooLarge() && request.maxBytes() > 1) {

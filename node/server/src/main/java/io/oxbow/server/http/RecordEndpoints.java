@@ -23,12 +23,14 @@ final class RecordEndpoints {
   /** A page up to this size is encoded at once. */
   private static final int MAX_SMALL_PAGE_BYTES = 64 << 10;
 
+  private final HttpContext server;
   private final NodeService service;
   private final PageScheduler pages;
 
-  RecordEndpoints(NodeService service, PageScheduler pages) {
+  RecordEndpoints(HttpContext server, PageScheduler pages) {
+    this.server = server;
     this.pages = pages;
-    this.service = service;
+    this.service = server.api().service();
   }
 
   void getRecord(Exchange exchange) {
@@ -89,7 +91,7 @@ final class RecordEndpoints {
     exchange.<ChangePage>callService(
         responder ->
             service.listChanges(
-                exchange.getContext(), partition, after, limit, waitMillis, responder),
+                exchange.getContext(), partition, after, limit, waitMillis, waitMillis == 0 ? responder : new PollResponder<>(responder, exchange.getCaller().principal(), server, pages)),
         page -> sendPage(exchange, page.changes(), json -> writeChangePage(json, page)));
   }
 

@@ -41,7 +41,7 @@ final class RequestDispatcher {
     pages = new PageScheduler(api.threads().getMainLoop(), System::nanoTime);
     writes = new WriteEndpoints(api, new KnownCredentials(api, authenticator));
     sessions = new SessionEndpoints(api, authenticator);
-    records = new RecordEndpoints(api.service(), pages);
+    records = new RecordEndpoints(context, pages);
     writeLog = new LogEndpoint(api, authenticator);
     watches = new WatchEndpoint(api, authenticator);
     exceptions = new ExceptionEndpoints(api);

@@ -302,7 +302,7 @@ public final class SiteNode implements NodeService {
               afterCsn,
               limit,
               parts.longPolls.registerRead(waitMillis, responder))
-          .start(waitMillis);
+          .start(waitMillis, responder);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.oxbow.site.request;
 
+import io.oxbow.runtime.Clock;
 import com.google.protobuf.ByteString;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.replication.state.EffectChunks;
@@ -49,12 +50,30 @@ public final class ChangeFeed {
     this.examinedCsn = afterCsn;
   }
 
-  public void start(long waitMillis) {
+  /** One commit can end the wait of many requests, so {@code scheduler} runs their reads. */
+  public void start(long waitMillis, Responder<?> scheduler) {
+    Clock clock = support.environment().getClock();
+    long deadlineMillis = clock.getMonotonicMillis() + waitMillis;
+    Runnable read =
+        () -> {
+          Refusal refusal = scheduler.findPageRefusal();
+          if (refusal != null) {
+            responder.refuse(refusal);
+          } else if (!tryRespond()) {
+            start(deadlineMillis - clock.getMonotonicMillis(), scheduler);
+          }
+        };
     support
         .waiters()
         .awaitCommits(
             waitMillis,
-            this::tryRespond,
+            () -> {
+              if (examinedCsn >= published.getPrefix().getCsn()) {
+                return tryRespond();
+              }
+              scheduler.schedulePageRead(read);
+              return true;
+            },
             () -> respond(new ChangePage(afterCsn, examinedCsn, List.of())));
   }
 

@@ -136,6 +136,10 @@ public record SessionToken(
     return new SessionToken(csn, readVector, commitVector, updated, suspensionVersion);
   }
 
+  public SessionToken withMarks(List<Mark> newMarks) {
+    return new SessionToken(csn, readVector, commitVector, newMarks, suspensionVersion);
+  }
+
   public SessionToken advanceCsn(long seenCsn) {
     return seenCsn <= csn
         ? this

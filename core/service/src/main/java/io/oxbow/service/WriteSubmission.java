@@ -72,6 +72,11 @@ public record WriteSubmission(
         newRequest, minCopies, writesFollowReads, attempt, readTokens, firstAcceptance);
   }
 
+  public WriteSubmission withoutReadTokens() {
+    return new WriteSubmission(
+        request, minCopies, writesFollowReads, attempt, null, firstAcceptance);
+  }
+
   public WriteSubmission withAttempt(Attempt newAttempt) {
     return new WriteSubmission(
         request, minCopies, writesFollowReads, newAttempt, readTokens, firstAcceptance);

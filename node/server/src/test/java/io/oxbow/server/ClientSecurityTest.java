@@ -1,5 +1,6 @@
 package io.oxbow.server;
 
+import static io.oxbow.api.Protocol.SESSION_TOKEN_HEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,9 +14,12 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.SessionReply;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
+import io.oxbow.engine.SessionKey;
 import io.oxbow.server.security.Credential;
 import io.oxbow.server.security.FleetAuthority;
 import io.oxbow.server.security.TokenIssuer;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.SessionToken.Mark;
 import io.oxbow.service.WriteStatus;
 import java.io.IOException;
 import java.io.InputStream;
@@ -124,6 +128,49 @@ final class ClientSecurityTest extends FleetTestBase {
 
     assertThat(own.parseBody(SessionReply.class).nextSequence()).isEqualTo(2);
     assertThat(other.parseBody(SessionReply.class).nextSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void neverEvaluatesAMarkOfAnotherPrincipal() throws Exception {
+    FakeService service = startSiteNode();
+    Mark own = new Mark(SessionKey.of("ana", "s"), 2, 1);
+    Mark forged = new Mark(SessionKey.of("bo", "s"), 1000, 0);
+    String token = SessionToken.EMPTY.withMark(forged).withMark(own).encode();
+
+    TestClient.Reply write = scanner.post("/v1/writes", NOOP, SESSION_TOKEN_HEADER, token);
+
+    assertThat(write.getStatus()).isEqualTo(201);
+    assertThat(service.lastContext.token().marks()).containsExactly(own);
+    assertThat(write.getToken().marks()).containsExactly(forged, own);
+
+    String following =
+        "{\"procedure\": \"noop\", \"writes_follow_reads\": true, \"read_token\": \"%s\"}"
+            .formatted(token);
+    assertThat(scanner.post("/v1/writes", following).getStatus()).isEqualTo(201);
+    assertThat(service.submissions.getLast().readTokens()).isNull();
+    scanner
+        .post("/v1/writes", following, SESSION_TOKEN_HEADER, token)
+        .assertProblem(ErrorCode.SESSION_AHEAD);
+    for (String path :
+        List.of("/v1/records/p/k", "/v1/records/p", "/v1/changes?partition=p", "/v1/watch/p")) {
+      scanner.get(path, SESSION_TOKEN_HEADER, token).assertProblem(ErrorCode.SESSION_AHEAD);
+    }
+    TestClient.Reply dropped =
+        scanner.get("/v1/records/p/k?drop_read_guarantees=true", SESSION_TOKEN_HEADER, token);
+    assertThat(dropped.getStatus()).isEqualTo(200);
+  }
+
+  @Test
+  void readsAtTheCsnOfAnotherPrincipalsCommittedWrite() throws Exception {
+    FakeService service = startSiteNode();
+    Mark committed = new Mark(SessionKey.of("bo", "s"), 3, 3);
+    String token = SessionToken.fromCsn(7).withMark(committed).encode();
+
+    TestClient.Reply read = scanner.get("/v1/records/p/k", SESSION_TOKEN_HEADER, token);
+
+    assertThat(read.getStatus()).isEqualTo(200);
+    assertThat(service.lastContext.token()).isEqualTo(SessionToken.fromCsn(7));
+    assertThat(read.getToken().marks()).containsExactly(committed);
   }
 
   @Test

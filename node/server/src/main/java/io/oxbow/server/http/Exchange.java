@@ -72,6 +72,9 @@ final class Exchange {
   /** Null if the request's token is unreadable. A response then has none to overwrite it with. */
   private @Nullable SessionToken token;
 
+  /** Moved out of {@link #token} once the caller is known, and returned as they came. */
+  private ForeignMarks foreignMarks = ForeignMarks.NONE;
+
   Exchange(HttpContext server, ClientConnection connection, ReceivedRequest request) {
     this.server = server;
     this.connection = connection;
@@ -119,7 +122,7 @@ final class Exchange {
 
   /** Returns the text of the token that covers the request's and every answer so far. */
   String encodeToken() {
-    return forkGuard.toClientToken(Objects.requireNonNull(token)).encode();
+    return forkGuard.toClientToken(foreignMarks.addTo(Objects.requireNonNull(token))).encode();
   }
 
   void setIdentity(Authenticator.Identity identity) {
@@ -132,6 +135,10 @@ final class Exchange {
     if (token != null && query.getFlag(QueryParameters.DROP_READ_GUARANTEES)) {
       token = token.dropReadGuarantees();
       forkGuard.dropReadGuarantees();
+    }
+    if (token != null && identity != null) {
+      foreignMarks = ForeignMarks.find(token, identity.caller().principal());
+      token = foreignMarks.removeFrom(token);
     }
   }
 
@@ -202,7 +209,12 @@ final class Exchange {
 
   <T> void callService(
       Consumer<Responder<T>> call, Consumer<T> onValue, Consumer<Refusal> onRefusal) {
+    boolean requiresReadGuarantees = forkGuard.requiresReadGuarantees();
     if (refuseAcrossFork(onRefusal)) {
+      return;
+    }
+    if (requiresReadGuarantees && foreignMarks.hasTentativeWrite()) {
+      sendProblem(ForeignMarks.createRefusal());
       return;
     }
     Responder<T> responder =

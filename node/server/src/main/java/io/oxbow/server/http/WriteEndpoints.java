@@ -11,6 +11,7 @@ import io.oxbow.runtime.Invariants;
 import io.oxbow.server.http.WriteParser.ParsedWrite;
 import io.oxbow.service.DryRun;
 import io.oxbow.service.Refusal;
+import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -186,7 +187,7 @@ final class WriteEndpoints {
       } else if (!refusedSessions.isEmpty() && refusedSessions.contains(write.session())) {
         refusals[index] = Refusal.createPredecessorRefused();
       } else {
-        submissions.add(write.submission());
+        submissions.add(removeForeignReadTokens(exchange, write.submission()));
         if (write.submission().writesFollowReads()) {
           exchange.getForkGuard().requireReadGuarantees(ForkGuard.Requirement.BEFORE_SERVING);
         }
@@ -210,6 +211,18 @@ final class WriteEndpoints {
           }
           onResults.accept(refusedSessions.isEmpty() ? results : mergeResults(refusals, results));
         });
+  }
+
+  /** Without its {@code read_token}, a write follows the reads of the request's token. */
+  private static WriteSubmission removeForeignReadTokens(
+      Exchange exchange, WriteSubmission submission) {
+    List<SessionToken> tokens = submission.readTokens();
+    String principal = exchange.getCaller().principal();
+    return tokens == null
+            || tokens.stream()
+                .allMatch(token -> ForeignMarks.find(token, principal).marks().isEmpty())
+        ? submission
+        : submission.withoutReadTokens();
   }
 
   private static List<WriteResult> mergeResults(Refusal[] refusals, List<WriteResult> submitted) {

@@ -1,0 +1,51 @@
+package io.oxbow.server.http;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Protocol;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.SessionToken.Mark;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+
+/**
+ * The marks of a session token that name other principals' sessions. A token has no signature, so
+ * the service never gets them: whether a view covers one would reveal that session's progress.
+ */
+record ForeignMarks(List<Mark> marks) {
+  static final ForeignMarks NONE = new ForeignMarks(List.of());
+
+  static ForeignMarks find(SessionToken token, String principal) {
+    List<Mark> marks = new ArrayList<>(token.marks());
+    marks.removeIf(mark -> mark.session().getPrincipal().equals(principal));
+    return new ForeignMarks(marks);
+  }
+
+  static Refusal createRefusal() {
+    return new Refusal(
+        ErrorCode.SESSION_AHEAD,
+        "the session token names a tentative write of another principal; keep one token for each"
+            + " principal, or send drop_read_guarantees=true",
+        Protocol.SESSION_TOKEN_HEADER,
+        0);
+  }
+
+  /** Returns whether the token's CSN may not cover these marks. */
+  boolean hasTentativeWrite() {
+    return !marks.isEmpty() && !marks.stream().allMatch(Mark::isCommitted);
+  }
+
+  SessionToken removeFrom(SessionToken token) {
+    if (marks.isEmpty()) {
+      return token;
+    }
+    List<Mark> ownMarks = new ArrayList<>(token.marks());
+    ownMarks.removeAll(new HashSet<>(marks));
+    return token.withMarks(ownMarks);
+  }
+
+  SessionToken addTo(SessionToken token) {
+    return marks.isEmpty() ? token : SessionToken.EMPTY.withMarks(marks).merge(token);
+  }
+}

@@ -1,6 +1,7 @@
 package io.oxbow.service;
 
 import org.jspecify.annotations.Nullable;
+
 /** Receives the one answer to a request. */
 public interface Responder<T> {
   /** Delivers the answer. {@code token} covers the request's token and what the answer exposes. */

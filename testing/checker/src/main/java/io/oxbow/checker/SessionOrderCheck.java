@@ -268,7 +268,9 @@ final class SessionOrderCheck implements AutoCloseable {
         check = isRetry ? Check.AT_MOST_ONCE : Check.COMMIT_IS_DURABLE;
       } else if (first.isCommitted() != second.isCommitted()
           || first.outcome() != second.outcome()
-          || !Objects.equals(first.detail(), second.detail())) {
+          || !(Objects.equals(first.detail(), second.detail())
+              || first.mayHideDetail(second.detail())
+              || second.mayHideDetail(first.detail()))) {
         check = Check.EXACTLY_ONE_VERDICT;
       } else {
         return;

@@ -129,6 +129,17 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsWithheldVerdictOnlyIfItIsMarkedAsUnreadable() {
+    Verdict withheld =
+        new Verdict(
+            "ann", 2, winner.csn(), true, winner.outcome(), Map.of("withheld", true), false);
+    events.add(withheld.markUnreadable());
+    assertThat(checkEvents().getViolationCounts()).isEmpty();
+
+    assertOnlyFailure(Check.EXACTLY_ONE_VERDICT, withheld);
+  }
+
+  @Test
   void detectsVerdictWithoutWrite() {
     assertOnlyFailure(Check.EXACTLY_ONE_VERDICT, createGrant("bob", 3, 55, 4));
   }

@@ -91,7 +91,15 @@ final class RecordEndpoints {
     exchange.<ChangePage>callService(
         responder ->
             service.listChanges(
-                exchange.getContext(), partition, after, limit, waitMillis, waitMillis == 0 ? responder : new PollResponder<>(responder, exchange.getCaller().principal(), server, pages)),
+                exchange.getContext(),
+                partition,
+                after,
+                limit,
+                waitMillis,
+                waitMillis == 0
+                    ? responder
+                    : new PollResponder<>(
+                        responder, exchange.getCaller().principal(), server, pages)),
         page -> sendPage(exchange, page.changes(), json -> writeChangePage(json, page)));
   }
 

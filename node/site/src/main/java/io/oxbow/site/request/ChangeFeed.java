@@ -1,10 +1,10 @@
 package io.oxbow.site.request;
 
-import io.oxbow.runtime.Clock;
 import com.google.protobuf.ByteString;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.wire.Frame;
+import io.oxbow.runtime.Clock;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ChangePageBuilder;
 import io.oxbow.service.CommittedReads;

@@ -2,6 +2,7 @@ package io.oxbow.checker.history;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * One observation by a client or by the fault injector. Events may be recorded in any order.
@@ -71,7 +72,28 @@ public sealed interface HistoryEvent {
       RecordedOutcome outcome,
       Map<String, Object> detail,
       boolean isRetryResponse)
-      implements HistoryEvent {}
+      implements HistoryEvent {
+    private static final String UNREADABLE = "unreadable";
+
+    /** Returns whether the node has withheld the result, or the reason's details. */
+    public boolean isWithheld() {
+      return Map.of("withheld", true).equals(isCommitted ? detail : detail.get("details"));
+    }
+
+    /** Returns this withheld verdict as that of a client which may indeed lack a read right. */
+    public Verdict markUnreadable() {
+      Object code = detail.get("code");
+      Map<String, Object> marked =
+          code == null ? Map.of(UNREADABLE, true) : Map.of(UNREADABLE, true, "code", code);
+      return new Verdict(session, sequence, csn, isCommitted, outcome, marked, isRetryResponse);
+    }
+
+    /** Returns whether this verdict is marked as unreadable, and may have {@code fullDetail}. */
+    public boolean mayHideDetail(Map<String, Object> fullDetail) {
+      return detail.containsKey(UNREADABLE)
+          && (isCommitted || Objects.equals(detail.get("code"), fullDetail.get("code")));
+    }
+  }
 
   /**
    * A node answered a read.

@@ -35,6 +35,9 @@ public record ModelResult(RecordedOutcome outcome, Map<String, Object> detail) {
 
   /** Returns whether the outcomes and the results are equal. A reason's message is ignored. */
   public boolean matchesVerdict(Verdict verdict) {
+    if (verdict.mayHideDetail(detail)) {
+      return outcome == verdict.outcome();
+    }
     return outcome == verdict.outcome()
         && (outcome == RecordedOutcome.CONFLICT
             ? verdict.detail().entrySet().containsAll(detail.entrySet())

@@ -22,8 +22,11 @@ import java.util.TreeMap;
  * script's thread.
  */
 public final class DeviceFaults {
+  /** Its token at each site is valid only there, so some of its verdicts are withheld. */
+  static final String SINGLE_SITE_PRINCIPAL = "day-shift";
+
   private static final int DEVICE_COUNT = 8;
-  private static final List<String> PRINCIPALS = List.of("day-shift", "night-shift");
+  private static final List<String> PRINCIPALS = List.of(SINGLE_SITE_PRINCIPAL, "night-shift");
   private static final long STEP_MICROS = 20_000;
   private static final double FAULT_RATIO = 0.05;
   private static final double ANY_SITE_RATIO = 0.1;
@@ -56,9 +59,12 @@ public final class DeviceFaults {
       for (String principal : PRINCIPALS) {
         contexts.put(
             List.of(site, principal),
-            // A carried device reads its results for a site's own partition at other sites.
             driver.createContext(
-                site, principal, ClientKind.RETRYING, worker, _ -> Caller.ANY_SITE));
+                site,
+                principal,
+                ClientKind.RETRYING,
+                worker,
+                node -> principal.equals(SINGLE_SITE_PRINCIPAL) ? node.site() : Caller.ANY_SITE));
       }
     }
   }

@@ -133,10 +133,7 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
 
   @Override
   public void recordRefusal(int nodeIndex, StoredWrite write, Problem problem) {
-    String partition = getPartition(write);
-    boolean isWritable =
-        partition.equals(site.name()) || partition.equals(WorkloadShape.GLOBAL_PARTITION);
-    if (isWritable || !problem.hasCode(ErrorCode.FORBIDDEN)) {
+    if (isWritable(write) || !problem.hasCode(ErrorCode.FORBIDDEN)) {
       site.recordRefusal(nodeIndex, write.session(), write.sequence(), problem);
     }
   }
@@ -153,6 +150,12 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
   public void onVerdict(StoredWrite write, WriteReply verdict) {
     if (!write.toReference().equals(new WriteReference(verdict.session(), verdict.sequence()))) {
       throw new LoadException(write.body() + " was reported with " + verdict);
+    }
+    if (ApiMessages.toVerdict(verdict, /* isRetryResponse= */ false).isWithheld()) {
+      if (isWritable(write)) {
+        throw new LoadException(site.name() + " withheld the verdict of " + write.body());
+      }
+      site.worker().incrementCount(LoadCounter.WITHHELD_VERDICTS);
     }
     // The checker compares what the application is told with what the nodes sent.
     site.recordIfVerdict(verdict, /* isRetryResponse= */ false);
@@ -185,6 +188,11 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
 
   static String getPartition(StoredWrite write) {
     return Objects.requireNonNull(write.toBody().args()).path("partition").asText();
+  }
+
+  private boolean isWritable(StoredWrite write) {
+    String partition = getPartition(write);
+    return partition.equals(site.name()) || partition.equals(WorkloadShape.GLOBAL_PARTITION);
   }
 
   private void recordLink(StoredWrite write) {

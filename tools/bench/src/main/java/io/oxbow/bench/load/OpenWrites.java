@@ -59,7 +59,7 @@ final class OpenWrites {
     }
     WriteReply status = reply.toResponse(WriteReply.class).value();
     if (status != null && status.hasVerdict()) {
-      driver.recordEvent(ApiMessages.toVerdict(status, /* isRetryResponse= */ false));
+      driver.recordEvent(write.site().toVerdict(status, /* isRetryResponse= */ false));
     } else if (write.wasReplicated() || reply.status() != 404) {
       driver.recordEvent(
           new HistoryEvent.MissingVerdict(

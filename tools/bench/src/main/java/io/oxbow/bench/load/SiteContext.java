@@ -32,8 +32,15 @@ record SiteContext(
 
   void recordIfVerdict(WriteReply reply, boolean isRetryResponse) {
     if (reply.hasVerdict()) {
-      recordEvent(ApiMessages.toVerdict(reply, isRetryResponse));
+      recordEvent(toVerdict(reply, isRetryResponse));
     }
+  }
+
+  HistoryEvent.Verdict toVerdict(WriteReply reply, boolean isRetryResponse) {
+    HistoryEvent.Verdict verdict = ApiMessages.toVerdict(reply, isRetryResponse);
+    return principal.equals(DeviceFaults.SINGLE_SITE_PRINCIPAL) && verdict.isWithheld()
+        ? verdict.markUnreadable()
+        : verdict;
   }
 
   /** Records a node's refusal, and ends the run if no retry of the write can succeed. */

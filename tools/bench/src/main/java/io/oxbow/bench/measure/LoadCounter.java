@@ -16,6 +16,8 @@ public enum LoadCounter {
   DEVICE_WRITES,
   /** Device writes that were refused for good. */
   SKIPPED_WRITES,
+  /** Verdicts whose result or details a carried device did not get. */
+  WITHHELD_VERDICTS,
   /** Device writes that a site refused while another might hold them. */
   BLOCKED_WRITES,
   /** Writes that cut sites acknowledged between the cut and their reconnection. */

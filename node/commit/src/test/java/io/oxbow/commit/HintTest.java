@@ -77,6 +77,18 @@ final class HintTest {
     assertBacklogsRanOnce();
   }
 
+  /** Without a delay between the members, a block can overtake its hint. */
+  @Test
+  void lateHintsChangeNoRecord() {
+    startGroup(Integer.MAX_VALUE);
+    addBacklogs();
+    assertBacklogsRanOnce();
+
+    assertThat(listCounts("commit_missing_hints")).anyMatch(count -> count > 0);
+    // Each member still installs more writes than those of its own hints.
+    assertThat(listCounts("commit_installed_writes")).allMatch(count -> count > WRITE_COUNT);
+  }
+
   private void addBacklogs() {
     for (ScriptedSite site : sites) {
       Map<String, ?> args = Map.of("partition", site.name, "sku", "bolt", "quantity", 1L);

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checkpoint transfer, and members that have lost their state, log or metadata. */
 class RebuildTest {
@@ -365,6 +367,32 @@ class RebuildTest {
     group.simulation.runUntil(() -> group.history.getCommandCount() == expectedCount, 30_000);
 
     assertThat(group.founders).allMatch(name -> group.getStatus(name).term() == term);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void largeCommandsCommitIfOnlyTheLeadersLinksAreSlow(long seed) {
+    TestGroup group = TestGroup.startFive(seed, ConsensusSettings.DEFAULTS);
+    String slowMember = group.awaitLeader().getName();
+    group
+        .getFollowers()
+        .forEach(name -> group.simulation.getNetwork().setBandwidth(slowMember, name, 100_000));
+    long expectedCount = group.history.getCommandCount() + 3;
+    long deadlineMillis = group.simulation.getNowMillis() + 30_000;
+
+    // A slow leader may be deposed, so its successor gets the commands again, as from a site.
+    long proposalTerm = 0;
+    while (group.history.getCommandCount() < expectedCount) {
+      TestMember leader = group.awaitLeader();
+      if (leader.getLeaderTerm() > proposalTerm) {
+        proposalTerm = leader.getLeaderTerm();
+        for (long count = group.history.getCommandCount(); count < expectedCount; count++) {
+          leader.propose(500_000);
+        }
+      }
+      group.simulation.runFor(10);
+      assertThat(group.simulation.getNowMillis()).isLessThan(deadlineMillis);
+    }
   }
 
   /** Applies {@code fault} to the sender of a transfer and to one other member. */

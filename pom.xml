@@ -43,6 +43,9 @@
     <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx3g -XX:MarkSweepDeadRatio=0</test.jvm.options>
     <!-- Modules whose tests run in virtual time set this, to run four test classes at once. -->
     <test.parallel>false</test.parallel>
+    <!-- They also set test.logging.options to simulated.logging.options. -->
+    <test.logging.options />
+    <simulated.logging.options>-Djava.util.logging.config.file=../../testing/simulated-logging.properties</simulated.logging.options>
     <!-- For every JVM of the system tests; see ClassArchive. It must match the nodes' object headers and native access. -->
     <test.process.options>-XX:SharedArchiveFile=target/processes.jsa -XX:+UseCompactObjectHeaders --enable-native-access=ALL-UNNAMED -Xlog:cds=off,aot=off</test.process.options>
     <!-- These override the nodes' own options. Short-lived JVMs then compile less, and touch less memory. -->
@@ -207,7 +210,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <argLine>${test.jvm.options} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>${test.jvm.options} ${test.logging.options} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <properties>
               <configurationParameters>
                 jqwik.database=

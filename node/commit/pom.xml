@@ -12,6 +12,7 @@
   <description>The commit role: admits, orders and executes writes, and serves the commit feed.</description>
   <properties>
     <test.parallel>true</test.parallel>
+    <test.logging.options>${simulated.logging.options}</test.logging.options>
   </properties>
   <dependencies>
     <dependency>

@@ -12,6 +12,7 @@
   <description>The replicated log of the commit group: Raft and the restart rule.</description>
   <properties>
     <test.parallel>true</test.parallel>
+    <test.logging.options>${simulated.logging.options}</test.logging.options>
   </properties>
   <dependencies>
     <dependency>
@@ -40,9 +41,8 @@
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
-      <version>2.0.17</version>
-      <scope>test</scope>
+      <artifactId>slf4j-jdk14</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>com.code-intelligence</groupId>

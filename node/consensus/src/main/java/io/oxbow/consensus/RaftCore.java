@@ -78,6 +78,7 @@ final class RaftCore {
   private long nextPreVoteMillis = Long.MIN_VALUE;
 
   RaftCore(MemberContext context, MetadataFile metadata, EntryLog log, Listener listener) {
+    LibraryFailures.installHandler();
     this.context = context;
     this.log = log;
     this.listener = listener;
@@ -319,15 +320,24 @@ final class RaftCore {
   }
 
   private void finishCall() {
-    persistence.throwIfFailed();
+    throwCaughtFailure();
     if (node.state().leader() != null) {
       scheduler.resetElectionTimeout();
     }
     listener.onRaftStateChanged();
   }
 
-  private void throwIfFailed(CompletableFuture<?> result) {
+  /** Stops the node for an exception that the library caught. A disk failure is thrown as it is. */
+  private void throwCaughtFailure() {
+    RuntimeException failure = LibraryFailures.takeFailure();
     persistence.throwIfFailed();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void throwIfFailed(CompletableFuture<?> result) {
+    throwCaughtFailure();
     if (result.isCompletedExceptionally()) {
       throw new IllegalStateException("MicroRaft refused a valid call", result.exceptionNow());
     }

@@ -254,6 +254,22 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void failureThatTheLibraryCatchesStopsTheMember() {
+    TestGroup group = TestGroup.startFive(1, SMALL_LIMITS);
+    String name = group.getFollowers().getFirst();
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    group.getNode(name).setFailureHandler(failure::complete);
+    RuntimeException injected = new IllegalStateException("injected into a timer");
+
+    group.getMember(name).environment.libraryFailure = injected;
+    group.simulation.runUntil(failure::isDone, TIMEOUT_MILLIS);
+
+    assertThat(failure.join()).hasCause(injected);
+    group.startMember(name);
+    group.commitEverywhere(1);
+  }
+
+  @Test
   void failedSyncStopsTheMember() {
     TestGroup group = TestGroup.startFive(1, SMALL_LIMITS);
     String name = group.getFollowers().getFirst();

@@ -16,6 +16,9 @@ final class SyncStallingEnvironment implements Environment {
   private final List<Runnable> heldSubmissions = new ArrayList<>();
   private boolean stalled;
 
+  /** Thrown by the next call of {@link #getRandom} from within MicroRaft, unless it is null. */
+  RuntimeException libraryFailure;
+
   SyncStallingEnvironment(Environment delegate) {
     this.delegate = delegate;
   }
@@ -55,6 +58,15 @@ final class SyncStallingEnvironment implements Environment {
 
   @Override
   public RandomGenerator getRandom() {
+    RuntimeException failure = libraryFailure;
+    if (failure != null
+        && StackWalker.getInstance()
+            .walk(
+                frames ->
+                    frames.anyMatch(frame -> frame.getClassName().startsWith("io.microraft")))) {
+      libraryFailure = null;
+      throw failure;
+    }
     return delegate.getRandom();
   }
 

@@ -16,6 +16,7 @@ import io.oxbow.service.ReadView;
 import io.oxbow.site.log.SingleDiskRange;
 import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -167,6 +168,38 @@ final class RecoveryOrderTest extends RecoveryTestBase {
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(30);
     assertThat(getVerdict(RECEIPT).csn()).isLessThan(getVerdict(last).csn());
+  }
+
+  /**
+   * The session alternates between three sites, of which only the first follows generation 1. The
+   * third is late in the second recovery.
+   */
+  @Test
+  void lateWriteOfAnOlderGenerationPrecedesItsPostponedSuccessors() {
+    startFleet(SETTINGS);
+    List<WriteRequest> writes = new ArrayList<>();
+    for (int siteIndex : new int[] {0, 2, 1, 0, 1, 2, 1}) {
+      writes.add(createReceipt("a", writes.size() + 1, 1));
+      fleet.commitWrite(SimulatedCluster.SITES.get(siteIndex) + "-a", writes.getLast());
+      runbook.waitForCommonStock();
+    }
+    fleet.cutSite(SITE);
+    fleet.commitWrite("hq-1", createRecovery(restoreGroup(), 600));
+    fleet.waitUntil(() -> getStatus().get("reported_node_count").equals(6));
+    network.healAll();
+    fleet.cutSite(OTHER_SITE);
+    fleet.cutSite(RestoreRunbook.THIRD_SITE);
+    fleet.simulation.runFor(20_000);
+    assertThat(fleet.getStatus(NODE_A).csn()).isGreaterThan(1L << 45);
+    MEMBERS.forEach(fleet::wipeNode);
+    network.healAll();
+    fleet.cutSite(RestoreRunbook.THIRD_SITE);
+
+    recoverGroup(5);
+    network.healAll();
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(107);
+    assertThat(writes.stream().map(write -> getVerdict(write).csn())).isSorted();
   }
 
   /** The other session's reservation needs the roaming session's second receipt. */

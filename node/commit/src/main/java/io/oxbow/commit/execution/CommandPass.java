@@ -396,6 +396,10 @@ final class CommandPass {
           && !record.isDecided(pending.sequence)
           && writer.tryPostponeWrite(recovered, record, csn + 1)) {
         csn++;
+        if (recovered.report().getPostponed()) {
+          // Its new position may be among this step's remaining writes.
+          break;
+        }
       } else if (recovered.report().getListedCsn() != 0 && !isHeld) {
         csn++;
         if (writer != null) {

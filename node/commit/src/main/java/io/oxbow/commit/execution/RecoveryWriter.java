@@ -67,20 +67,22 @@ final class RecoveryWriter {
    * Stages the write again behind its copy of a later generation, if one is staged, and returns
    * whether it did. The newest verdict then decides, and this one is compared with the result. The
    * session's later writes of the older generation follow it, since they may require it. For the
-   * same reason, a write also moves behind its predecessor's copy of a later generation.
+   * same reason, a write also moves behind its predecessor's copy of a later generation. A write
+   * that was held moves again if a late report has brought such a copy.
    */
   boolean tryPostponeWrite(RecoveredWrite recovered, SessionRecord record, long csn) {
     ReportedWrite report = recovered.report();
-    if (!report.hasOrderCsn() || report.getPostponed()) {
+    if (!report.hasOrderCsn() || (report.getPostponed() && !step.hasRules())) {
       return false;
     }
     SessionKey session = recovered.pending().session.key;
     long sequence = recovered.pending().sequence;
     long newestCsn = 0;
-    for (int generation = Histories.getGeneration(report.getOrderCsn()) + 1;
+    for (int generation =
+            Histories.getGeneration(report.getOrderCsn()) + (report.getPostponed() ? 0 : 1);
         generation < step.getGeneration();
         generation++) {
-      // Sequence 0 has the CSN to which the session was last postponed.
+      // Sequence 0 has the CSN to which a step without rules last postponed the session.
       for (long orderSequence : new long[] {0, sequence - 1, sequence}) {
         newestCsn = Math.max(newestCsn, readOrderCsn(session, orderSequence, generation));
       }
@@ -94,11 +96,15 @@ final class RecoveryWriter {
         newestCsn = readOrderCsn(session, earlier, generation);
       }
     }
-    if (newestCsn == 0) {
+    if (newestCsn <= report.getOrderCsn()) {
       return false;
     }
-    writeOrderCsn(session, 0, newestCsn, csn);
-    ReportedWrite postponed = report.toBuilder().setOrderCsn(newestCsn).setPostponed(true).build();
+    writeOrderCsn(session, step.hasRules() ? sequence : 0, newestCsn, csn);
+    ReportedWrite.Builder moved = report.toBuilder().setOrderCsn(newestCsn).setPostponed(true);
+    if (step.hasRules() && !report.getPostponed()) {
+      moved.setReportedOrderCsn(report.getOrderCsn());
+    }
+    ReportedWrite postponed = moved.build();
     write(keys.createStagedKey(report), csn, null);
     write(keys.createStagedKey(postponed), csn, postponed.toByteArray());
     return true;
@@ -365,7 +371,7 @@ final class RecoveryWriter {
   private void unstageWrite(RecoveredWrite recovered, long csn) {
     ReportedWrite report = recovered.report();
     write(keys.createStagedKey(report), csn, null);
-    if (hasOrderRecord(report)) {
+    if (hasOrderRecord(report) || (report.getPostponed() && step.hasRules())) {
       PendingWrite pending = recovered.pending();
       int generation = Histories.getGeneration(report.getOrderCsn());
       write(keys.createOrderKey(pending.session.key, pending.sequence, generation), csn, null);

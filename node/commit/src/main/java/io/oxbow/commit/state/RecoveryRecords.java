@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code 'c' csn}: the {@code CsnRanges} of the lost history that one step recovered.
  *   <li>{@code 'e' replicaSet 0x00 session}: the highest {@code SessionEnd} that the set reported.
  *   <li>{@code 'g' session 0x00 sequence generation}: the CSN, as a varint, of a staged write's
- *       verdict in a generation above 0. Sequence 0 has that to which the session was postponed.
+ *       verdict in a generation above 0, or that to which it was postponed.
  *   <li>{@code 'k' generation key}: the earliest {@code CatalogChange} that a node reported for
  *       that key.
  *   <li>{@code 'l' session 0x00 sequence}: a {@code ListedWrite}.
@@ -148,13 +148,7 @@ public record RecoveryRecords(int generation) {
         'w',
         key -> {
           key.writeLong(getSortCsn(write));
-          // Keys compare as unsigned bytes, so a later copy's -1 sorts last.
-          key.writeLong(
-              write.getVerdict().isEmpty() || write.getPostponed()
-                  ? (write.getLaterCopy() || ReportCodec.followsAnotherCopy(write)
-                      ? -1
-                      : Long.MAX_VALUE)
-                  : write.getRunVersion());
+          key.writeLong(computeRank(write));
           key.writeLong(write.getTimestamp());
           key.writeLong(write.getOriginId());
           key.writeLong(write.getEntryIndex());
@@ -204,6 +198,18 @@ public record RecoveryRecords(int generation) {
           new String(key, nameOffset, key.length - nameOffset, StandardCharsets.UTF_8), record);
     }
     return records;
+  }
+
+  /** Orders the writes of one sort CSN, as an unsigned number. Postponed ones keep their order. */
+  private static long computeRank(ReportedWrite write) {
+    boolean isDuplicate = write.getLaterCopy() || ReportCodec.followsAnotherCopy(write);
+    if (write.getPostponed() && write.hasReportedOrderCsn()) {
+      return (1L << 62) + 2 * write.getReportedOrderCsn() + (isDuplicate ? 1 : 0);
+    }
+    if (write.getVerdict().isEmpty() || write.getPostponed()) {
+      return isDuplicate ? -1 : Long.MAX_VALUE;
+    }
+    return write.getRunVersion();
   }
 
   private static void writeWriteId(ByteWriter key, SessionKey session, long sequence) {

@@ -212,8 +212,12 @@ final class GoodsCheck {
     if (OBSERVING_PROCEDURES.contains(write.operation().procedure())
         && "holding_changed".equals(verdict.detail().get("code"))) {
       result.incrementCount(Counter.CHANGED_HOLDINGS);
-      // After a restore, the write that made the observed holding may run later, or never.
-      ReusedIds ids = restoreCheck.followsRestore(verdict.csn()) ? issuedIds : executedIds;
+      // After a restore, the write that made the observed holding may run later, or never. It may
+      // also run later if a resend has carried the observation to a node without that write.
+      WriteId id = new WriteId(write.session(), write.sequence());
+      boolean wasResent = submissionMicros.getOrDefault(id, List.of()).size() > 1;
+      ReusedIds ids =
+          wasResent || restoreCheck.followsRestore(verdict.csn()) ? issuedIds : executedIds;
       if (!ids.containsIdOf(write)) {
         addViolation("only one write used the id of " + write + ", which has " + verdict);
       }

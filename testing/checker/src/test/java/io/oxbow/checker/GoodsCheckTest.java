@@ -85,6 +85,22 @@ final class GoodsCheckTest {
     assertThat(result.getViolationCount()).isEqualTo(violationCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 2, 0", "2, 1, 1", "1, 2, 1"})
+  void resentWriteMayHaveObservedAHoldingThatRunsLater(
+      int issuedCount, int sendCount, int violationCount) {
+    for (int index = 0; index < issuedCount; index++) {
+      check.addWrite(
+          new Write("s" + index, 1, new Operation("reserve_stock", STOCK), List.of(), false));
+    }
+    for (int index = 0; index < sendCount; index++) {
+      check.addSubmission(new Submission("s", 2, 10));
+    }
+    addVerdict("reserve_stock", STOCK, TWO_UNITS);
+    addVerdict("release_stock", STOCK, Map.of("code", "holding_changed"));
+    assertThat(result.getViolationCount()).isEqualTo(violationCount);
+  }
+
   private void addVerdict(
       String procedure, Map<String, Object> arguments, Map<String, Object> detail) {
     sequence++;

@@ -232,6 +232,8 @@ final class ReportedPredictionTest extends SessionTestBase {
             .getEncoded();
     encoded[0] = 2;
     restartWithLoggedWrite(NODE_A, Write.wrap(encoded));
+    // A hedged request has left a second copy.
+    restartWithLoggedWrite(NODE_B, Write.wrap(encoded));
 
     assertThat(SITE_NODES)
         .map(node -> scanner.logWrite(node, binding).outcome())
@@ -266,7 +268,7 @@ final class ReportedPredictionTest extends SessionTestBase {
   private void restartWithLoggedWrite(String name, Write write) {
     SimulatedNode node = cluster.getSimulation().getNode(name);
     node.kill();
-    Entry entry = Entry.fromWrites(7, 1000, List.of(write));
+    Entry entry = Entry.fromWrites(SITE_NODES.indexOf(name) + 1L, 1000, List.of(write));
     ByteWriter record = new ByteWriter(256);
     record.writeByte(1);
     record.writeLong(entry.originId());

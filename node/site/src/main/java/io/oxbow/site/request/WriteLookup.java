@@ -103,7 +103,7 @@ public final class WriteLookup {
     Write write = published.readWrite(stamp);
     long sequence = write.getSequence();
     // Earlier releases reported each binding conflict at once, so its client has acted on it.
-    boolean wasReported = write.getFormatVersion() < 3 && !session.hasOtherCopy(sequence);
+    boolean wasReported = write.getFormatVersion() < 3;
     // The client of such a write takes any conflict for final.
     boolean isUnconfirmed =
         current.outcome() == Outcome.CONFLICT

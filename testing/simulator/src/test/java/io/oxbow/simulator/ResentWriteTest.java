@@ -36,6 +36,33 @@ final class ResentWriteTest extends SessionTestBase {
   }
 
   @Test
+  void writeThatFollowsReadsOfAnotherSiteIsAcceptedOnceThoseHaveCommitted() {
+    isolateNodes(OTHER_SITE_NODES);
+    new ScriptedScanner(cluster).logWrite(OTHER_SITE_NODE, createReceipt("other", 1, 1));
+    readStock(OTHER_SITE_NODE);
+    SessionToken readToken = scanner.token;
+    assertRefused(resendFollowingReads(readToken), ErrorCode.SESSION_AHEAD);
+
+    healNetwork();
+
+    assertThat(resendFollowingReads(readToken)).isInstanceOf(WriteStatus.class);
+    assertThat(scanner.token.readVector().isEmpty()).isTrue();
+  }
+
+  @Test
+  void lostWriteThatFollowsReadsOfAnotherSiteCanBeResent() {
+    isolateNodes(OTHER_SITE_NODES);
+    new ScriptedScanner(cluster).logWrite(OTHER_SITE_NODE, createReceipt("other", 1, 1));
+    readStock(OTHER_SITE_NODE);
+    SessionToken readToken = scanner.token;
+    healNetwork();
+    isolateNodes(List.of(NODE_A));
+    scanner.logWrite(NODE_A, RECEIPT);
+
+    assertThat(resendFollowingReads(readToken)).isInstanceOf(WriteStatus.class);
+  }
+
+  @Test
   void siteAcceptsNoWriteForAnotherSitesScope() {
     String scope =
         ValidationScope.format(

@@ -7,7 +7,6 @@ import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replication.state.Effect;
-import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.DryRun;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves reads of records under the session guarantees. Owned by the main loop. */
 public final class RecordReads {
-  /** With an uplink, what the token names is bound to arrive, so a longer wait pays. */
-  private static final int CONNECTED_WAIT_FACTOR = 8;
 
   /** A peer's write normally arrives well within this fraction of the wait. */
   private static final int FORWARDING_DELAY_DIVISOR = 10;
@@ -264,12 +261,10 @@ public final class RecordReads {
 
     /** {@code isHeld} is checked again, because a snapshot may drop the partition meanwhile. */
     void start(BooleanSupplier isHeld, Supplier<@Nullable Refusal> check, Runnable readRemotely) {
-      long waitMillis = support.settings().siteSessionWaitMillis();
-      boolean connected = support.queries().isAvailable();
       support
           .waiters()
           .awaitView(
-              connected ? CONNECTED_WAIT_FACTOR * waitMillis : waitMillis,
+              support.getTokenWaitMillis(),
               () -> {
                 if (answered) {
                   return true;
@@ -286,9 +281,9 @@ public final class RecordReads {
                 answered = true;
                 responder.refuse(Refusal.createSessionAhead());
               });
-      if (!answered && connected) {
-        EventLoop loop = support.environment().getMainLoop();
-        loop.schedule(waitMillis / 2, this::resolveRemotely);
+      if (!answered) {
+        support.scheduleTokenResolution(
+            context, () -> !answered, csn -> token = context.token().resolveAt(csn));
       }
     }
 
@@ -338,23 +333,6 @@ public final class RecordReads {
         SessionToken issued = support.guarantees().issueReadToken(token, tentative);
         support.respondWhenDurable(result, issued, tentative, tracingResponder);
       }
-    }
-
-    /** Asks which CSN covers the token, which may name writes of another site. */
-    private void resolveRemotely() {
-      if (answered) {
-        return;
-      }
-      support
-          .commitGroup()
-          .resolveToken(
-              context,
-              Responders.create(
-                  (csn, _) -> {
-                    token = context.token().resolveAt(csn);
-                    support.waiters().onEntriesPublished();
-                  },
-                  _ -> {}));
     }
   }
 }

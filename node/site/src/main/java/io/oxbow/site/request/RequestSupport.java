@@ -4,7 +4,9 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.ReadService;
 import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
+import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
@@ -13,6 +15,8 @@ import io.oxbow.site.peer.PeerReads;
 import io.oxbow.site.peer.QueryLink;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.trace.SiteTracer;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * What the request handlers of a site node share.
@@ -35,6 +39,41 @@ public record RequestSupport(
     ReadService commitGroup,
     PeerReads peerReads,
     LongPolls longPolls) {
+
+  /** With an uplink, what the token names is bound to arrive, so a longer wait pays. */
+  private static final int CONNECTED_WAIT_FACTOR = 8;
+
+  /** Returns how long a request waits for the view to cover its token. */
+  long getTokenWaitMillis() {
+    return settings.siteSessionWaitMillis() * (queries.isAvailable() ? CONNECTED_WAIT_FACTOR : 1);
+  }
+
+  /**
+   * Asks which CSN covers the token of {@code context}, which may name writes of another site, if
+   * {@code isWaiting} still holds after a short delay. It then retries the waiting requests.
+   */
+  void scheduleTokenResolution(
+      RequestContext context, BooleanSupplier isWaiting, LongConsumer onResolved) {
+    if (!queries.isAvailable()) {
+      return;
+    }
+    Responder<Long> responder =
+        Responders.create(
+            (csn, _) -> {
+              onResolved.accept(csn);
+              waiters.onEntriesPublished();
+            },
+            _ -> {});
+    environment
+        .getMainLoop()
+        .schedule(
+            settings.siteSessionWaitMillis() / 2,
+            () -> {
+              if (isWaiting.getAsBoolean()) {
+                commitGroup.resolveToken(context, responder);
+              }
+            });
+  }
 
   /** Responds with what was just read from the published view, once that may be exposed. */
   <T> void respondWhenDurable(

@@ -18,7 +18,6 @@ import io.oxbow.replay.WriteRunner;
 import io.oxbow.runtime.Clock;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
-import io.oxbow.service.SessionToken;
 import io.oxbow.service.ValidationScope;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
@@ -59,6 +58,7 @@ public final class WriteAcceptance {
   private final AcceptanceQueue queue;
   private final WriteReplyCollector reply;
   private final SessionOrder order;
+  private final FollowedReads reads;
   private final RemoteVerdicts remoteVerdicts;
   private boolean entryFull;
 
@@ -90,6 +90,7 @@ public final class WriteAcceptance {
     this.queue = queue;
     this.reply = reply;
     order = new SessionOrder(published, context);
+    reads = new FollowedReads(support, context);
     remoteVerdicts = new RemoteVerdicts(support, context);
   }
 
@@ -155,6 +156,10 @@ public final class WriteAcceptance {
    */
   boolean replyOrWait() {
     if (getRemainingWriteCount() == 0) {
+      long coveringCsn = reads.findCoveringCsn(context.token());
+      if (coveringCsn != 0) {
+        reply.resolveToken(coveringCsn);
+      }
       reply.send();
     } else if (nextWait == Wait.REMOTE_VERDICT) {
       fetchRemoteVerdicts();
@@ -172,12 +177,17 @@ public final class WriteAcceptance {
 
   private void awaitUnblocking(WriteSubmission submission) {
     boolean rebasing = nextWait == Wait.REBASE;
+    long timeoutMillis = support.settings().siteSessionWaitMillis();
+    if (rebasing) {
+      timeoutMillis = support.settings().siteRebaseWaitMillis() - published.getRebaseMillis();
+    } else if (reads.lacksReads(submission)) {
+      timeoutMillis = support.getTokenWaitMillis();
+      reads.resolveTokens(submission);
+    }
     support
         .waiters()
         .awaitView(
-            rebasing
-                ? support.settings().siteRebaseWaitMillis() - published.getRebaseMillis()
-                : support.settings().siteSessionWaitMillis(),
+            timeoutMillis,
             () -> {
               boolean unblocked = findWait(getSession(submission), submission) == Wait.NONE;
               if (unblocked) {
@@ -220,7 +230,8 @@ public final class WriteAcceptance {
     if (waited) {
       return Wait.NONE;
     }
-    boolean lacksToken = lacksReads(submission) || (hasUncoveredConflict && !isTokenCovered());
+    boolean lacksToken =
+        reads.lacksReads(submission) || (hasUncoveredConflict && !isTokenCovered());
     boolean lacksPredecessor =
         !order.holdsPredecessor(session, request)
             && (order.isBehindToken() || !context.showsPredecessorVerdict(request));
@@ -231,18 +242,8 @@ public final class WriteAcceptance {
     return lacksToken || lacksPredecessor || lacksVerdict ? Wait.VIEW : Wait.NONE;
   }
 
-  /** The token of a resend names the write's own first copy, which a disk may have lost. */
-  private boolean lacksReads(WriteSubmission submission) {
-    List<SessionToken> readTokens = submission.readTokens();
-    return submission.writesFollowReads()
-        && !isTokenCovered()
-        && (readTokens == null
-            || !readTokens.stream()
-                .allMatch(token -> support.guarantees().isCovered(token, /* tentative= */ true)));
-  }
-
   private boolean isTokenCovered() {
-    return support.guarantees().isCovered(context.token(), /* tentative= */ true);
+    return reads.isCovered(context.token());
   }
 
   private void acceptWrite(SessionState session, WriteSubmission submission) {
@@ -316,7 +317,7 @@ public final class WriteAcceptance {
           "min_copies",
           0);
     }
-    return lacksReads(submission) ? Refusal.createSessionAhead() : null;
+    return reads.lacksReads(submission) ? Refusal.createSessionAhead() : null;
   }
 
   private void executeWrite(SessionState session, WriteSubmission submission)

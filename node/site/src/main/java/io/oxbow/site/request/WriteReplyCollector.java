@@ -117,6 +117,11 @@ public final class WriteReplyCollector {
     delaysReadsUntilCommit = true;
   }
 
+  /** Notes that {@code csn} covers the request's token, so that the next request need not ask. */
+  void resolveToken(long csn) {
+    token = token.resolveAt(csn);
+  }
+
   void addResult(SessionKey session, WriteSubmission submission, WriteResult result) {
     sessions.add(session);
     submissions.add(submission);

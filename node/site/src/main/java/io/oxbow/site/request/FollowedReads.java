@@ -1,0 +1,59 @@
+package io.oxbow.site.request;
+
+import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteSubmission;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Decides for the writes of one request whether the view has the reads that they must follow. Owned
+ * by the main loop.
+ */
+final class FollowedReads {
+  private final RequestSupport support;
+  private final RequestContext context;
+
+  /** The commit group's answers. Only it knows whether another site's entries have committed. */
+  private final Map<SessionToken, Long> coveringCsns = new HashMap<>();
+
+  FollowedReads(RequestSupport support, RequestContext context) {
+    this.support = support;
+    this.context = context;
+  }
+
+  /** The token of a resend names the write's own first copy, which a disk may have lost. */
+  boolean lacksReads(WriteSubmission submission) {
+    List<SessionToken> readTokens = submission.readTokens();
+    return submission.writesFollowReads()
+        && !isCovered(context.token())
+        && (readTokens == null || !readTokens.stream().allMatch(this::isCovered));
+  }
+
+  boolean isCovered(SessionToken token) {
+    return findCoveringCsn(token) != 0
+        || support.guarantees().isCovered(token, /* tentative= */ true);
+  }
+
+  /** Returns the CSN that the commit group gave for {@code token} if the view has it, or 0. */
+  long findCoveringCsn(SessionToken token) {
+    long csn = coveringCsns.isEmpty() ? 0 : coveringCsns.getOrDefault(token, 0L);
+    return csn <= support.published().getCsn() ? csn : 0;
+  }
+
+  /** Asks the commit group about each token that {@code submission} waits for. */
+  void resolveTokens(WriteSubmission submission) {
+    List<SessionToken> readTokens = Objects.requireNonNullElse(submission.readTokens(), List.of());
+    Stream.concat(Stream.of(context.token()), readTokens.stream())
+        .distinct()
+        .forEach(
+            token ->
+                support.scheduleTokenResolution(
+                    new RequestContext(context.caller(), token),
+                    () -> lacksReads(submission) && !isCovered(token),
+                    csn -> coveringCsns.putIfAbsent(token, csn)));
+  }
+}

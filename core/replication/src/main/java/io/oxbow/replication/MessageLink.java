@@ -53,6 +53,8 @@ public final class MessageLink {
   private boolean open;
   private boolean closed;
   private long millisWithoutData;
+  private long receivedMessageBytes;
+  private boolean awaitsEcho;
 
   private MessageLink(EventLoop loop, Timeouts timeouts, Link link, Handler handler) {
     this.loop = loop;
@@ -133,6 +135,21 @@ public final class MessageLink {
     return isOpen() && millisWithoutData < timeouts.silenceMillis();
   }
 
+  /** Returns the bytes that have arrived, including those of an incomplete message. */
+  public long getReceivedBytes() {
+    return receivedMessageBytes + link.getPartialMessageBytes();
+  }
+
+  /** Requests an echo, which waits behind the queued messages of both directions. */
+  public void requestEcho() {
+    awaitsEcho = true;
+    send(Envelope.newBuilder().setHeartbeat(Heartbeat.newBuilder().setRequestsEcho(true)));
+  }
+
+  public boolean awaitsEcho() {
+    return awaitsEcho;
+  }
+
   /** Closes the link because the peer sent something that {@code cause} describes. */
   public void closeMalformed(Exception cause) {
     LOG.warn("closing the link to {}: malformed message: {}", getPeerName(), cause.getMessage());
@@ -176,14 +193,25 @@ public final class MessageLink {
       return;
     }
     activity.resetSilence();
+    receivedMessageBytes += bytes.length;
     try {
       Envelope message = Envelope.parseFrom(bytes);
-      if (!message.hasHeartbeat()) {
+      if (message.hasHeartbeat()) {
+        handleHeartbeat(message.getHeartbeat());
+      } else {
         millisWithoutData = 0;
         handler.onMessage(this, message);
       }
     } catch (InvalidProtocolBufferException | MalformedDataException e) {
       closeMalformed(e);
+    }
+  }
+
+  private void handleHeartbeat(Heartbeat heartbeat) {
+    awaitsEcho &= !heartbeat.getIsEcho();
+    // Echoes that the peer does not read must not accumulate here.
+    if (heartbeat.getRequestsEcho() && getQueuedBytes() < Link.MAX_MESSAGE_BYTES) {
+      send(Envelope.newBuilder().setHeartbeat(Heartbeat.newBuilder().setIsEcho(true)));
     }
   }
 

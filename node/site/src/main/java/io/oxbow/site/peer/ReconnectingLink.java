@@ -83,6 +83,12 @@ public final class ReconnectingLink implements MessageLink.Handler {
     }
   }
 
+  /** Moves the link to the candidate after its current one. */
+  public void switchToNextTarget() {
+    List<String> names = candidateNames.get();
+    switchTarget(names.get(Math.floorMod(candidateIndex + 1, names.size())));
+  }
+
   /** Returns whether the link is open, or is the one that {@link #switchTarget} is opening. */
   public boolean isOpenOrSwitching() {
     return (enabled && switching) || getOpenLink() != null;

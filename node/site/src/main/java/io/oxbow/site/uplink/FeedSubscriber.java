@@ -43,6 +43,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   private final Replica replica;
   private final SnapshotHandoff handoff;
   private final ReconnectingLink connection;
+  private final SlowLinkDetector slowLinkDetector;
   private final Runnable onEvent;
   private final HeldFrames heldFrames;
   private final SiteIdentity identity;
@@ -92,6 +93,7 @@ final class FeedSubscriber implements MessageLink.Handler {
             identity.commitNodeNames(),
             identity.siteName().hashCode(),
             this);
+    slowLinkDetector = new SlowLinkDetector(connection, environment.getMetrics());
   }
 
   ReconnectingLink getConnection() {
@@ -121,6 +123,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   }
 
   void handleTick(long elapsedMillis) {
+    slowLinkDetector.handleTick(elapsedMillis);
     MessageLink link = connection.getOpenLink();
     if (link == null) {
       return;
@@ -233,7 +236,7 @@ final class FeedSubscriber implements MessageLink.Handler {
     stalledMillis = 0;
     var _ = appendFrames(heldFrames.takeAllFrames());
     clearSubscription();
-    if (handoff.isSource(link)) {
+    if (handoff.isSource(link) && !slowLinkDetector.isSlow(link)) {
       // That member keeps its pinned view for a while, which saves a further round.
       connection.redirect(link.getPeerName());
     }

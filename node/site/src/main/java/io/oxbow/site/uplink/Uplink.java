@@ -57,6 +57,7 @@ public final class Uplink {
   private final UplinkDiagnosis diagnosis;
   private final FeedSubscriber feed;
   private final Uploader uploader;
+  private final SlowLinkDetector slowUploadDetector;
   private final LeaderWatch leaderWatch;
   private final BooleanSupplier awaitsPeerWrites;
   private final UploadHorizon horizon;
@@ -105,6 +106,7 @@ public final class Uplink {
                 settings.siteBlockBytes()),
             horizon::allowsUploads,
             onEvent);
+    slowUploadDetector = new SlowLinkDetector(uploader.getConnection(), environment.getMetrics());
     reporter = new RecoveryReporter(environment, identity, parts, horizon);
     leaderWatch =
         new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
@@ -162,6 +164,7 @@ public final class Uplink {
       claimedMillis += elapsedMillis;
     }
     feed.handleTick(elapsedMillis);
+    slowUploadDetector.handleTick(elapsedMillis);
     leaderWatch.setEnabled(feed.isConnected() || uploader.isConnected());
     horizon.handleTick(
         elapsedMillis,

@@ -2,6 +2,7 @@ package io.oxbow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
@@ -11,6 +12,8 @@ import io.oxbow.service.RecordResult;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -38,13 +41,9 @@ final class TailMergeTest extends SessionTestBase {
     }
   }
 
-  /** Execution takes no simulated time, so a slow link prolongs the merge. */
   @Test
   void nodesThatNeverSplitReadEachOthersWritesDuringTheMerge() {
-    acceptTailsAndRejoin(SIDE_WRITE_COUNT / 2);
-    for (String node : List.of(NODE_A, NODE_B)) {
-      cluster.getSimulation().getNetwork().setBandwidth(NODE_C, node, SLOW_BYTES_PER_SECOND);
-    }
+    startSlowMerge();
 
     for (long sequence = 1; sequence <= 40; sequence++) {
       scanner.logWrite(
@@ -69,6 +68,44 @@ final class TailMergeTest extends SessionTestBase {
     }
 
     assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_reads")).isGreaterThan(5);
+  }
+
+  @Test
+  void tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge() {
+    startSlowMerge();
+
+    List<ErrorCode> refusalCodes = new ArrayList<>();
+    for (long sequence = 1; sequence <= 20; sequence++) {
+      scanner.logWrite(NODE_A, createReceipt("first", sequence, 1));
+      scanner.logWrite(NODE_B, createReceipt("second", sequence, 1));
+      SimulatedCluster.Answer<RecordResult> answer =
+          scanner.sendRequest(
+              NODE_B,
+              (service, responder) ->
+                  service.getRecord(
+                      scanner.getContext(),
+                      RecordKey.of(PARTITION, "stock/A"),
+                      ReadView.TENTATIVE,
+                      responder));
+      if (answer.refusal() != null) {
+        refusalCodes.add(answer.refusal().code());
+      }
+      cluster.getSimulation().runFor(200);
+    }
+    cluster.getSimulation().runFor(10_000);
+
+    assertThat(readStock(NODE_B)).isEqualTo(SIDE_WRITE_COUNT + 40L);
+    assertThat(refusalCodes).isSubsetOf(ErrorCode.SESSION_AHEAD);
+    ExpectedFailure.expectFailure(
+        "tail-merge-refuses-reads", () -> assertThat(refusalCodes).isEmpty());
+  }
+
+  /** Execution takes no simulated time, so a slow link prolongs the merge. */
+  private void startSlowMerge() {
+    acceptTailsAndRejoin(SIDE_WRITE_COUNT / 2);
+    for (String node : List.of(NODE_A, NODE_B)) {
+      cluster.getSimulation().getNetwork().setBandwidth(NODE_C, node, SLOW_BYTES_PER_SECOND);
+    }
   }
 
   private void acceptTailsAndRejoin(int sideWriteCount) {

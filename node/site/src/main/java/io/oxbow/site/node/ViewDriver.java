@@ -155,8 +155,11 @@ final class ViewDriver {
 
   private boolean isQueueCollapseDue() {
     long runningReplayCount = getReplayCount() - replayCountAtPublication;
+    long remainingWriteCount = countRemainingWrites();
     return PacingPolicy.isQueueCollapseDue(
-        Math.max(runningReplayCount, lastRebaseReplays.count()), countRemainingWrites());
+        Math.max(runningReplayCount, lastRebaseReplays.count()),
+        replica.getTail().getWriteCount() - remainingWriteCount,
+        remainingWriteCount);
   }
 
   private long countRemainingWrites() {

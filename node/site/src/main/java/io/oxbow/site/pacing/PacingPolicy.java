@@ -107,13 +107,18 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
   /**
    * Returns whether a full queue of commits drops its changes to make room for more. The next
    * rebase must then read every key of the tail. Otherwise each rebase removes at most one queue of
-   * commits, so a drain that replays the whole tail each time is quadratic.
+   * commits, so a drain that replays any fixed share of the tail each time is quadratic. Replays
+   * that do not outnumber the removed writes add up to at most the tail's length.
    *
    * @param replayCount the replays of the running rebase or the previous one, whichever has more
+   * @param queuedWriteCount the writes that the queued commits remove from the tail
    * @param remainingWriteCount the writes that will stay in the tail after the queued commits
    */
-  public static boolean isQueueCollapseDue(long replayCount, long remainingWriteCount) {
-    return remainingWriteCount >= MIN_COLLAPSE_WRITES && replayCount >= remainingWriteCount / 2;
+  public static boolean isQueueCollapseDue(
+      long replayCount, long queuedWriteCount, long remainingWriteCount) {
+    return remainingWriteCount >= MIN_COLLAPSE_WRITES
+        && replayCount
+            >= Math.min(remainingWriteCount / 2, Math.max(queuedWriteCount, MIN_COLLAPSE_WRITES));
   }
 
   /**

@@ -1,0 +1,103 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.ReadView;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.site.node.SiteNode;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A long tail drains, while headquarters keeps changing the records of a third of its writes. */
+final class PartlyContendedDrainTest {
+  private static final int SHORT_WRITE_COUNT = 6_000;
+  private static final int SIZE_FACTOR = 10;
+  private static final int BATCH_WRITE_COUNT = 1_000;
+  private static final long UPLINK_BYTES_PER_SECOND = 10_000_000;
+  private static final int LABEL_BYTES = 300;
+
+  /** The commits of about 1,000 writes. */
+  private static final int REBASE_BYTES = 128 << 10;
+
+  @Test
+  void replaysGrowLinearlyWithTheTail() {
+    long shortReplayCount = countReplays(SHORT_WRITE_COUNT);
+    long longReplayCount = countReplays(SIZE_FACTOR * SHORT_WRITE_COUNT);
+
+    assertThat(shortReplayCount).isGreaterThan(SHORT_WRITE_COUNT / 10);
+    assertThat(longReplayCount).isLessThan(2 * SIZE_FACTOR * shortReplayCount);
+  }
+
+  private static long countReplays(int writeCount) {
+    RecoveryCluster fleet =
+        new RecoveryCluster(
+            1,
+            SettingsRecords.replaceComponents(
+                SiteSettings.DEFAULTS, Map.of("siteRebaseBytes", REBASE_BYTES)),
+            SITE);
+    fleet.startSite(SITE);
+    fleet.cutSite(SITE);
+    for (long first = 1; first <= writeCount; first += BATCH_WRITE_COUNT) {
+      List<WriteSubmission> batch =
+          LongStream.range(first, first + BATCH_WRITE_COUNT)
+              .mapToObj(
+                  sequence ->
+                      new WriteSubmission(createWrite(sequence, fleet.simulation.getRandom())))
+              .toList();
+      List<WriteResult> results =
+          fleet.sendRequest(
+              NODE_A,
+              (service, responder) -> service.submitWrites(NodePair.CONTEXT, batch, 0, responder));
+      assertThat(results).hasOnlyElementsOfType(WriteStatus.class);
+    }
+    for (String member : SimulatedCluster.COMMIT_NODES) {
+      fleet.simulation.getNetwork().setBandwidth(NODE_A, member, UPLINK_BYTES_PER_SECOND);
+    }
+
+    fleet.simulation.getNetwork().healAll();
+    long receiptCount = 0;
+    while (fleet.getStatus(NODE_A).tentativeCount() > 0) {
+      assertThat(receiptCount).as("receipts during the drain").isLessThan(2_000);
+      fleet.commitWrite("hq-1", createReceipt("hq", ++receiptCount, 1));
+      fleet.simulation.runFor(10);
+      assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE) - writeCount / 3)
+          .isBetween(0L, receiptCount);
+    }
+    return ((SiteNode) fleet.cluster.findService(NODE_A))
+        .readPublishedView()
+        .view()
+        .getCounters()
+        .replayCount();
+  }
+
+  private static WriteRequest createWrite(long sequence, RandomGenerator random) {
+    byte[] label = new byte[LABEL_BYTES];
+    random.nextBytes(label);
+    return sequence % 3 == 0
+        ? createReceipt("tail", sequence, 1)
+        : WriteRequest.createCall(
+            "tail",
+            sequence,
+            "create_pallet",
+            Map.of(
+                "partition",
+                "global",
+                "pallet_id",
+                "p" + sequence,
+                "location",
+                "L1",
+                "attributes",
+                Map.of("label", Base64.getEncoder().encodeToString(label))));
+  }
+}

@@ -75,6 +75,12 @@ final class LongRebaseTest extends SessionTestBase {
   void writeThatOnlyTheRunningRebaseHasGetsItsVerdictAndASuccessor() {
     isolateNodes(List.of(NODE_A));
     long csn = scanner.decideWrite(NODE_B, createReceipt("s", 1, 1)).csn();
+    // Until node C has published the commit, it would also send the write as a tentative one.
+    cluster
+        .getSimulation()
+        .runUntil(
+            () -> cluster.findService(NODE_C).getStatus().csn() >= csn,
+            ScriptedScanner.TIMEOUT_MILLIS);
     logCostlyWrites();
     cluster.getSimulation().getNetwork().healAll();
     cluster.getSimulation().getNetwork().isolate(SITE_NODES);

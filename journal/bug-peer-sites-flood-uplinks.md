@@ -10,3 +10,6 @@
 - **Cost.** A write reaches a peer site's nodes in up to three hops. If an end of the selected link fails, the exchange stops for about 1 s; if only that link is cut, for 3 s.
 - **Why the checks missed it.** The simulator limits each link's bandwidth separately, and no test counted the bytes between sites.
 - **Test.** `PeerSiteTrafficTest`. Its three counts of bytes fail without the fix.
+
+With this fix, the seed passed as it first ran: `--workload warehouse --records 200000 --sites 4 --rate 40 --duration 30m`, on a 32-core machine with a load of 55 to 110. The faults began after 4.4 minutes.
+The checker saw 1,349,197 writes and no violation, and the longest verdict gap was 4.1 s. This run completed no prefetch either.

@@ -14,7 +14,7 @@ import java.util.Map;
 
 /**
  * Encodes the {@link WriteHashes} of a token's marks as further marks, which name no write. A node
- * of release 0.2.0 accepts and ignores those, so a client can change nodes during an upgrade.
+ * of an earlier release accepts and ignores those, so a client can change nodes during an upgrade.
  *
  * <p>Such a mark's principal is U+0001, which no client has. Its session is base64url of the hash
  * code of the real session's key, followed by the hashes.
@@ -25,6 +25,9 @@ final class HashMarks {
   /** The least recently used sessions lose their hashes beyond this many, which bounds a token. */
   private static final int MAX_HASH_COUNT = 2 * WriteHashes.MAX_COUNT;
 
+  /** Keeps a mark's session within the 128 bytes that release 0.1.0 accepts. */
+  private static final int MAX_HASHES_PER_MARK = 16;
+
   private HashMarks() {}
 
   /** Returns the marks that encode the hashes of {@code marks}, followed by {@code marks}. */
@@ -33,13 +36,14 @@ final class HashMarks {
     int hashCount = 0;
     for (Mark mark : marks.reversed()) {
       hashCount += mark.hashes().getCount();
-      if (hashCount > MAX_HASH_COUNT || encoded.size() == SessionToken.MAX_MARKS) {
+      List<WriteHashes> parts = mark.hashes().splitHashes(MAX_HASHES_PER_MARK);
+      if (hashCount > MAX_HASH_COUNT || encoded.size() + parts.size() > SessionToken.MAX_MARKS) {
         break;
       }
-      if (mark.hashes().getCount() > 0) {
+      for (WriteHashes part : parts) {
         ByteWriter payload = new ByteWriter(32);
         payload.writeVarint(Integer.toUnsignedLong(mark.session().hashCode()));
-        mark.hashes().writeTo(payload);
+        part.writeTo(payload);
         String key =
             KEY_PREFIX
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(payload.toByteArray());

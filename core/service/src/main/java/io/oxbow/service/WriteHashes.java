@@ -2,7 +2,9 @@ package io.oxbow.service;
 
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -53,7 +55,18 @@ public record WriteHashes(NavigableMap<Long, Integer> hashesBySequence) {
     return hashesBySequence.size();
   }
 
-  /** Writes at most {@code 9 + 5 * MAX_COUNT} bytes. */
+  List<WriteHashes> splitHashes(int maxCount) {
+    List<WriteHashes> parts = new ArrayList<>(2);
+    for (var entry : hashesBySequence.entrySet()) {
+      if (parts.isEmpty() || parts.getLast().getCount() == maxCount) {
+        parts.add(new WriteHashes(new TreeMap<>()));
+      }
+      parts.getLast().hashesBySequence.put(entry.getKey(), entry.getValue());
+    }
+    return parts;
+  }
+
+  /** Writes at most {@code 9 + 5 * getCount()} bytes. */
   void writeTo(ByteWriter output) {
     long previous = 0;
     for (var entry : hashesBySequence.entrySet()) {

@@ -64,7 +64,8 @@ final class RetireSiteCommand implements Runnable {
       if (!blockers.isEmpty()) {
         throw new CommandException(String.join("; ", blockers));
       }
-      nodeNames.forEach(this::checkDrained);
+      boolean hasPeerSite = catalog.getReplicaSetMembers(site.replicaSet()).size() > 1;
+      nodeNames.forEach(name -> checkDrained(name, hasPeerSite));
       // Once its set is sealed past this change, the site holds no write and can acknowledge none.
       Topology.Site readOnly =
           new Topology.Site(
@@ -94,12 +95,20 @@ final class RetireSiteCommand implements Runnable {
         Map.of("retired", siteName, "open_exceptions", openCount));
   }
 
-  private void checkDrained(String nodeName) {
+  /**
+   * A tail also has the writes of a peer site, which goes on working. The seal tells them apart.
+   */
+  static boolean canRequestSeal(StatusReply status, boolean hasPeerSite) {
+    return status.tentativeCount() == 0
+        || (hasPeerSite && status.details().path("site_connected").asBoolean());
+  }
+
+  private void checkDrained(String nodeName, boolean hasPeerSite) {
     StatusReply status;
     try {
       OxbowClient node = new OxbowClient(connection.createOptions(nodeName));
       // The markers of a seal that a revocation has just requested are tentative writes too.
-      Polling.waitUntil(SEAL_TIMEOUT, () -> node.getStatus().tentativeCount() == 0);
+      Polling.waitUntil(SEAL_TIMEOUT, () -> canRequestSeal(node.getStatus(), hasPeerSite));
       status = node.getStatus();
     } catch (OxbowException e) {
       throw new CommandException(nodeName + " may hold tentative writes: " + e.getMessage(), e);
@@ -107,7 +116,7 @@ final class RetireSiteCommand implements Runnable {
     if (!status.ready()) {
       throw new CommandException(nodeName + " is not ready, so its tail is unknown");
     }
-    if (status.tentativeCount() > 0) {
+    if (!canRequestSeal(status, hasPeerSite)) {
       throw new CommandException(
           "%s holds %d tentative writes; stop the site's scanners and let them commit first"
               .formatted(nodeName, status.tentativeCount()));

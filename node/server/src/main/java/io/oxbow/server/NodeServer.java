@@ -22,6 +22,7 @@ import io.oxbow.server.transport.SocketNetwork;
 import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.Refusal;
+import io.oxbow.site.SiteIdentity;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DirectoryLabel;
 import io.oxbow.storage.Disk;
@@ -77,7 +78,7 @@ public final class NodeServer {
         Topology.Node self,
         Supplier<Topology> topology,
         CallerVerifier callerVerifier,
-        Supplier<String> credentialId);
+        Supplier<SiteIdentity.Credential> credential);
 
     /** Starts work that must precede {@link #createRole}. The node accepts links meanwhile. */
     default CompletableFuture<Void> prepareRole(
@@ -175,7 +176,14 @@ public final class NodeServer {
         callOnMainLoop(
             () ->
                 roleFactory.createRole(
-                    environment, disk, self, topology, this::verifyCaller, this::getCredentialId));
+                    environment,
+                    disk,
+                    self,
+                    topology,
+                    this::verifyCaller,
+                    () ->
+                        new SiteIdentity.Credential(
+                            getCredentialId(), network.isReportedRevoked())));
     // Only now, because a directory that the role refuses must keep its owner.
     if (!hasClusterLabel) {
       DirectoryLabel.CLUSTER.writeOwner(disk, lastTopology.clusterId());

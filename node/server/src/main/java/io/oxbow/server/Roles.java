@@ -48,7 +48,7 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
       Topology.Node self,
       Supplier<Topology> topology,
       CallerVerifier callerVerifier,
-      Supplier<String> credentialId) {
+      Supplier<SiteIdentity.Credential> credential) {
     Supplier<List<String>> commitNodeNames =
         () -> topology.get().listCommitNodes().stream().map(Topology.Node::name).toList();
     if (self.isCommitNode()) {
@@ -66,7 +66,7 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
             .map(node -> new SiteIdentity.Peer(node.name(), node.site()))
             .toList();
     SiteIdentity identity =
-        new SiteIdentity(self.name(), self.site(), peers, commitNodeNames, credentialId);
+        new SiteIdentity(self.name(), self.site(), peers, commitNodeNames, credential);
     SiteNode node = new SiteNode(environment, disk, identity, siteSettings);
     ThreadPriority.lowerStoreThreads();
     return new NodeServer.RunningRole(

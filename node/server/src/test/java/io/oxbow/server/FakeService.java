@@ -40,6 +40,7 @@ import io.oxbow.service.Waiters;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.site.SiteIdentity;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -73,7 +74,7 @@ final class FakeService implements NodeService {
   volatile RuntimeException readFailure;
   volatile int listedVerdictCount;
   volatile boolean hasVerdictRequest;
-  volatile Supplier<String> credentialId;
+  volatile Supplier<SiteIdentity.Credential> credential;
 
   private final Map<SessionKey, Long> lastSequences = new HashMap<>();
   private final List<WriteStatus> verdicts = new ArrayList<>();

@@ -241,11 +241,28 @@ final class LinkTest extends FleetTestBase {
   void roleKnowsTheIdOfTheLoadedCertificate() throws Exception {
     FleetAuthority.IssuedCertificate first = fleet.issueCertificate(SITE_NODE);
     FakeService site = fleet.startNode(SITE_NODE, first.files());
-    assertThat(site.credentialId.get()).isEqualTo(first.credentialId());
+    assertThat(site.credential.get().id()).isEqualTo(first.credentialId());
 
     String renewedId = fleet.issueCertificate(SITE_NODE).credentialId();
 
-    TestFleet.waitUntil(() -> site.credentialId.get().equals(renewedId));
+    TestFleet.waitUntil(() -> site.credential.get().id().equals(renewedId));
+  }
+
+  @Test
+  void roleLearnsOfItsRevocationFromARefusedLink() throws Exception {
+    startCommitNode(issueFiles(COMMIT_NODE));
+    FleetAuthority.IssuedCertificate certificate = fleet.issueCertificate(SITE_NODE);
+    commitNode.addRevocation("credential", certificate.credentialId());
+    FakeService site = fleet.startNode(SITE_NODE, certificate.files());
+    connectLink(site, Channel.FEED);
+    connected.expectClose();
+    assertThat(site.credential.get().isReportedRevoked()).isTrue();
+
+    String renewedId = fleet.issueCertificate(SITE_NODE).credentialId();
+    TestFleet.waitUntil(() -> site.credential.get().id().equals(renewedId));
+    connectLink(site, Channel.FEED);
+    connected.expectOpen();
+    assertThat(site.credential.get().isReportedRevoked()).isFalse();
   }
 
   @Test

@@ -125,9 +125,9 @@ final class TestFleet {
     servers.add(server);
     AtomicReference<FakeService> service = new AtomicReference<>();
     server.start(
-        (environment, _, self, _, _, credentialId) -> {
+        (environment, _, self, _, _, credential) -> {
           service.set(new FakeService(environment));
-          service.get().credentialId = credentialId;
+          service.get().credential = credential;
           return new NodeServer.RunningRole(
               service.get(),
               self.isCommitNode()

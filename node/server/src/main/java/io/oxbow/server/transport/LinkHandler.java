@@ -74,10 +74,14 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
       link.deliverMessage(context.channel(), message);
     } else {
       String refusal = Hello.decodeReply(message);
+      NodeIdentity identity = readPeerIdentity(context);
+      if (refusal.endsWith(PeerPolicy.REVOKED_SUFFIX)) {
+        network.getPolicy().checkPeer(link.getPeerName(), identity);
+        network.getRevocationReports().recordRefusal();
+      }
       if (!refusal.isEmpty()) {
         throw new LinkRefusedException("refused by the other end: " + refusal);
       }
-      NodeIdentity identity = readPeerIdentity(context);
       network.getPolicy().checkPeer(link.getPeerName(), identity);
       openLink(context, link, identity);
     }
@@ -119,6 +123,9 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
       ChannelHandlerContext context, SocketLink opened, @Nullable NodeIdentity identity) {
     cancelTimer();
     isOpen = true;
+    RevocationReports reports = network.getRevocationReports();
+    reports.recordOpen();
+    var _ = context.channel().closeFuture().addListener(_ -> reports.recordClose());
     Runnable recheckPeer =
         () -> {
           try {

@@ -45,6 +45,7 @@ public final class SocketNetwork implements Network {
 
   private final Options options;
   private final PeerPolicy policy;
+  private final RevocationReports revocationReports = new RevocationReports();
   private final LinkResources resources;
   private final EventLoopGroup socketThreads;
   private final Executor resolver;
@@ -136,6 +137,15 @@ public final class SocketNetwork implements Network {
                   handler));
     }
     return link;
+  }
+
+  /** Returns whether this node has no link, and another has refused it as revoked. */
+  public boolean isReportedRevoked() {
+    return revocationReports.isRevoked();
+  }
+
+  RevocationReports getRevocationReports() {
+    return revocationReports;
   }
 
   PeerPolicy getPolicy() {

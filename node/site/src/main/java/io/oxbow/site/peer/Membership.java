@@ -77,9 +77,11 @@ public final class Membership {
   }
 
   private boolean isRevoked() {
-    return catalog != null
-        && (catalog.isPrincipalRevoked(principal)
-            || catalog.isCredentialRevoked(identity.credentialId().get()));
+    SiteIdentity.Credential credential = identity.credential().get();
+    return credential.isReportedRevoked()
+        || (catalog != null
+            && (catalog.isPrincipalRevoked(principal)
+                || catalog.isCredentialRevoked(credential.id())));
   }
 
   /** Follows the catalog of {@code prefix}, and returns whether the peers have changed. */

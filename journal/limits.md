@@ -1,0 +1,36 @@
+# The limits that remain
+
+Release 0.3.0 went through every place where the manual promises less than the design asks for. Most were bugs, and have a file `bug-NAME.md`. This page gives the reason for each of the others.
+Most arguments have one form: two runs that a node cannot tell apart need different answers.
+
+## No fix is possible
+
+| Limit | Why | What the system detects |
+| --- | --- | --- |
+| A `single_disk` write is lost with its disk | A lone node must stay writable, and has one disk | The reply says so, `min_copies: 2` refuses, and the clients resend from their outboxes |
+| Damage to a log's last records passes for a torn tail | A power loss within an append leaves the same bytes | Damage before a later sync mark stops the node. A peer or an outbox has the writes |
+| A token that names a lost write gets `session_ahead` | A lost disk and a cut-off node look alike, and answering in the second case would break read-your-writes | Resending the write ends it |
+| Losing all five commit disks loses headquarters' unarchived writes, and CSNs change | No copy exists, and the gaps cannot be filled. Reusing a CSN would make old cursors and tokens silently wrong | The report has the missing CSNs and the changed verdicts. Old cursors get `history_forked` |
+| A recovery lacks writes beyond `site.retained_write_bytes`, and the order of expired verdicts | A site's disk is bounded, and the age of the last backup is not | The report has the missing CSNs |
+| Three old commit directories can form a second group | Until a message from the new history arrives, they are in the state of a group after a power loss, which must resume | Sites do not follow a history that they have left |
+| A restarted member needs four of five | Its disk may be an old copy, whose forgotten vote only the other four can rule out. [empty-disk-admission.md](empty-disk-admission.md) has the model, and the weaker rules that it refutes | The status names the wait |
+| An empty site node needs a peer | It cannot tell a new site from one whose other disks hold its acknowledged writes | The status names the wait |
+| A site that was cut while all five members moved cannot find them | It has no valid address, and only sites open links | `uplink_error` |
+| A cut site serves a revoked token, and a retired site acknowledges writes | No message reaches it, and a cut site must stay writable | Any peer passes the news on. Such writes are listed or rejected, and a supervisor can block a device locally |
+| Tentative outcomes change, two cut sites both win, and a firm prediction can change through the site's other nodes | Each side of a split accepts writes without the other | Every changed prediction is listed |
+| A clone of an outbox can deliver a write that the original skipped, or overturn its binding conflict | Neither the original nor any node that it reaches knows of the copy | It runs once, and is listed |
+| Verdicts expire | Disks are bounded, and a client may never return | The answer is `expired`, and the write never runs again |
+| A scheduled call has no deadline, and a dead node delays an expiry | That node may be cut off, and may have acknowledged a pick | `pending_seal` names the node |
+| A result can be withheld | It can quote records that the token may not read | The verdict itself is always given |
+| A compromised site node writes as any principal | A cut site authenticates its scanners alone, and sees their bearer tokens | The commit group limits it to the site's partitions |
+| Divergence is served until a digest finds it | A wrong record with a right checksum shows only in a comparison, which a cut site cannot make | `digest_mismatches` |
+| A watcher that is slower than its prefix never becomes current | No bounded buffer lets it catch up | |
+
+## Not examined
+
+These stand in the manual. No fix was tried, and none was shown to be impossible.
+
+- A token shows the verdicts of only eight sessions, and a session keeps 512 ranges of skipped sequences.
+- Any site can change a holding that release 0.1.0 made, since it names no site.
+- A node with four salvaged logs, or three unfinished rebuilds, refuses to start after further damage.
+- No storm has kept the acknowledgement p99 within its limit.

@@ -14,6 +14,9 @@ import java.util.stream.Stream;
  * by the main loop.
  */
 final class FollowedReads {
+  /** Bounds the queries of one write, whose {@code read_token} may list any number of tokens. */
+  private static final int MAX_QUERY_COUNT = 64;
+
   private final RequestSupport support;
   private final RequestContext context;
 
@@ -48,7 +51,9 @@ final class FollowedReads {
   void resolveTokens(WriteSubmission submission) {
     List<SessionToken> readTokens = Objects.requireNonNullElse(submission.readTokens(), List.of());
     Stream.concat(Stream.of(context.token()), readTokens.stream())
+        .filter(token -> !isCovered(token))
         .distinct()
+        .limit(MAX_QUERY_COUNT)
         .forEach(
             token ->
                 support.scheduleTokenResolution(

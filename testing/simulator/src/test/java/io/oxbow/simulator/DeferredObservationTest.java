@@ -132,6 +132,24 @@ class DeferredObservationTest extends FreightFleetTestBase {
     assertThat(scanner.awaitVerdict(NODE_A, release).outcome()).isEqualTo(Outcome.APPLIED);
   }
 
+  @Test
+  void deferredReleaseOfAnEndedClaimFreesNoClaimWithOtherArguments() {
+    String first = "'partition':'global','pallet_id':'P1'";
+    String second = "'partition':'global','pallet_id':'P2'";
+    String claim = first + ",'holder':'x','alternatives':['P2']";
+    submitCall(NODE_A, "create_pallet", first + ",'location':'A'");
+    submitCall(NODE_A, "create_pallet", second + ",'location':'A'");
+    submitCall(NODE_A, "claim_pallet", claim);
+    cutSite();
+    commitAtHeadquarters("release_pallet", claim);
+    commitAtHeadquarters("claim_pallet", second + ",'holder':'x'");
+    WriteRequest release = deferCall("release_pallet", claim);
+    healSite();
+
+    assertThat(readRecord("global", "pallet/P2")).containsEntry("holder", "x");
+    assertThat(getCode(scanner.awaitVerdict(NODE_A, release))).isEqualTo("ambiguous_release");
+  }
+
   private void reserveUntilCut(String partition) {
     long nowMillis = SimulatedProcess.WALL_CLOCK_START_MILLIS + fleet.simulation.getNowMillis();
     submitCall(

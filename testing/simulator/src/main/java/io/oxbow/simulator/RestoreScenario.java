@@ -7,6 +7,7 @@ import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.WriteId;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.Effect;
@@ -14,6 +15,7 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.ListedWrite;
 import io.oxbow.testkit.Simulation;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -32,6 +34,9 @@ final class RestoreScenario implements Participant {
 
   /** Whether a recovery was told not to wait for missing nodes. A later one keeps its order. */
   private boolean isWaitAbandoned;
+
+  /** Each may overtake a late write; see journal/bug-new-write-overtakes-late-site.md. */
+  private final List<WriteId> undecidedRoamingIds = new ArrayList<>();
 
   RestoreScenario(RunContext run, Path directory) {
     this.run = run;
@@ -58,7 +63,7 @@ final class RestoreScenario implements Participant {
               backup,
               null,
               member -> {
-                writers.endRoamingSessions();
+                undecidedRoamingIds.addAll(member.readState(writers::endRoamingSessions));
                 recordVerdicts(member);
               });
       if (random.nextBoolean()) {
@@ -104,9 +109,7 @@ final class RestoreScenario implements Participant {
         member.readState(
             view -> {
               writers.recordVerdicts(view);
-              if (isWaitAbandoned) {
-                recordLateWrites(view);
-              }
+              recordLateWrites(view);
               run.recorder()
                   .getCounts()
                   .merge(
@@ -137,12 +140,19 @@ final class RestoreScenario implements Participant {
           view.scan(new SetRecords(set).getExceptionPrefix(), null, Integer.MAX_VALUE)) {
         ExceptionRecord listed = ExceptionRecord.decode(record.getLiveValue());
         if (RecoveredState.listCauseCodes(listed).contains("late_write")) {
-          run.recorder()
-              .recordEvent(
-                  new HistoryEvent.LateWrite(
-                      listed.write().getSessionKey().getSession(), listed.write().getSequence()));
+          excuseOrder(listed.write().getSessionKey().getSession(), listed.write().getSequence());
         }
       }
     }
+  }
+
+  /** Unless the wait was abandoned, only a write that the lost group never decided may be early. */
+  private void excuseOrder(String session, long lateSequence) {
+    List<WriteId> ids =
+        isWaitAbandoned ? List.of(new WriteId(session, lateSequence)) : undecidedRoamingIds;
+    ids.stream()
+        .filter(id -> id.session().equals(session))
+        .forEach(
+            id -> run.recorder().recordEvent(new HistoryEvent.LateWrite(session, id.sequence())));
   }
 }

@@ -58,15 +58,12 @@ final class SequentialWriters {
     }
   }
 
-  /**
-   * Call it when the group is lost. A session's last write may not have reached the group, and can
-   * then overtake a late site's; see journal/bug-new-write-overtakes-late-site.md.
-   */
-  void endRoamingSessions() {
-    for (WriteId id : roamingIds) {
-      run.recorder().recordEvent(new HistoryEvent.LateWrite(id.session(), id.sequence()));
-    }
+  /** Returns the roaming sessions' last writes that have no verdict in {@code view}. */
+  List<WriteId> endRoamingSessions(StateView view) {
+    List<WriteId> undecidedIds =
+        roamingIds.stream().filter(id -> findVerdict(view, id) == null).toList();
     roamingIds.clear();
+    return undecidedIds;
   }
 
   void stop() {
@@ -80,17 +77,22 @@ final class SequentialWriters {
   /** Gives the checker the verdict of each sent write that the commit group's {@code view} has. */
   void recordVerdicts(StateView view) {
     for (WriteId id : sentIds) {
-      SessionKey session = SessionKey.of(CONTEXT.caller().principal(), id.session());
-      Verdict first = null;
-      for (String replicaSet : SimulatedCluster.SITES) {
-        Verdict verdict =
-            new SetReader(view, new SetRecords(replicaSet)).findVerdict(session, id.sequence());
-        first = verdict == null ? first : Verdict.selectEarlier(first, verdict);
-      }
+      Verdict first = findVerdict(view, id);
       if (first != null) {
         run.recorder().recordVerdict(WriteStatus.fromVerdict(id.session(), first), false);
       }
     }
+  }
+
+  private static @Nullable Verdict findVerdict(StateView view, WriteId id) {
+    SessionKey session = SessionKey.of(CONTEXT.caller().principal(), id.session());
+    Verdict first = null;
+    for (String replicaSet : SimulatedCluster.SITES) {
+      Verdict verdict =
+          new SetReader(view, new SetRecords(replicaSet)).findVerdict(session, id.sequence());
+      first = verdict == null ? first : Verdict.selectEarlier(first, verdict);
+    }
+    return first;
   }
 
   private void startWrite(String site, WriteId id) {

@@ -33,6 +33,7 @@ final class SentWrite {
 
   @Nullable WriteStatus verdict;
   int sendCount;
+  boolean wasResentAfterConflict;
 
   SentWrite(Caller caller, WriteRequest request, long contentHash, long firstSendMillis) {
     this.caller = caller;

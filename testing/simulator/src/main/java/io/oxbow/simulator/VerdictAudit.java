@@ -92,6 +92,13 @@ final class VerdictAudit {
               checkAcknowledgedWrite(write, site);
             }
           });
+      if (!write.wasResentAfterConflict
+          && ((write.verdict != null && isReportedConflict(write.verdict))
+              || write.predictions.stream().anyMatch(VerdictAudit::isReportedConflict))) {
+        recorder.addViolation(
+            Check.SERIAL_EXECUTION,
+            write + " has the reason conflict_reported, but no attempt was after_conflict");
+      }
       if (write.verdict != null && ledger.isExclusive(write.getId())) {
         checkExclusivePredictions(write, write.verdict);
       }

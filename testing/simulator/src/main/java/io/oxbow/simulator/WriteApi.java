@@ -55,6 +55,10 @@ final class WriteApi {
         submissions.stream()
             .map(submission -> ledger.recordSubmission(context.caller(), submission.request()))
             .toList();
+    for (int index = 0; index < writes.size(); index++) {
+      writes.get(index).wasResentAfterConflict |=
+          submissions.get(index).attempt() == WriteSubmission.Attempt.AFTER_CONFLICT;
+    }
     openSubmissionCount++;
     cluster.<List<WriteResult>>sendRequest(
         node,

@@ -290,6 +290,28 @@ final class RecoveryOrderTest extends RecoveryTestBase {
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(150);
   }
 
+  /** The cut site's copy of the count has not observed the receipt. */
+  @Test
+  void retiredSitesCopyRunsAgainAlthoughAnotherSiteHasANewerVerdict() {
+    startFleet(SETTINGS);
+    runbook.waitForCommonStock();
+    WriteRequest count =
+        WriteRequest.createCall(
+            "b", 1, "count_stock", Map.of("partition", "global", "sku", "bolt", "counted", 10));
+    fleet.cutSite(SITE);
+    fleet.commitWrite(OTHER_NODE, RECEIPT);
+    fleet.commitWrite(OTHER_NODE, count);
+    fleet.submitWrite(NODE_A, count, 0);
+    network.healAll();
+    runbook.waitForCommonStock();
+    commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
+
+    recoverWithRetiredSite();
+    recoverWithRetiredSite();
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(10);
+  }
+
   /** The retired nodes stay in generation 0, and the receipt's site moves on. */
   @Test
   void retiredSiteKeepsItsPositionThroughFurtherRestores() {

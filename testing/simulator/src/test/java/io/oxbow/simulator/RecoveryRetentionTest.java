@@ -194,6 +194,20 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
   }
 
   @Test
+  void recoveredWriteThatWasGivenUpDoesNotReturn() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 999));
+    recoverGroup(600);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(1099);
+    runbook.authorizeHistory(restoreGroup());
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+  }
+
+  @Test
   void reportOutlivesFurtherRestores() {
     startFleet(SETTINGS);
     fleet.commitWrite("hq-1", createReceipt("hq", 1, 50));

@@ -102,7 +102,12 @@ final class RecoveryWriter {
     writeOrderCsn(session, step.hasRules() ? sequence : 0, newestCsn, csn);
     ReportedWrite.Builder moved = report.toBuilder().setOrderCsn(newestCsn).setPostponed(true);
     if (step.hasRules() && !report.getPostponed()) {
-      moved.setReportedOrderCsn(report.getOrderCsn());
+      boolean ranAtPosition =
+          !report.getVerdict().isEmpty()
+              && !report.getLaterCopy()
+              && !ReportCodec.followsAnotherCopy(report)
+              && read(keys.createPositionKey(session, sequence, newestCsn)) != null;
+      moved.setReportedOrderCsn(ranAtPosition ? 0 : Math.max(1, report.getOrderCsn()));
     }
     ReportedWrite postponed = moved.build();
     write(keys.createStagedKey(report), csn, null);
@@ -162,6 +167,10 @@ final class RecoveryWriter {
     for (RecoveryNote position : chunk.getPositionsList()) {
       SessionKey session = SessionKey.wrap(position.getSessionKey().toByteArray());
       writeOrderCsn(session, position.getSequence(), position.getCsn(), csn);
+      write(
+          keys.createPositionKey(session, position.getSequence(), position.getCsn()),
+          csn,
+          new byte[] {1});
     }
     chunk.getCatalogChangesList().forEach(change -> stageCatalogChange(change, csn));
     chunk.getSessionEndsList().forEach(end -> stageSessionEnd(end, csn));

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  *       that key.
  *   <li>{@code 'l' session 0x00 sequence}: a {@code ListedWrite}.
  *   <li>{@code 'n' node}: a {@code NodeReport}.
+ *   <li>{@code 'p' session 0x00 sequence csn}: a marker, if a retired site's copy ran at that CSN.
  *   <li>{@code 't'}: the {@code RecoveryTotals}.
  *   <li>{@code 'u'}: a marker, if the restore undoes writes.
  *   <li>{@code 'w' order stamp replicaSet}: a staged {@code ReportedWrite}. The store thus sorts
@@ -133,6 +134,15 @@ public record RecoveryRecords(int generation) {
     return createKey('l', key -> writeWriteId(key, session, sequence));
   }
 
+  public RecordKey createPositionKey(SessionKey session, long sequence, long csn) {
+    return createKey(
+        'p',
+        key -> {
+          writeWriteId(key, session, sequence);
+          key.writeLong(csn);
+        });
+  }
+
   public RecordKey createOrderKey(SessionKey session, long sequence, int verdictGeneration) {
     return createKey(
         'g',
@@ -204,7 +214,9 @@ public record RecoveryRecords(int generation) {
   private static long computeRank(ReportedWrite write) {
     boolean isDuplicate = write.getLaterCopy() || ReportCodec.followsAnotherCopy(write);
     if (write.getPostponed() && write.hasReportedOrderCsn()) {
-      return (1L << 62) + 2 * write.getReportedOrderCsn() + (isDuplicate ? 1 : 0);
+      return write.getReportedOrderCsn() == 0
+          ? 0
+          : (1L << 62) + 2 * write.getReportedOrderCsn() + (isDuplicate ? 1 : 0);
     }
     if (write.getVerdict().isEmpty() || write.getPostponed()) {
       return isDuplicate ? -1 : Long.MAX_VALUE;

@@ -14,6 +14,7 @@ import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.HistoryRelease;
 import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.log.LogTruncator;
+import io.oxbow.site.log.RetainedCopy;
 import io.oxbow.site.log.RetainedWrites;
 import io.oxbow.site.log.TailStart;
 import io.oxbow.storage.DamagedDataException;
@@ -122,13 +123,17 @@ public final class SiteStorage implements AutoCloseable {
    * upload the committed entries that the tentative log has not truncated yet.
    */
   public void discardEntries(VersionVector committed) {
+    HistoryRelease release = HistoryRelease.read(disk);
+    boolean areReported =
+        release.followsReport()
+            && Histories.getGeneration(release.csn())
+                == Histories.getGeneration(store.getPosition().getCsn());
+    // The history's recovered writes are not in its committed vector.
+    abandonedEntries.addEntries(
+        areReported
+            ? VersionVector.EMPTY
+            : committed.merge(discardedVector).merge(RetainedCopy.read(disk).discardedVector()));
     if (!discardedVector.dominates(committed)) {
-      HistoryRelease release = HistoryRelease.read(disk);
-      boolean areReported =
-          release.followsReport()
-              && Histories.getGeneration(release.csn())
-                  == Histories.getGeneration(store.getPosition().getCsn());
-      abandonedEntries.addEntries(areReported ? VersionVector.EMPTY : committed);
       discardedVector = discardedVector.merge(committed);
       ByteWriter output = new ByteWriter(64);
       Vectors.writeVector(output, discardedVector);

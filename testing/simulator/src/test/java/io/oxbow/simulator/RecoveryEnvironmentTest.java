@@ -341,6 +341,22 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     assertThat(waitForConvergence()).isEqualTo(150);
   }
 
+  @Test
+  void indexOfTheAdminOutlivesAnOlderReportedDefinition() {
+    startFleet(SETTINGS);
+    registerIndex("value.location");
+    PendingRestore restore = restoreGroup();
+    commitCall(
+        "hq-1",
+        "register_index",
+        Map.of("name", "by_text", "prefix", "pallet/", "fields", List.of("value.sku")));
+
+    recoverHistory(restore, 600);
+
+    assertThat(fleet.cluster.findService("hq-1").getCatalog().getIndex("by_text").fields())
+        .containsExactly("value.sku");
+  }
+
   /** Each call finds the pallet only under the definition of its time. */
   @Test
   void redefinitionOfAnIndexIsRepeatedAtItsPosition(@TempDir Path laterBackup) {

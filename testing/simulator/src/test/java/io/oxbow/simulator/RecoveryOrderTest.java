@@ -227,6 +227,23 @@ final class RecoveryOrderTest extends RecoveryTestBase {
     assertRecoveredInOrder(0);
   }
 
+  @Test
+  void writeOfAThirdSetWaitsForTheHeldWriteThatItRead() {
+    startFleet(SETTINGS);
+    fleet.commitWrite("hq-1", RECEIPT);
+    runbook.waitForCommonStock();
+    fleet.commitWrite(OTHER_NODE, WriteRequest.createCall("a", 2, "noop", Map.of()));
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 1, 500));
+    fleet.commitWrite(RestoreRunbook.THIRD_SITE + "-a", createReservation("c", 1, 590));
+    fleet.killNodes(List.of(NODE_C));
+    recoverGroup(3);
+
+    fleet.startNodes(List.of(NODE_C));
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(10);
+    assertThat(listWrites()).isEmpty();
+  }
+
   /** The predecessor was headquarters', so no report fills the gap. */
   @Test
   void heldSetFollowsOnceTheMissingNodeOfAnotherSetIsReplaced() {

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -376,7 +375,7 @@ final class CommandPass {
     RecoveryWriter writer =
         finalVerdicts == null ? null : new RecoveryWriter(records, finalVerdicts, recovery.step());
     RecoveryRules rules = recovery.rules();
-    Set<String> stalledSets = new TreeSet<>(recovery.step().getRules().getStalledReplicaSetsList());
+    StalledWrites stalled = new StalledWrites(recovery.step().getRules());
     int visitedCount = 0;
     for (DecodedSection.RecoveredWrite recovered : recovery.writes()) {
       if (csn >= maxCsn
@@ -391,7 +390,7 @@ final class CommandPass {
       boolean isHeld =
           rules != null
               && !record.isDecided(pending.sequence)
-              && rules.isHeld(recovered, sessions, stalledSets);
+              && rules.isHeld(recovered, sessions, stalled);
       if (writer != null
           && !record.isDecided(pending.sequence)
           && writer.tryPostponeWrite(recovered, record, csn + 1)) {
@@ -412,7 +411,7 @@ final class CommandPass {
           writer.addDuplicate(recorder.getCatalog(), recovered, record, csn);
         }
       } else if (isHeld) {
-        stalledSets.add(recovered.getReportingSet());
+        stalled.addWrite(recovered);
       } else {
         if (rules != null) {
           record.suspendGapLimit();
@@ -432,7 +431,7 @@ final class CommandPass {
     }
     csn++;
     if (writer != null) {
-      writer.recordProgress(visitedCount, stalledSets);
+      writer.recordProgress(visitedCount, stalled);
       recorder.setCatalog(writer.finishStep(recovery.staged(), recorder.getCatalog(), csn));
     }
     return Status.COMPLETED;

@@ -85,17 +85,16 @@ final class RecoveryRules {
 
   /**
    * Returns whether the write stays staged, since a missing node may report its predecessor, or the
-   * write of which it is a listed duplicate. It also stays behind a staged write of its own set,
-   * which is then in {@code stalledSets}, since it may have read that write's effects.
+   * write of which it is a listed duplicate. It also stays behind the {@code stalled} writes.
    */
-  boolean isHeld(RecoveredWrite recovered, CommandSessions sessions, Set<String> stalledSets) {
+  boolean isHeld(RecoveredWrite recovered, CommandSessions sessions, StalledWrites stalled) {
     ReportedWrite report = recovered.report();
     if (report.getArchived() || incompleteSets.isEmpty()) {
       return false;
     }
     boolean mayGetPredecessor =
         report.getFollowsOtherSet() || incompleteSets.contains(recovered.source().replicaSet());
-    return stalledSets.contains(recovered.getReportingSet())
+    return stalled.blocksWrite(recovered)
         || ReportCodec.followsAnotherCopy(report)
         || (mayGetPredecessor && sessions.lacksPredecessor(recovered.pending()));
   }

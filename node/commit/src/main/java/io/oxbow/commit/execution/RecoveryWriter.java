@@ -40,7 +40,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,10 +154,10 @@ final class RecoveryWriter {
   }
 
   /** Records what the round's next replay step continues from. */
-  void recordProgress(int visitedCount, Set<String> stalledSets) {
+  void recordProgress(int visitedCount, StalledWrites stalled) {
     if (step.hasRules()) {
       totals.setVisitedCount(visitedCount);
-      totals.clearStalledReplicaSets().addAllStalledReplicaSets(stalledSets);
+      stalled.storeInTotals(totals);
     }
   }
 

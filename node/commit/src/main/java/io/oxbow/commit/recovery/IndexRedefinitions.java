@@ -27,16 +27,21 @@ final class IndexRedefinitions {
       StateView view, RecoveryRecords keys, long nextCsn) {
     for (IndexRecord reported : readReportedIndexes(view, keys, nextCsn).values()) {
       String change = IndexRecord.KEY_PREFIX + reported.name();
+      Effect drop = view.get(RecoveredExecutor.createPositionKey(change));
+      boolean wasDropped =
+          drop != null && Histories.getGeneration(drop.version()) == keys.generation();
       Effect record = view.get(IndexRecord.createKey(reported.name()));
       if (record != null && record.value() != null) {
         IndexRecord current = IndexRecord.decode(record.getLiveValue(), record.version());
-        if (!current.hasDefinition(reported.prefix(), reported.fields())) {
+        // The admin's definition may be newer than any that a site has seen.
+        boolean isFromAdmin =
+            !wasDropped && Histories.getGeneration(current.id()) == keys.generation();
+        if (!isFromAdmin && !current.hasDefinition(reported.prefix(), reported.fields())) {
           return createStep(current.encodeDrop()).addReachedChanges(change);
         }
         continue;
       }
-      Effect drop = view.get(RecoveredExecutor.createPositionKey(change));
-      if (drop != null && Histories.getGeneration(drop.version()) == keys.generation()) {
+      if (wasDropped) {
         return createStep(reported.encodeRegistration());
       }
     }

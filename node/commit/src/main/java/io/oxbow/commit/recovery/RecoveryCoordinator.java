@@ -167,7 +167,7 @@ final class RecoveryCoordinator {
         // No node is offered the history before the first round has been replayed.
         if (restore.authorized()
             ? !unreplayedNodes.contains(nodeName) && !heldSets.contains(link.getReplicaSet())
-            : !roster.mayBeHeld(catalog, link.getReplicaSet(), incompleteSets)) {
+            : !roster.mayBeHeld(link.getReplicaSet(), incompleteSets)) {
           link.release(restore, state.getApplied().csn());
         }
       } else if (reportingCount < MAX_CONCURRENT_REPORTS

@@ -30,6 +30,9 @@ final class RecoveryRoster {
   /** These follow the restored history, so they have reported or have an empty disk. */
   private final Set<String> followingNodes = new HashSet<>();
 
+  /** Whether a reported write may wait for another set, and so hold any set behind it. */
+  private boolean hasDependentReport;
+
   /**
    * Returns the sites that were retired after {@code forkCsn} and by {@code lastCsn}. Their nodes
    * hold lost writes.
@@ -50,6 +53,7 @@ final class RecoveryRoster {
 
   void addReport(String nodeName, NodeReport report) {
     reportsByNode.put(nodeName, report);
+    hasDependentReport |= report.getDependsOnOtherSets();
   }
 
   void addFollowingNodes(Collection<String> nodeNames) {
@@ -71,13 +75,8 @@ final class RecoveryRoster {
   }
 
   /** Returns whether a replay without the reports of {@code incompleteSets} may hold the set. */
-  boolean mayBeHeld(Catalog catalog, String replicaSet, Set<String> incompleteSets) {
-    return incompleteSets.contains(replicaSet)
-        || (!incompleteSets.isEmpty()
-            && catalog.getReplicaSetMembers(replicaSet).stream()
-                .flatMap(site -> site.nodes().stream())
-                .map(node -> reportsByNode.getOrDefault(node, NodeReport.getDefaultInstance()))
-                .anyMatch(NodeReport::getDependsOnOtherSets));
+  boolean mayBeHeld(String replicaSet, Set<String> incompleteSets) {
+    return incompleteSets.contains(replicaSet) || (!incompleteSets.isEmpty() && hasDependentReport);
   }
 
   /** Returns the replica sets of {@code sites} from whose nodes another report is due. */

@@ -40,6 +40,7 @@ record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets, boolean h
         ReplayRules.newBuilder().addAllIncompleteReplicaSets(incompleteSets);
     if (!previousStep.isEmpty()) {
       rules.addAllStalledReplicaSets(keys.readTotals(view).getStalledReplicaSetsList());
+      rules.addAllStalledPartitions(keys.readTotals(view).getStalledPartitionsList());
     }
     RecoveryStep.Builder positions = RecoveryStep.newBuilder();
     // A late round follows all changes anyway, and an undo runs the lost ones in order.

@@ -148,16 +148,10 @@ final class ClientSecurityTest extends FleetTestBase {
             .formatted(token);
     assertThat(scanner.post("/v1/writes", following).getStatus()).isEqualTo(201);
     assertThat(service.submissions.getLast().readTokens()).isNull();
-    scanner
-        .post("/v1/writes", following, SESSION_TOKEN_HEADER, token)
-        .assertProblem(ErrorCode.SESSION_AHEAD);
-    for (String path :
-        List.of("/v1/records/p/k", "/v1/records/p", "/v1/changes?partition=p", "/v1/watch/p")) {
-      scanner.get(path, SESSION_TOKEN_HEADER, token).assertProblem(ErrorCode.SESSION_AHEAD);
-    }
-    TestClient.Reply dropped =
-        scanner.get("/v1/records/p/k?drop_read_guarantees=true", SESSION_TOKEN_HEADER, token);
-    assertThat(dropped.getStatus()).isEqualTo(200);
+
+    TestClient.Reply read = scanner.get("/v1/records/p/k", SESSION_TOKEN_HEADER, token);
+    assertThat(read.getStatus()).isEqualTo(200);
+    assertThat(service.lastContext.token().marks()).containsExactly(own);
   }
 
   @Test

@@ -209,12 +209,7 @@ final class Exchange {
 
   <T> void callService(
       Consumer<Responder<T>> call, Consumer<T> onValue, Consumer<Refusal> onRefusal) {
-    boolean requiresReadGuarantees = forkGuard.requiresReadGuarantees();
     if (refuseAcrossFork(onRefusal)) {
-      return;
-    }
-    if (requiresReadGuarantees && foreignMarks.hasTentativeWrite()) {
-      sendProblem(ForeignMarks.createRefusal());
       return;
     }
     Responder<T> responder =

@@ -1,8 +1,5 @@
 package io.oxbow.server.http;
 
-import io.oxbow.api.ErrorCode;
-import io.oxbow.api.Protocol;
-import io.oxbow.service.Refusal;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SessionToken.Mark;
 import java.util.ArrayList;
@@ -20,20 +17,6 @@ record ForeignMarks(List<Mark> marks) {
     List<Mark> marks = new ArrayList<>(token.marks());
     marks.removeIf(mark -> mark.session().getPrincipal().equals(principal));
     return new ForeignMarks(marks);
-  }
-
-  static Refusal createRefusal() {
-    return new Refusal(
-        ErrorCode.SESSION_AHEAD,
-        "the session token names a tentative write of another principal; keep one token for each"
-            + " principal, or send drop_read_guarantees=true",
-        Protocol.SESSION_TOKEN_HEADER,
-        0);
-  }
-
-  /** Returns whether the token's CSN may not cover these marks. */
-  boolean hasTentativeWrite() {
-    return !marks.isEmpty() && !marks.stream().allMatch(Mark::isCommitted);
   }
 
   SessionToken removeFrom(SessionToken token) {

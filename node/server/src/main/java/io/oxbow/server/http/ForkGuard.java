@@ -49,10 +49,6 @@ final class ForkGuard {
     this.requirement = requirement;
   }
 
-  boolean requiresReadGuarantees() {
-    return requirement != Requirement.NONE;
-  }
-
   /** Marks the request as a read that continues after {@code csn}. */
   void requireCursor(long csn) {
     cursorCsn = csn;
@@ -63,7 +59,7 @@ final class ForkGuard {
    * Call it before and after serving, since the node may follow a restore while a request waits.
    */
   @Nullable Violation checkRequest(Restores restores) {
-    boolean requiresReadGuarantees = requiresReadGuarantees();
+    boolean requiresReadGuarantees = requirement != Requirement.NONE;
     if (requirement == Requirement.BEFORE_SERVING) {
       requirement = Requirement.NONE;
     }

@@ -43,7 +43,35 @@ class ImportedHoldingTest {
     cut.assertApplied("put_records", "'records':{'pallet/P':{'location':'bay','holder':'mine'}}");
     headquarters.assertApplied("claim_pallet", "'pallet_id':'P','holder':'other'");
 
-    assertThat(store.commitWrites(cut)).containsExactly("APPLIED", "holding_changed");
+    assertThat(store.commitWrites(cut)).containsExactly("holding_changed", "holding_changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void claimThatWasMovedOrMadeAgainIsNotChanged(boolean isMoved) throws Exception {
+    String claim = "'pallet_id':'P','holder':'h'";
+    headquarters.assertApplied("claim_pallet", claim);
+    cut = store.cutSite("site").connectCaller("site", Role.ADMIN);
+    cut.assertApplied("put_records", "'records':{'pallet/P':{'location':'truck','holder':'h'}}");
+    if (isMoved) {
+      headquarters.assertApplied("move_pallet", claim + ",'from':'bay','to':'yard'");
+    } else {
+      headquarters.assertApplied("release_pallet", claim);
+      headquarters.assertApplied("claim_pallet", claim);
+    }
+
+    assertThat(store.commitWrites(cut)).containsExactly("holding_changed");
+  }
+
+  @Test
+  void entryOfACancelledBookingDoesNotReturn() throws Exception {
+    cut.assertApplied(
+        "put_records",
+        "'records':{'dock/D/2027-03-01':{'note':'x','bookings':[{'booking_id':'b',%s}]}}"
+            .formatted(SLOT));
+    headquarters.assertApplied("cancel_booking", "'booking_id':'b'");
+
+    assertThat(store.commitWrites(cut)).containsExactly("holding_changed");
   }
 
   @Test

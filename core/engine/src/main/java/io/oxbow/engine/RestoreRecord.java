@@ -45,6 +45,10 @@ public record RestoreRecord(
   }
 
   public RecordKey createKey() {
+    return createKey(generation);
+  }
+
+  public static RecordKey createKey(int generation) {
     return RecordKey.of(Catalog.SYSTEM_PARTITION, KEY_PREFIX + generation);
   }
 

@@ -74,11 +74,14 @@ public final class ScheduledCalls {
     return WriteRequest.createCall(session, sequence, RUN_PROCEDURE, Map.of("key", key.getKey()));
   }
 
-  /** Returns the replica sets whose seals the call of {@code run} has awaited or requested. */
-  public static List<String> listSealedSets(Write run, Execution execution) {
+  /** Returns the queue of the call of {@code run}. */
+  public static String getQueue(Write run) {
+    return Deadline.fromKey(RunScheduled.getKey(run)).queue();
+  }
+
+  /** Returns the replica sets whose seals {@code execution} has requested. */
+  public static List<String> listSealedSets(Execution execution) {
     List<String> sets = new ArrayList<>();
-    sets.add(Deadline.fromKey(RunScheduled.getKey(run)).queue());
-    sets.remove(CLOCK_QUEUE);
     for (int index = 0; index < execution.getEffectCount(); index++) {
       String replicaSet = Seal.findReplicaSet(execution.getEffectKey(index));
       if (replicaSet != null) {

@@ -2,9 +2,11 @@ package io.oxbow.replication;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.IndexRecord;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.CatalogChange;
@@ -50,8 +52,17 @@ public final class CatalogChanges {
                 CatalogChange.newBuilder()
                     .setKey(IndexRecord.KEY_PREFIX + index.id())
                     .setCsn(index.id())
+                    .setByRecovery(isRegisteredByRecovery(state, index))
                     .setIndexRecord(ByteString.copyFrom(index.encoded()))
                     .build())
         .toList();
+  }
+
+  /** A recovery marks its drop, and its authorization rewrites the restore's record. */
+  private static boolean isRegisteredByRecovery(StateView state, IndexRecord index) {
+    Effect drop =
+        state.get(RecoveredExecutor.createPositionKey(IndexRecord.KEY_PREFIX + index.name()));
+    Effect restore = state.get(RestoreRecord.createKey(Histories.getGeneration(index.id())));
+    return drop != null && restore != null && index.id() < restore.version();
   }
 }

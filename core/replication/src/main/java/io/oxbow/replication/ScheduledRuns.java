@@ -27,9 +27,9 @@ public record ScheduledRuns(String replicaSet) {
   private static final byte KEY_TAG = 's';
 
   /**
-   * Returns the records of the sets that keep {@code run}: those whose seals the call awaited or
-   * requested, and that of the call's site, or else the first that may depend on the call. Returns
-   * none if no call ran.
+   * Returns the records of the sets that keep {@code run}: the one whose seal the call awaited.
+   * Without one, those whose seals it requested, and that of the call's site, or else the first
+   * that may depend on the call. Returns none if no call ran.
    */
   public static List<ScheduledRuns> listKeepers(
       Catalog catalog, Write run, Execution execution, Verdict verdict) {
@@ -37,7 +37,12 @@ public record ScheduledRuns(String replicaSet) {
     if (result == null || !(Values.toJavaMap(result).get("site") instanceof String siteName)) {
       return List.of();
     }
-    Set<String> sets = new TreeSet<>(ScheduledCalls.listSealedSets(run, execution));
+    String queue = ScheduledCalls.getQueue(run);
+    if (!catalog.getReplicaSetMembers(queue).isEmpty()) {
+      // With another set's report, the call could run before the writes that it had awaited.
+      return List.of(new ScheduledRuns(queue));
+    }
+    Set<String> sets = new TreeSet<>(ScheduledCalls.listSealedSets(execution));
     sets.removeIf(set -> catalog.getReplicaSetMembers(set).isEmpty());
     List<String> partitions = Objects.requireNonNullElse(verdict.partitions(), List.of());
     Stream.concat(

@@ -323,6 +323,28 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
   }
 
   @Test
+  void recoveredExpiryDoesNotOvertakeThePickOfALateSite(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    Map<String, Object> reservation = new HashMap<>(describeReservation("order", 100, 8));
+    reservation.put("for_site", OTHER_SITE);
+    commitCall("hq-1", "reserve_stock", reservation);
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    runbook.waitForCommonStock();
+    fleet.cutSite(OTHER_SITE);
+    Map<String, ?> pick = Map.of("partition", "global", "reservation_id", "order");
+    fleet.submitWrite(OTHER_NODE, WriteRequest.createCall("b", 1, "pick_stock", pick), 0);
+    fleet.simulation.runFor(15_000);
+    network.healAll();
+    assertThat(waitForConvergence()).isZero();
+    fleet.cutSite(OTHER_SITE);
+
+    recoverGroup(3);
+    network.healAll();
+
+    assertThat(waitForConvergence()).isZero();
+  }
+
+  @Test
   void undoOfARecoveredWriteKeepsThePositionOfARepeatedRevocation() {
     startFleetWithArchive(archive);
     Map<String, Object> revocation = Map.of("principal", "ana", "all_pending_writes", true);
@@ -360,7 +382,7 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
   /** Each call finds the pallet only under the definition of its time. */
   @Test
   void redefinitionOfAnIndexIsRepeatedAtItsPosition(@TempDir Path laterBackup) {
-    startFleet(SETTINGS);
+    startFleetWithArchive(archive);
     Map<String, Object> put =
         Map.of("partition", "partition", "key", "'note/' + text", "value", Map.of("text", "text"));
     Map<String, Object> definition =
@@ -381,7 +403,8 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
         Map.of("partition", "global", "pallet_id", "p1", "location", "bay", "sku", "bolt"));
     runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
     waitForConvergence();
-    commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bay"));
+    WriteRequest first =
+        commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bay"));
     commitCall("hq-1", "drop_index", Map.of("name", "by_text"));
     waitForConvergence();
     registerIndex("value.sku");
@@ -394,6 +417,8 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
       assertThat(getStatus()).containsEntry("recovered_writes", 2L);
       assertThat(listWrites()).isEmpty();
     }
+    recoverHistory(restoreWithUndo(archive, getVerdict(first).csn()), 600);
+    assertThat(listWrites()).containsExactly("changed " + first.session() + " 1");
   }
 
   @Test

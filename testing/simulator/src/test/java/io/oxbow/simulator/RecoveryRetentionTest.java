@@ -11,10 +11,13 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.ExpectedFailure;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -205,6 +208,22 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     recoverGroup(600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+  }
+
+  @Test
+  void expiredWriteThatAnAuthorizationKeptIsRecovered(@TempDir Path laterBackup) {
+    startFleetWithShortRetention();
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
+    runbook.waitForCommonStock();
+    runbook.authorizeHistory(RestoreRunbook.takeBackup(fleet, laterBackup).restoreGroup());
+    fleet.simulation.runFor(120_000);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+
+    recoverGroup(600);
+
+    long stock = runbook.waitForCommonStock();
+    ExpectedFailure.expectFailure(
+        "authorization-abandons-kept-writes", () -> assertThat(stock).isEqualTo(110));
   }
 
   @Test

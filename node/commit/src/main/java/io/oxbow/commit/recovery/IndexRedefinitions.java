@@ -52,9 +52,12 @@ final class IndexRedefinitions {
   private static Map<String, IndexRecord> readReportedIndexes(
       StateView view, RecoveryRecords keys, long nextCsn) {
     Map<String, IndexRecord> indexes = new TreeMap<>();
+    boolean isUndo = view.get(keys.getUndoKey()) != null;
     for (Effect record : view.scan(keys.getCatalogChangePrefix(), null, Integer.MAX_VALUE)) {
       CatalogChange change = RecoveryRecords.decodeValue(CatalogChange.parser(), record.value());
-      if (change.hasIndexRecord() && change.getCsn() < nextCsn) {
+      if (change.hasIndexRecord()
+          && change.getCsn() < nextCsn
+          && (!isUndo || change.getByRecovery())) {
         IndexRecord index =
             IndexRecord.decode(change.getIndexRecord().toByteArray(), change.getCsn());
         indexes.merge(

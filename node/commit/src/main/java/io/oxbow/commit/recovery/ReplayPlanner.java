@@ -47,7 +47,7 @@ record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets, boolean h
     boolean isFirstRound = keys.readTotals(view).getAuthorizedCsn() == 0;
     boolean repeatsChanges = isFirstRound && view.get(keys.getUndoKey()) == null;
     long endCsn = Long.MAX_VALUE;
-    if (repeatsChanges) {
+    if (isFirstRound) {
       RecoveryStep.Builder redefinition = IndexRedefinitions.planStep(view, keys, nextCsn);
       if (redefinition != null) {
         return redefinition;

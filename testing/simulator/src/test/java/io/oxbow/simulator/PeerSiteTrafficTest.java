@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -82,6 +83,24 @@ final class PeerSiteTrafficTest {
 
     fleet.waitUntil(() -> SECOND_NODES.stream().allMatch(this::holdsOptionalPartition));
     waitForCommits(SECOND_NODES);
+  }
+
+  @Test
+  void nodeWithoutSpaceForASnapshotGivesUpTheLinkToItsPeerSite() {
+    commitRecords(SimulatedCluster.OPTIONAL_PARTITION);
+    fleet.cutSite(SECOND_SITE);
+    healLinks(FIRST_NODES, SECOND_NODES);
+    SimulatedDisk disk = fleet.getDisk(SECOND_NODES.getFirst());
+    disk.setCapacityBytes(disk.getUsedBytes("") + (long) BACKLOG_BYTES / 2);
+
+    fleet.administrator.putSite(FIRST_SITE, true);
+
+    List<String> nodesWithSpace = SECOND_NODES.subList(1, 3);
+    fleet.waitUntil(() -> nodesWithSpace.stream().allMatch(this::holdsOptionalPartition));
+    fleet.commitWrite("hq-1", createPut(SimulatedCluster.SHARED_PARTITION, "later", 1));
+    waitForCommits(nodesWithSpace);
+    assertThat(fleet.getStatus(SECOND_NODES.getFirst()).csn())
+        .isLessThan(fleet.getStatus(SECOND_NODES.getLast()).csn());
   }
 
   @Test

@@ -106,7 +106,8 @@ final class Reconciler implements SnapshotHandoff.Listener {
             parts.uplink.isClaiming(),
             parts.handoff.isReceiving(),
             requiresLowLatency(),
-            parts.watchdog.isStalled()),
+            parts.watchdog.isStalled(),
+            parts.handoff.lacksSpace()),
         parts.uplink.isReceivingFrames(),
         parts.fanOut);
     parts.uplink.exchange();

@@ -34,7 +34,8 @@ public final class AntiEntropySession {
       boolean claimsUplink,
       boolean receivingSnapshot,
       boolean urgent,
-      boolean diskStalled) {}
+      boolean diskStalled,
+      boolean lacksSpace) {}
 
   private final MessageLink link;
   private final PeerState peer;
@@ -258,6 +259,7 @@ public final class AntiEntropySession {
                     .setReady(flags.ready())
                     .setUrgent(flags.urgent())
                     .setDiskStalled(flags.diskStalled())
+                    .setLacksSpace(flags.lacksSpace())
                     .setHasUplink(flags.hasUplink())
                     .setClaimsUplink(flags.claimsUplink())
                     .addAllSelectedPeers(routing.getSelectedPeerNames())

@@ -137,7 +137,7 @@ public final class PeerLinks implements MessageLink.Handler {
     if (isSelectionDue) {
       isSelectionDue = false;
       routing.selectLinks(
-          flags.ready() && !flags.diskStalled(),
+          flags.ready() && !flags.diskStalled() && !flags.lacksSpace(),
           peers.values().stream().filter(this::hasStatus).toList());
     }
     for (AntiEntropySession session : sessions.values()) {

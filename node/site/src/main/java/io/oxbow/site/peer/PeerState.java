@@ -56,7 +56,7 @@ public final class PeerState {
 
   /** Returns whether the peer, of any site, last reported being ready with a working disk. */
   boolean isHealthy() {
-    return status.getReady() && !isDiskStalled();
+    return status.getReady() && !isDiskStalled() && !status.getLacksSpace();
   }
 
   List<String> getSelectedPeerNames() {

@@ -62,7 +62,7 @@ final class SiteRouting {
   /**
    * Updates this node's selection.
    *
-   * @param isHealthy whether this node is ready and its disk is not stalled
+   * @param isHealthy whether this node is ready and its disk is neither stalled nor too full
    * @param linkedPeers the peers whose status has arrived on an open link. A lease would not do for
    *     other sites, since it expires while one block crosses a slow uplink.
    */
@@ -77,7 +77,9 @@ final class SiteRouting {
     selectedBySite.keySet().forEach(site -> linkedMillisBySite.putIfAbsent(site, 0L));
     selectedBySite.values().removeIf(this::mayPreferredLinkOpen);
     for (PeerState peer : linkedPeers) {
-      if (peer.isServing() && (!isHealthy || getName(peer).compareTo(nodeName) < 0)) {
+      boolean hasPrecedence =
+          peer.isHealthy() == isHealthy ? getName(peer).compareTo(nodeName) < 0 : peer.isHealthy();
+      if (peer.isServing() && hasPrecedence) {
         for (String name : peer.getSelectedPeerNames()) {
           PeerState selected = peersByName.get(name);
           if (selected != null) {

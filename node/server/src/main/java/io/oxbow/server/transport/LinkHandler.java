@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.server.config.Topology;
 import io.oxbow.server.process.IoThreads;
 import io.oxbow.server.security.NodeIdentity;
 import java.util.concurrent.Future;
@@ -124,8 +125,9 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
     cancelTimer();
     isOpen = true;
     RevocationReports reports = network.getRevocationReports();
-    reports.recordOpen();
-    var _ = context.channel().closeFuture().addListener(_ -> reports.recordClose());
+    boolean isCommitNode = identity != null && identity.site().equals(Topology.COMMIT_SITE);
+    reports.recordOpen(isCommitNode);
+    var _ = context.channel().closeFuture().addListener(_ -> reports.recordClose(isCommitNode));
     Runnable recheckPeer =
         () -> {
           try {

@@ -5,28 +5,24 @@ package io.oxbow.server.transport;
  * has no other source, since no link brings it the catalog. Thread-safe.
  */
 final class RevocationReports {
-  private int openLinkCount;
+  private int commitLinkCount;
   private volatile boolean isRevoked;
 
-  /** An open link outweighs a refusal, which may come from a node that lacks a reinstatement. */
   boolean isRevoked() {
     return isRevoked;
   }
 
+  /** A link to a commit node outweighs a refusal, whose sender may lack a reinstatement. */
   synchronized void recordRefusal() {
-    updateState(true, 0);
+    isRevoked = commitLinkCount == 0;
   }
 
-  synchronized void recordOpen() {
-    updateState(false, 1);
+  synchronized void recordOpen(boolean isCommitNode) {
+    commitLinkCount += isCommitNode ? 1 : 0;
+    isRevoked = false;
   }
 
-  synchronized void recordClose() {
-    updateState(false, -1);
-  }
-
-  private void updateState(boolean isRefused, int linkCountChange) {
-    openLinkCount += linkCountChange;
-    isRevoked = isRefused && openLinkCount == 0;
+  synchronized void recordClose(boolean isCommitNode) {
+    commitLinkCount -= isCommitNode ? 1 : 0;
   }
 }

@@ -139,7 +139,7 @@ public final class SocketNetwork implements Network {
     return link;
   }
 
-  /** Returns whether this node has no link, and another has refused it as revoked. */
+  /** Returns whether this node reaches no commit node, and some node has refused it as revoked. */
   public boolean isReportedRevoked() {
     return revocationReports.isRevoked();
   }

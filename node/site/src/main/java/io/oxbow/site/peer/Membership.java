@@ -76,9 +76,13 @@ public final class Membership {
             .formatted(identity.nodeName(), identity.siteName());
   }
 
+  public String getSiteName() {
+    return identity.siteName();
+  }
+
   private boolean isRevoked() {
     SiteIdentity.Credential credential = identity.credential().get();
-    return credential.isReportedRevoked()
+    return (credential.isReportedRevoked() && peers.stream().noneMatch(PeerState::hasUplink))
         || (catalog != null
             && (catalog.isPrincipalRevoked(principal)
                 || catalog.isCredentialRevoked(credential.id())));

@@ -7,6 +7,7 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.NodeStatus;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.testkit.Simulation;
@@ -132,6 +133,23 @@ final class FleetChangeTest {
     commitCall("reinstate", Map.of("principal", "node:" + NODE));
     simulation.runFor(5_000);
     assertCommits(NODE, logReceipt(NODE));
+  }
+
+  @Test
+  void statusTellsASitesTentativeWritesFromThoseOfItsPeerSite() {
+    startSite(SITE, SITE, NODES);
+    startSite(PEER, SITE, PEER_NODES);
+    cutUplink(NODES);
+    cutUplink(PEER_NODES);
+    logReceipt(NODE);
+    simulation.runFor(5_000);
+
+    for (String node : List.of(NODES.getLast(), PEER_NODES.getLast())) {
+      NodeStatus status = cluster.findService(node).getStatus();
+      assertThat(status.tentativeCount()).isOne();
+      assertThat(status.details().get("site_tentative_count"))
+          .isEqualTo(NODES.contains(node) ? 1L : 0L);
+    }
   }
 
   /** Of two peers only the earlier name connects, so both orders are tested. */

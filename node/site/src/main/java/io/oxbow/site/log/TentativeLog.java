@@ -62,9 +62,11 @@ public final class TentativeLog {
   /** One origin's entries: a row of timestamp, log position and earlier writes for each. */
   private static final class Origin {
     final LongTable entries;
+    final String site;
     long totalWriteCount;
 
-    Origin(PageCache pages) {
+    Origin(PageCache pages, String site) {
+      this.site = site;
       entries = new LongTable(pages, 3);
     }
 
@@ -216,6 +218,14 @@ public final class TentativeLog {
     oldestAcceptTimeMillis = oldest == null ? 0 : oldest.decodeFirstWrite().getAcceptTimeMillis();
   }
 
+  /** Counts the writes that the nodes of {@code site} accepted. */
+  public long countWritesOfSite(String site) {
+    return origins.values().stream()
+        .filter(origin -> origin.site.equals(site))
+        .mapToLong(origin -> origin.countWritesFrom(0))
+        .sum();
+  }
+
   public long countWritesAfter(VersionVector cursor) {
     long count = 0;
     for (Map.Entry<Long, Origin> element : origins.entrySet()) {
@@ -283,7 +293,9 @@ public final class TentativeLog {
     if (receivedVector.covers(entry.originId(), entry.timestamp())) {
       Invariants.check(false, "%s is already in %s", entry.getStamp(0), receivedVector);
     }
-    Origin origin = origins.computeIfAbsent(entry.originId(), _ -> new Origin(pages));
+    Origin origin =
+        origins.computeIfAbsent(
+            entry.originId(), _ -> new Origin(pages, entry.decodeFirstWrite().getSite()));
     origin.entries.appendRow(entry.timestamp(), position, origin.totalWriteCount);
     origin.totalWriteCount += entry.writeCount();
     writeCount += entry.writeCount();

@@ -64,8 +64,7 @@ final class RetireSiteCommand implements Runnable {
       if (!blockers.isEmpty()) {
         throw new CommandException(String.join("; ", blockers));
       }
-      boolean hasPeerSite = catalog.getReplicaSetMembers(site.replicaSet()).size() > 1;
-      nodeNames.forEach(name -> checkDrained(name, hasPeerSite));
+      nodeNames.forEach(this::checkDrained);
       // Once its set is sealed past this change, the site holds no write and can acknowledge none.
       Topology.Site readOnly =
           new Topology.Site(
@@ -95,20 +94,12 @@ final class RetireSiteCommand implements Runnable {
         Map.of("retired", siteName, "open_exceptions", openCount));
   }
 
-  /**
-   * A tail also has the writes of a peer site, which goes on working. The seal tells them apart.
-   */
-  static boolean canRequestSeal(StatusReply status, boolean hasPeerSite) {
-    return status.tentativeCount() == 0
-        || (hasPeerSite && status.details().path("site_connected").asBoolean());
-  }
-
-  private void checkDrained(String nodeName, boolean hasPeerSite) {
+  private void checkDrained(String nodeName) {
     StatusReply status;
     try {
       OxbowClient node = new OxbowClient(connection.createOptions(nodeName));
       // The markers of a seal that a revocation has just requested are tentative writes too.
-      Polling.waitUntil(SEAL_TIMEOUT, () -> canRequestSeal(node.getStatus(), hasPeerSite));
+      Polling.waitUntil(SEAL_TIMEOUT, () -> countSiteWrites(node.getStatus()) == 0);
       status = node.getStatus();
     } catch (OxbowException e) {
       throw new CommandException(nodeName + " may hold tentative writes: " + e.getMessage(), e);
@@ -116,11 +107,16 @@ final class RetireSiteCommand implements Runnable {
     if (!status.ready()) {
       throw new CommandException(nodeName + " is not ready, so its tail is unknown");
     }
-    if (!canRequestSeal(status, hasPeerSite)) {
+    if (countSiteWrites(status) > 0) {
       throw new CommandException(
           "%s holds %d tentative writes; stop the site's scanners and let them commit first"
-              .formatted(nodeName, status.tentativeCount()));
+              .formatted(nodeName, countSiteWrites(status)));
     }
+  }
+
+  /** Leaves out the tentative writes of a peer site, which goes on working. */
+  private static long countSiteWrites(StatusReply status) {
+    return status.details().path("site_tentative_count").asLong(status.tentativeCount());
   }
 
   private void waitForSeal(OxbowClient client, long csn) {

@@ -1,6 +1,7 @@
 package io.oxbow.site.peer;
 
 import io.oxbow.replication.MessageLink;
+import io.oxbow.site.replica.HistoryRule;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -43,7 +44,19 @@ final class SiteRouting {
   boolean carriesData(PeerState peer) {
     return peer.isSameSite()
         || selectedPeerNames.contains(getName(peer))
-        || peer.getSelectedPeerNames().contains(nodeName);
+        || peer.getSelectedPeerNames().contains(nodeName)
+        || isAheadOfLiveNode(peer);
+  }
+
+  /** A selected link may end at a node that has not followed a restore, and relays no frame. */
+  private boolean isAheadOfLiveNode(PeerState peer) {
+    for (PeerState other : peersByName.values()) {
+      if (other.isAlive()
+          && HistoryRule.isLaterGeneration(peer.getPosition(), other.getPosition())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -76,14 +76,18 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
     } else {
       String refusal = Hello.decodeReply(message);
       NodeIdentity identity = readPeerIdentity(context);
+      RevocationReports reports = network.getRevocationReports();
+      boolean isCommitNode = identity != null && identity.site().equals(Topology.COMMIT_SITE);
       if (refusal.endsWith(PeerPolicy.REVOKED_SUFFIX)) {
         network.getPolicy().checkPeer(link.getPeerName(), identity);
-        network.getRevocationReports().recordRefusal();
+        reports.recordRefusal(isCommitNode, System.nanoTime());
       }
       if (!refusal.isEmpty()) {
         throw new LinkRefusedException("refused by the other end: " + refusal);
       }
       network.getPolicy().checkPeer(link.getPeerName(), identity);
+      reports.recordOpen(isCommitNode);
+      var _ = context.channel().closeFuture().addListener(_ -> reports.recordClose(isCommitNode));
       openLink(context, link, identity);
     }
   }
@@ -124,10 +128,6 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
       ChannelHandlerContext context, SocketLink opened, @Nullable NodeIdentity identity) {
     cancelTimer();
     isOpen = true;
-    RevocationReports reports = network.getRevocationReports();
-    boolean isCommitNode = identity != null && identity.site().equals(Topology.COMMIT_SITE);
-    reports.recordOpen(isCommitNode);
-    var _ = context.channel().closeFuture().addListener(_ -> reports.recordClose(isCommitNode));
     Runnable recheckPeer =
         () -> {
           try {

@@ -141,7 +141,7 @@ public final class SocketNetwork implements Network {
 
   /** Returns whether this node reaches no commit node, and some node has refused it as revoked. */
   public boolean isReportedRevoked() {
-    return revocationReports.isRevoked();
+    return revocationReports.isRevoked(System.nanoTime());
   }
 
   RevocationReports getRevocationReports() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.util.ArrayList;
@@ -70,6 +71,22 @@ final class PeerSiteTrafficTest {
     commitRecords(SimulatedCluster.SHARED_PARTITION);
 
     waitForCommits(SECOND_NODES);
+  }
+
+  @Test
+  void siteWithoutUplinkAvoidsItsOneSlowNode() {
+    fleet.cutSite(SECOND_SITE);
+    healLinks(FIRST_NODES, SECOND_NODES);
+    throttleLinks(FIRST_NODES, SECOND_NODES.subList(0, 1), 8_000);
+    commitRecords(SimulatedCluster.SHARED_PARTITION);
+    long csn = fleet.getStatus("hq-1").csn();
+
+    // The other nodes' links carry these commits in under 10 s.
+    fleet.simulation.runFor(60_000);
+
+    long siteCsn = fleet.getStatus(SECOND_NODES.getLast()).csn();
+    ExpectedFailure.expectFailure(
+        "slow-peer-link-stays-selected", () -> assertThat(siteCsn).isGreaterThanOrEqualTo(csn));
   }
 
   @Test

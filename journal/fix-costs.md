@@ -3,16 +3,18 @@
 `./oxbow bench storm --sites 17 --cut-sites 7 --backlog 400000` ran alternately on both builds, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. Nothing was tuned, and no run had a violation.
 Each file `bug-NAME.md` has the cost of its own fix.
 
-| Figure | 0.2.0 (`ffac2f10`) | `924bde89`, with most of the fixes |
+| Figure | 0.2.0 (`ffac2f10`) | 0.3.0 (`1ab036b9`) |
 | --- | --- | --- |
-| Heal time, s | 13.6, 14.3, 14.5 | 29.6, 14.4, 13.5 |
-| Acknowledgement p99, ms | 26, 93, 148 | 151, 32, 26 |
-| Longest acknowledgement in any phase, ms | 63, 179, 285 | 279, 141, 116 |
-| CPU time of the heal, s | 339, 322, 340 | 499, 346, 333 |
-| Downloaded bytes for each write | 36.0, 35.4, 35.8 | 39.2, 37.9, 37.5 |
-| Time that the processors waited for their host, s | 1, 2, 10 | 1,073, 2, 1 |
+| Heal time, s | 15.3, 17.0, 13.4 | 17.0, 14.6, 13.8 |
+| Acknowledgement p99, ms | 27, 36, 25 | 37, 25, 28 |
+| Longest acknowledgement in any phase, ms | 119, 137, 112 | 188, 150, 119 |
+| CPU time of the heal, s | 362, 385, 332 | 391, 347, 340 |
+| Downloaded bytes for each write | 36.3, 36.5, 35.8 | 38.3, 38.0, 37.8 |
+| Time that the processors waited for their host, s | 20, 50, 2 | 62, 10, 1 |
 
-The first run of the new build shared its host. Apart from it, only the download differs, by about 6%.
+Only the download differs by more than the runs do, by about 5%.
+
+An earlier series, with most of the fixes (`924bde89`), healed in 29.6, 14.4 and 13.5 s, against 13.6, 14.3 and 14.5 s. In its slow run the processors waited 1,073 s for their host, and the longest acknowledgement took 279 ms.
 
 ## The waits of the 300-site storm
 

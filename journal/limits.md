@@ -25,12 +25,9 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | A compromised site node writes as any principal | A cut site authenticates its scanners alone, and sees their bearer tokens | The commit group limits it to the site's partitions |
 | Divergence is served until a digest finds it | A wrong record with a right checksum shows only in a comparison, which a cut site cannot make | `digest_mismatches` |
 | A watcher that is slower than its prefix never becomes current | No bounded buffer lets it catch up | |
+| A token shows the verdicts of only eight sessions, so a lagging node can call an older session's write tentative again | A token is a header of bounded size, and a client's sessions are unbounded. Two clients with one token then differ in whether they saw the verdict, and a cut node must acknowledge the resend of the one that did not | Reads still wait for the token's CSN. The client libraries keep a verdict in the outbox, so theirs never reverts |
+| A session keeps 512 ranges of skipped sequences | Each write rewrites the session's record, so it must be bounded. Beyond the bound, a skipped sequence and a used one look alike, and running the copy could double a write | The copy is listed as `duplicate_unverifiable` |
+| A holding without a site has no owner | Release 0.1.0 did not store who made it, and its log may be truncated. At headquarters, omitting `for_site` asks for a holding that any site may use | A site still acts only on the holding that it saw, if that has an id |
+| A node that is damaged again during four salvages or three rebuilds does not start | Each set-aside copy may be the only one of some write, and the disk is bounded. Going on would have to delete one | The error says to replace the disk, and the copies stay |
 
-## Not examined
-
-These stand in the manual. No fix was tried, and none was shown to be impossible.
-
-- A token shows the verdicts of only eight sessions, and a session keeps 512 ranges of skipped sequences.
-- Any site can change a holding that release 0.1.0 made, since it names no site.
-- A node with four salvaged logs, or three unfinished rebuilds, refuses to start after further damage.
-- No storm has kept the acknowledgement p99 within its limit.
+The acknowledgement p99 of a storm misses its target. That is a matter of speed, which [the README](../README.md#speed) reports; no answer depends on it.

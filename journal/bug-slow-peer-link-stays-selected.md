@@ -1,9 +1,12 @@
-# One node's slow link holds back a site that depends on its peer site
+# One node's slow link held back a site that depended on its peer site
 
-This bug is open. Release 0.2.0 does not have it.
-
-- **Found by** an independent tester (a model) of the site nodes.
-- **Symptom.** A site had no uplink, and its first node's links to the peer site had 64 kbit/s. A write at another node had no verdict after 20 s, although six links ran at full speed. Stopping the slow node ends it.
-- **Cause.** Only one link between two peer sites now carries data. `SiteRouting` chooses it by the nodes' names and health, not by its speed.
-- **Why it is open.** No fix has been tried yet. Using all nine links again would bring back the flooded uplinks, which need no fault at all. `SlowLinkDetector` does this job for the links to the commit group.
-- **Test.** `PeerSiteTrafficTest.siteWithoutUplinkAvoidsItsOneSlowNode`, which is expected to fail.
+- **Found by** an independent tester (a model) of the site nodes. It was a regression of release 0.3.0, from the fix in [bug-peer-sites-flood-uplinks.md](bug-peer-sites-flood-uplinks.md).
+- **Symptom.** A site had no uplink, and its first node's links to the peer site had 64 kbit/s. A write at another node had no verdict after 20 s, although six links ran at full speed.
+- **Cause.** Only one link between two peer sites carries data. `SiteRouting` chose it by the nodes' names and health, not by its speed.
+- **Fix.** The ends of that link measure it with `SlowLinkDetector`. If it is slow, they close it and raise a count of moves, which the statuses spread with the next timeout.
+  The count rotates the order of preference at both sites (`SiteRoute`), so they still agree on one link. With one slow node at each site, at most two moves reach a fast link.
+- **Not chosen.** Each end avoiding its own slow link: the sites would then select different links, and send two copies on a slow uplink. It also never finds the fast link if both first nodes are slow.
+- **Cost.** The first move comes after 5 s, and the second after 20 s more. If the uplink itself is below about 2 Mbit/s, a backlog is interrupted in the same way, and a snapshot may start again at another node.
+  The status has a new field, which earlier releases ignore.
+- **Why the checks missed it.** The tests of the routing throttled all nine links alike.
+- **Test.** `PeerSiteTrafficTest.siteWithoutUplinkAvoidsItsOneSlowNode`, `backlogsAvoidOneSlowNodeAtEachSite` and `snapshotAvoidsASlowNode`. `dataStaysOnOneLinkAtATimeIfAllAreSlow` guards the earlier fix.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.site.SiteSettings;
-import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The nine links between two peer sites share their uplinks, so data must use only one. */
@@ -84,9 +84,73 @@ final class PeerSiteTrafficTest {
     // The other nodes' links carry these commits in under 10 s.
     fleet.simulation.runFor(60_000);
 
-    long siteCsn = fleet.getStatus(SECOND_NODES.getLast()).csn();
-    ExpectedFailure.expectFailure(
-        "slow-peer-link-stays-selected", () -> assertThat(siteCsn).isGreaterThanOrEqualTo(csn));
+    assertThat(fleet.getStatus(SECOND_NODES.getLast()).csn()).isGreaterThanOrEqualTo(csn);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1", "1, 0"})
+  void backlogsAvoidOneSlowNodeAtEachSite(int firstIndex, int secondIndex) {
+    acceptBacklogs();
+    throttleLinks(List.of(FIRST_NODES.get(firstIndex)), SECOND_NODES, 8_000);
+    throttleLinks(FIRST_NODES, List.of(SECOND_NODES.get(secondIndex)), 8_000);
+
+    healLinks(FIRST_NODES, SECOND_NODES);
+    fleet.simulation.runFor(60_000);
+
+    assertThat(ALL_NODES)
+        .allMatch(node -> fleet.getStatus(node).tentativeCount() == 2 * WRITE_COUNT);
+  }
+
+  @Test
+  void snapshotAvoidsASlowNode() {
+    commitRecords(SimulatedCluster.OPTIONAL_PARTITION);
+    fleet.cutSite(SECOND_SITE);
+    healLinks(FIRST_NODES, SECOND_NODES);
+    throttleLinks(FIRST_NODES, SECOND_NODES.subList(0, 1), 8_000);
+
+    fleet.administrator.putSite(FIRST_SITE, true);
+    fleet.simulation.runFor(60_000);
+
+    assertThat(SECOND_NODES).allMatch(this::holdsOptionalPartition);
+  }
+
+  @Test
+  void dataStaysOnOneLinkAtATimeIfAllAreSlow() {
+    long bytesPerSecond = 30_000;
+    acceptBacklogs();
+    throttleLinks(FIRST_NODES, SECOND_NODES, bytesPerSecond);
+    long startMillis = fleet.simulation.getNowMillis();
+
+    healLinks(FIRST_NODES, SECOND_NODES);
+    while (ALL_NODES.stream()
+            .anyMatch(node -> fleet.getStatus(node).tentativeCount() < 2 * WRITE_COUNT)
+        && fleet.simulation.getNowMillis() - startMillis < 300_000) {
+      fleet.simulation.runFor(1000);
+    }
+
+    // Links have separate limits here, so a shorter time would mean that several carried data.
+    double oneLinkMillis = 1000 * BACKLOG_BYTES / bytesPerSecond;
+    assertThat((fleet.simulation.getNowMillis() - startMillis) / oneLinkMillis).isBetween(1.0, 1.3);
+    // The count includes the statuses of nine links, and the queue that each move discards.
+    assertThat(countBytes(FIRST_NODES, SECOND_NODES) / BACKLOG_BYTES).isLessThan(2);
+    // Both ends may notice each of two moves. The third timeout exceeds a window's transfer.
+    assertThat(fleet.simulation.getCounterTotal("site_slow_link_moves")).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void partsOfTwoSplitSitesUseTheOnlyLinkBetweenThem() {
+    ALL_NODES.forEach(node -> network.isolate(List.of(node)));
+    network.heal(FIRST_NODES.get(0), FIRST_NODES.get(1));
+    network.heal(SECOND_NODES.get(0), SECOND_NODES.get(1));
+    network.heal(FIRST_NODES.get(0), SECOND_NODES.get(2));
+    network.heal(FIRST_NODES.get(2), SECOND_NODES.get(0));
+    network.heal(FIRST_NODES.get(1), SECOND_NODES.get(1));
+    fleet.simulation.runFor(10_000);
+
+    fleet.submitWrite(FIRST_NODES.getFirst(), RecoveryCluster.createReceipt("live", 1, 1), 0);
+    fleet.simulation.runFor(10_000);
+
+    assertThat(ALL_NODES).allMatch(node -> fleet.getStatus(node).tentativeCount() == 1);
   }
 
   @Test

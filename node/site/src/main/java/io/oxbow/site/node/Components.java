@@ -162,8 +162,7 @@ final class Components implements AutoCloseable {
         new SnapshotHandoff(
             environment, disk, storage, parts, storeLoop, settings, handoffListener);
     peerLinks =
-        new PeerLinks(
-            environment, identity.nodeName(), membership, replica, handoff, settings, requestRound);
+        new PeerLinks(environment, identity, membership, replica, handoff, settings, requestRound);
     fanOut = new FanOut(environment, peers, durability, tail, policy, requestRound);
     catchUp =
         new CatchUp(disk, replica, membership.getSitePeers(), peerLinks, durability, settings);

@@ -263,6 +263,9 @@ public final class AntiEntropySession {
                     .setHasUplink(flags.hasUplink())
                     .setClaimsUplink(flags.claimsUplink())
                     .addAllSelectedPeers(routing.getSelectedPeerNames())
+                    .addAllRouteMoves(routing.getRouteMoves())
+                    .addAllUnreachablePeers(
+                        peer.isSameSite() ? List.of() : routing.getUnreachablePeerNames())
                     .setReceivingSnapshot(flags.receivingSnapshot())));
     reportedPosition = position;
     reportedFlags = flags;

@@ -5,6 +5,7 @@ import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.SiteRetired;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
+import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.replica.Replica;
 import java.util.LinkedHashMap;
@@ -33,7 +34,7 @@ public final class PeerLinks implements MessageLink.Handler {
 
   public PeerLinks(
       Environment environment,
-      String nodeName,
+      SiteIdentity identity,
       Membership membership,
       Replica replica,
       SnapshotHandoff handoff,
@@ -45,8 +46,8 @@ public final class PeerLinks implements MessageLink.Handler {
     this.settings = settings;
     this.onEvent = onEvent;
     this.environment = environment;
-    this.nodeName = nodeName;
-    routing = new SiteRouting(nodeName, peers);
+    nodeName = identity.nodeName();
+    routing = new SiteRouting(identity, peers, this::findReportingLink, environment.getMetrics());
   }
 
   public void start() {
@@ -136,9 +137,7 @@ public final class PeerLinks implements MessageLink.Handler {
   public void exchange(AntiEntropySession.Flags flags, boolean hasFeed, FanOut fanOut) {
     if (isSelectionDue) {
       isSelectionDue = false;
-      routing.selectLinks(
-          flags.ready() && !flags.diskStalled() && !flags.lacksSpace(),
-          peers.values().stream().filter(this::hasStatus).toList());
+      routing.selectLinks(flags.ready() && !flags.diskStalled() && !flags.lacksSpace());
     }
     for (AntiEntropySession session : sessions.values()) {
       if (session.takeRelayRequest()) {
@@ -151,9 +150,9 @@ public final class PeerLinks implements MessageLink.Handler {
     }
   }
 
-  private boolean hasStatus(PeerState peer) {
+  private @Nullable MessageLink findReportingLink(PeerState peer) {
     AntiEntropySession session = sessions.get(peer.getIdentity().name());
-    return session != null && session.hasStatus();
+    return session != null && session.hasStatus() ? session.getLink() : null;
   }
 
   public void handleTick(long elapsedMillis, boolean siteHasFeed) {

@@ -4,6 +4,7 @@ import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.PeerStatus;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.RouteMoves;
 import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.replica.PeerRetention;
@@ -61,6 +62,15 @@ public final class PeerState {
 
   List<String> getSelectedPeerNames() {
     return status.getSelectedPeersList();
+  }
+
+  List<RouteMoves> getRouteMoves() {
+    return status.getRouteMovesList();
+  }
+
+  /** Returns whether the peer has reported that it does not hear from {@code other}. */
+  boolean isCutOffFrom(PeerState other) {
+    return status.getUnreachablePeersList().contains(other.identity.name());
   }
 
   boolean isDiskStalled() {

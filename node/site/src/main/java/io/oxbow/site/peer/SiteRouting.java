@@ -1,12 +1,21 @@
 package io.oxbow.site.peer;
 
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.RouteMoves;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.replica.HistoryRule;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which links carry data to and from the other sites of the replica set. All links between
@@ -14,25 +23,49 @@ import java.util.Map;
  * and those ends relay it within their sites. Owned by the main loop.
  *
  * <p>There is no election. A node selects one link to each other site, unless a serving node of its
- * own site has done so and takes precedence. Normally that leaves the link between the two first
- * nodes by name. Each part of a split site selects its own, and an overlap only sends duplicates.
+ * own site has done so and takes precedence. Normally that leaves the link that the {@link
+ * SiteRoute} prefers. Each part of a split site selects its own, and an overlap only sends
+ * duplicates.
  */
 final class SiteRouting {
   /** Longer than the feed's move to another member or node. */
   private static final long FEED_TIMEOUT_MILLIS = 5000;
 
-  /** The links to a site reopen within this time of each other after a cut. */
-  private static final long RECONNECT_MILLIS = MessageLink.Timeouts.DEFAULT.connectMillis();
-
   private final String nodeName;
+  private final String siteName;
   private final Map<String, PeerState> peersByName;
-  private final Map<String, Long> linkedMillisBySite = new HashMap<>();
+  private final Function<PeerState, @Nullable MessageLink> linkFinder;
+  private final Metrics metrics;
+  private final Map<String, SiteRoute> routesBySite = new LinkedHashMap<>();
   private List<String> selectedPeerNames = List.of();
   private long millisWithoutFeed;
 
-  SiteRouting(String nodeName, Map<String, PeerState> peersByName) {
-    this.nodeName = nodeName;
+  /**
+   * @param linkFinder returns the open link on which a peer's status has arrived. A lease would not
+   *     do for other sites, since it expires while one block crosses a slow uplink.
+   */
+  SiteRouting(
+      SiteIdentity identity,
+      Map<String, PeerState> peersByName,
+      Function<PeerState, @Nullable MessageLink> linkFinder,
+      Metrics metrics) {
+    nodeName = identity.nodeName();
+    siteName = identity.siteName();
     this.peersByName = peersByName;
+    this.linkFinder = linkFinder;
+    this.metrics = metrics;
+  }
+
+  List<RouteMoves> getRouteMoves() {
+    return routesBySite.values().stream()
+        .map(SiteRoute::getMoves)
+        .filter(moves -> moves.getCount() > 0)
+        .toList();
+  }
+
+  /** Returns the nodes of this site whose leases have expired. */
+  List<String> getUnreachablePeerNames() {
+    return streamNames(peer -> peer.isSameSite() && !peer.isAlive()).toList();
   }
 
   /** Returns the other ends of the links that this node has selected. */
@@ -68,66 +101,108 @@ final class SiteRouting {
   }
 
   void handleTick(long elapsedMillis, boolean siteHasFeed) {
-    linkedMillisBySite.replaceAll((_, millis) -> millis + elapsedMillis);
     millisWithoutFeed = siteHasFeed ? 0 : millisWithoutFeed + elapsedMillis;
+    List<String> sites =
+        peersByName.values().stream()
+            .filter(peer -> !peer.isSameSite())
+            .map(SiteRouting::getSite)
+            .toList();
+    routesBySite.keySet().retainAll(sites);
+    sites.forEach(site -> routesBySite.computeIfAbsent(site, _ -> new SiteRoute(site, metrics)));
+    peersByName.values().forEach(this::adoptMoves);
+    routesBySite.forEach(
+        (site, route) -> {
+          List<PeerState> linkedPeers = listLinkedPeers(site);
+          MessageLink selectedLink =
+              linkedPeers.stream()
+                  .filter(peer -> selectedPeerNames.contains(getName(peer)))
+                  .findFirst()
+                  .map(linkFinder)
+                  .orElse(null);
+          route.handleTick(elapsedMillis, !linkedPeers.isEmpty(), selectedLink);
+        });
   }
 
-  /**
-   * Updates this node's selection.
-   *
-   * @param isHealthy whether this node is ready and its disk is neither stalled nor too full
-   * @param linkedPeers the peers whose status has arrived on an open link. A lease would not do for
-   *     other sites, since it expires while one block crosses a slow uplink.
-   */
-  void selectLinks(boolean isHealthy, Collection<PeerState> linkedPeers) {
-    Map<String, PeerState> selectedBySite = new LinkedHashMap<>();
-    for (PeerState peer : linkedPeers) {
-      if (!peer.isSameSite()) {
-        selectedBySite.merge(peer.getIdentity().site(), peer, SiteRouting::choosePeer);
-      }
+  /** Updates this node's selection. {@code isHealthy} is as in {@link PeerState#isHealthy}. */
+  void selectLinks(boolean isHealthy) {
+    List<String> names = new ArrayList<>();
+    routesBySite.forEach((site, route) -> names.addAll(selectPeerNames(site, route, isHealthy)));
+    selectedPeerNames = names;
+  }
+
+  private List<String> selectPeerNames(String site, SiteRoute route, boolean isHealthy) {
+    List<PeerState> candidates = listLinkedPeers(site);
+    if (candidates.isEmpty()) {
+      return List.of();
     }
-    linkedMillisBySite.keySet().retainAll(selectedBySite.keySet());
-    selectedBySite.keySet().forEach(site -> linkedMillisBySite.putIfAbsent(site, 0L));
-    selectedBySite.values().removeIf(this::mayPreferredLinkOpen);
-    for (PeerState peer : linkedPeers) {
+    List<String> ownNames =
+        Stream.concat(Stream.of(nodeName), streamNames(PeerState::isSameSite)).sorted().toList();
+    List<String> otherNames = streamNames(peer -> getSite(peer).equals(site)).sorted().toList();
+    int ownRank = route.computeRank(nodeName, ownNames, otherNames);
+    ToIntFunction<PeerState> rank =
+        peer ->
+            peer.isSameSite()
+                ? route.computeRank(getName(peer), ownNames, otherNames)
+                : route.computeRank(getName(peer), otherNames, ownNames);
+    List<PeerState> selectedEnds = new ArrayList<>();
+    for (PeerState peer : peersByName.values()) {
       boolean hasPrecedence =
-          peer.isHealthy() == isHealthy ? getName(peer).compareTo(nodeName) < 0 : peer.isHealthy();
+          peer.isHealthy() == isHealthy ? rank.applyAsInt(peer) < ownRank : peer.isHealthy();
       if (peer.isServing() && hasPrecedence) {
-        for (String name : peer.getSelectedPeerNames()) {
-          PeerState selected = peersByName.get(name);
-          if (selected != null) {
-            // That peer may reach only a node which can relay nothing.
-            selectedBySite.computeIfPresent(
-                selected.getIdentity().site(),
-                (_, own) -> own.isHealthy() && !selected.isHealthy() ? own : null);
-          }
-        }
+        peer.getSelectedPeerNames().stream()
+            .filter(otherNames::contains)
+            .map(peersByName::get)
+            .forEach(selectedEnds::add);
       }
     }
-    selectedPeerNames = selectedBySite.values().stream().map(SiteRouting::getName).toList();
+    candidates.sort(
+        Comparator.comparing((PeerState peer) -> !peer.isHealthy()).thenComparingInt(rank));
+    List<String> names = new ArrayList<>();
+    for (PeerState candidate : candidates) {
+      if (selectedEnds.stream().anyMatch(end -> isRelayedBy(candidate, end))) {
+        continue;
+      }
+      // Each link that is selected briefly would send a window of duplicates.
+      if (route.isSettling() && (ownRank > 0 || rank.applyAsInt(candidate) > 0)) {
+        break;
+      }
+      selectedEnds.add(candidate);
+      names.add(getName(candidate));
+    }
+    return names;
   }
 
   /**
-   * Returns whether a link between earlier names may be about to replace that to {@code candidate}.
-   * Each link that is selected briefly would send a window of duplicates.
+   * Returns whether a link that ends at {@code end} makes one to {@code peer}, of the same site,
+   * needless. A part of a split site selects a link itself, which is enough if this site is whole.
    */
-  private boolean mayPreferredLinkOpen(PeerState candidate) {
-    String site = candidate.getIdentity().site();
-    return linkedMillisBySite.getOrDefault(site, 0L) < RECONNECT_MILLIS
-        && peersByName.values().stream()
-            .anyMatch(
-                peer ->
-                    peer.isSameSite()
-                        ? getName(peer).compareTo(nodeName) < 0
-                        : peer.getIdentity().site().equals(site)
-                            && getName(peer).compareTo(getName(candidate)) < 0);
+  private boolean isRelayedBy(PeerState peer, PeerState end) {
+    return !peer.isHealthy()
+        || (end.isHealthy() && (!peer.isCutOffFrom(end) || getUnreachablePeerNames().isEmpty()));
   }
 
-  private static PeerState choosePeer(PeerState first, PeerState second) {
-    if (first.isHealthy() != second.isHealthy()) {
-      return first.isHealthy() ? first : second;
+  private void adoptMoves(PeerState peer) {
+    for (RouteMoves moves : peer.getRouteMoves()) {
+      boolean namesThisSite = moves.getSite().equals(siteName);
+      SiteRoute route = routesBySite.get(namesThisSite ? getSite(peer) : moves.getSite());
+      if (route != null && (namesThisSite || peer.isSameSite())) {
+        route.adoptMoves(moves);
+      }
     }
-    return getName(first).compareTo(getName(second)) < 0 ? first : second;
+  }
+
+  private List<PeerState> listLinkedPeers(String site) {
+    return peersByName.values().stream()
+        .filter(peer -> getSite(peer).equals(site) && linkFinder.apply(peer) != null)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private Stream<String> streamNames(Predicate<PeerState> filter) {
+    return peersByName.values().stream().filter(filter).map(SiteRouting::getName);
+  }
+
+  private static String getSite(PeerState peer) {
+    return peer.getIdentity().site();
   }
 
   private static String getName(PeerState peer) {

@@ -16,6 +16,7 @@ import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.GenerationRegister;
 import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.ReconnectingLink;
+import io.oxbow.site.peer.SlowLinkDetector;
 import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.storage.Disk;
@@ -93,7 +94,7 @@ final class FeedSubscriber implements MessageLink.Handler {
             identity.commitNodeNames(),
             identity.siteName().hashCode(),
             this);
-    slowLinkDetector = new SlowLinkDetector(connection, environment.getMetrics());
+    slowLinkDetector = new SlowLinkDetector(environment.getMetrics());
   }
 
   ReconnectingLink getConnection() {
@@ -123,7 +124,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   }
 
   void handleTick(long elapsedMillis) {
-    slowLinkDetector.handleTick(elapsedMillis);
+    slowLinkDetector.handleTick(connection, elapsedMillis);
     MessageLink link = connection.getOpenLink();
     if (link == null) {
       return;

@@ -11,6 +11,7 @@ import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.PeerLinks;
 import io.oxbow.site.peer.PeerState;
+import io.oxbow.site.peer.SlowLinkDetector;
 import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.replica.DiskWatchdog;
 import io.oxbow.site.replica.Replica;
@@ -106,7 +107,7 @@ public final class Uplink {
                 settings.siteBlockBytes()),
             horizon::allowsUploads,
             onEvent);
-    slowUploadDetector = new SlowLinkDetector(uploader.getConnection(), environment.getMetrics());
+    slowUploadDetector = new SlowLinkDetector(environment.getMetrics());
     reporter = new RecoveryReporter(environment, identity, parts, horizon);
     leaderWatch =
         new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
@@ -164,7 +165,7 @@ public final class Uplink {
       claimedMillis += elapsedMillis;
     }
     feed.handleTick(elapsedMillis);
-    slowUploadDetector.handleTick(elapsedMillis);
+    slowUploadDetector.handleTick(uploader.getConnection(), elapsedMillis);
     leaderWatch.setEnabled(feed.isConnected() || uploader.isConnected());
     horizon.handleTick(
         elapsedMillis,

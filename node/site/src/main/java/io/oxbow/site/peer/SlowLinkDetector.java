@@ -1,18 +1,17 @@
-package io.oxbow.site.uplink;
+package io.oxbow.site.peer;
 
 import io.oxbow.replication.MessageLink;
 import io.oxbow.runtime.Metrics;
-import io.oxbow.site.peer.ReconnectingLink;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves a link to the next commit member when its messages queue for long. A member whose links to
- * the sites are slow keeps up with its group, so only a site can notice. Owned by the main loop.
+ * Decides when traffic moves to another link, because its messages queue for long. A node whose
+ * links to a site are slow looks healthy otherwise. Owned by the main loop.
  *
  * <p>A slow uplink looks the same, and a move discards the message in transit. So each move
  * multiplies the timeout, until any message can arrive.
  */
-final class SlowLinkDetector {
+public final class SlowLinkDetector {
   private static final long ECHO_INTERVAL_MILLIS = 1000;
   private static final long MIN_TIMEOUT_MILLIS = 5000;
   private static final long TIMEOUT_FACTOR = 4;
@@ -23,7 +22,6 @@ final class SlowLinkDetector {
   /** A link that delivers 1 Mbit/s is busy with a bulk transfer, and is not slow. */
   private static final long MIN_BYTES_PER_MILLI = 125;
 
-  private final ReconnectingLink connection;
   private final Metrics.Counter moves;
   private @Nullable MessageLink measuredLink;
   private boolean isMeasuredLinkSlow;
@@ -32,21 +30,35 @@ final class SlowLinkDetector {
   private long millisSinceLateEcho;
   private long timeoutMillis = MIN_TIMEOUT_MILLIS;
 
-  SlowLinkDetector(ReconnectingLink connection, Metrics metrics) {
-    this.connection = connection;
-    moves = metrics.getCounter("site_slow_link_moves", "Slow links moved to another member");
+  public SlowLinkDetector(Metrics metrics) {
+    moves = metrics.getCounter("site_slow_link_moves", "Slow links moved to another node");
   }
 
-  /** Returns whether this detector has closed {@code link}. */
-  boolean isSlow(MessageLink link) {
+  /** Returns whether this detector has found {@code link} slow. */
+  public boolean isSlow(MessageLink link) {
     return isMeasuredLinkSlow && link.equals(measuredLink);
   }
 
-  void handleTick(long elapsedMillis) {
+  /** Moves {@code connection} to its next target if its link is slow. */
+  public void handleTick(ReconnectingLink connection, long elapsedMillis) {
     MessageLink link = connection.getOpenLink();
-    if (link == null) {
-      return;
+    if (link != null && checkLinkSlow(link, elapsedMillis)) {
+      connection.switchToNextTarget();
     }
+  }
+
+  long getTimeoutMillis() {
+    return timeoutMillis;
+  }
+
+  /** Continues with the timeout of another node, which made the last move. */
+  void setTimeoutMillis(long millis) {
+    timeoutMillis = Math.max(MIN_TIMEOUT_MILLIS, millis);
+    millisSinceLateEcho = 0;
+  }
+
+  /** Measures {@code link} for one tick, and returns whether the caller must leave it. */
+  boolean checkLinkSlow(MessageLink link, long elapsedMillis) {
     millisSinceRequest += elapsedMillis;
     if (!link.equals(measuredLink)
         || (!link.awaitsEcho() && millisSinceRequest >= ECHO_INTERVAL_MILLIS)) {
@@ -64,9 +76,9 @@ final class SlowLinkDetector {
     if (isMeasuredLinkSlow) {
       timeoutMillis *= TIMEOUT_FACTOR;
       moves.increment();
-      connection.switchToNextTarget();
     } else if (millisSinceLateEcho >= RESET_MILLIS) {
       timeoutMillis = MIN_TIMEOUT_MILLIS;
     }
+    return isMeasuredLinkSlow;
   }
 }

@@ -1,9 +1,9 @@
-# A recovery loses expired writes that an earlier `authorize-history` had kept
-
-This bug is open.
+# A recovery lost expired writes that an earlier `authorize-history` had kept
 
 - **Found by** an independent tester (a model) of the recovery's fixes.
-- **Symptom.** A restore without a recovery keeps some writes. Their verdicts expire, and a second restore starts from before them. Its recovery omits them, and no list has them.
-- **Cause.** A node abandons the whole committed vector of the history that it leaves, also the part before the fork point. Only a verdict shows that such a write was kept.
-- **Why it is open.** One fix was tried: report an abandoned write if the set has a verdict run of its session at or after it. That passes the test, but it brought back a given-up receipt of 999 whose session had continued, which needs no expiry and so is worse. An exact fix needs the committed vector at the fork point, which the sites do not get, and a range for each origin. There was no time for that.
-- **Test.** `RecoveryRetentionTest.expiredWriteThatAnAuthorizationKeptIsRecovered`, which is expected to fail.
+- **Symptom.** A restore without a recovery keeps some writes. Their verdicts expire, and a second restore starts from before them. Its recovery omitted them, and no list had them.
+- **Cause.** A node abandoned the whole committed vector of the history that it left, also the part before the fork point. Only a verdict showed that such a write was kept.
+- **Fix.** A restore stores each set's committed vector at the fork point in the set's partition. A node keeps one record for each history that it has left (`site.log.LeftHistory`), and abandons only what lies above that vector and above the recoveries that the restored history holds. The first attempt took a later verdict of the session as evidence. That brought back a given-up receipt of 999 whose session had continued.
+- **Cost.** Version 2 of the file `abandoned-vector`, and one record for each origin and restore. A restore that 0.3.0 made has no fork vector, and stays as it was. The unit is an entry, so a batch that the fork point splits counts as given up once its verdicts have expired.
+- **Why the checks missed it.** No seed authorizes a history without a recovery.
+- **Test.** `RecoveryRetentionTest.expiredWriteThatAnAuthorizationKeptIsRecovered` and `writeThatALaterAuthorizationGaveUpDoesNotReturn`.

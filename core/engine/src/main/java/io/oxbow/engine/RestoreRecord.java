@@ -27,6 +27,11 @@ public record RestoreRecord(
     return recoveryTimeoutSeconds >= 0;
   }
 
+  /** Returns whether an admin gave up the commits after the fork point. */
+  public boolean abandonsLostWrites() {
+    return authorized && !isRecovered();
+  }
+
   public RestoreRecord authorize() {
     return new RestoreRecord(generation, historyId, forkCsn, true, recoveryTimeoutSeconds);
   }

@@ -1,5 +1,7 @@
 package io.oxbow.replication;
 
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.state.Effect;
@@ -25,8 +27,33 @@ public record SetReader(StateView state, SetRecords records) {
 
   /** Returns the committed vector of every origin that the set has ever had. */
   public VersionVector readCommittedVector() {
+    return readVector(records.getOriginPrefix());
+  }
+
+  /**
+   * Returns the committed vector at the fork point of {@code generation}. It is empty if release
+   * 0.3.0 or earlier made that restore.
+   */
+  public VersionVector readForkVector(int generation) {
+    return readVector(records.createForkOriginPrefix(generation));
+  }
+
+  /** Returns the records that keep the committed vector as the fork vector of {@code restore}. */
+  public List<Effect> createForkVectorRecords(RestoreRecord restore) {
+    RecordKey prefix = records.createForkOriginPrefix(restore.generation());
+    return state.scan(records.getOriginPrefix(), null, Integer.MAX_VALUE).stream()
+        .map(
+            origin ->
+                new Effect(
+                    SetRecords.appendNumber(prefix, SetRecords.getKeyNumber(origin.key())),
+                    restore.getStartCsn(),
+                    origin.getLiveValue()))
+        .toList();
+  }
+
+  private VersionVector readVector(RecordKey prefix) {
     VersionVector vector = VersionVector.EMPTY;
-    for (Effect origin : state.scan(records.getOriginPrefix(), null, Integer.MAX_VALUE)) {
+    for (Effect origin : state.scan(prefix, null, Integer.MAX_VALUE)) {
       vector =
           vector.advance(
               SetRecords.getKeyNumber(origin.key()),

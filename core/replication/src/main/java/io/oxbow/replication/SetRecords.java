@@ -21,6 +21,8 @@ import java.util.Arrays;
  *   <li>{@code 'd' csn hash}: one of the {@link LaterCopies}.
  *   <li>{@code 'e' csn}: an {@link ExceptionRecord}, which was listed at that CSN.
  *   <li>{@code 'f' csn}: the id of the exception that had this CSN before a restore.
+ *   <li>{@code 'g' generation originId}: the origin's last committed timestamp at the fork point of
+ *       that generation.
  *   <li>{@code 'k' csn} and {@code 'n' csn}: the {@link RecoveryNotes}.
  *   <li>{@code 'l' csn}: the session of the retry that has locked that exception.
  *   <li>{@code "marker"}: the set's {@link io.oxbow.engine.Seal}.
@@ -35,6 +37,7 @@ import java.util.Arrays;
  * Numbers in keys are 8 bytes, big-endian.
  */
 public final class SetRecords {
+  private static final byte FORK_ORIGIN = 'g';
   private static final byte ORIGIN = 'o';
   private static final byte VERDICT_RUN = 'v';
   private static final byte[] PARTITION_PREFIX =
@@ -111,6 +114,10 @@ public final class SetRecords {
 
   public RecordKey createOriginKey(long originId) {
     return appendNumber(originPrefix, originId);
+  }
+
+  public RecordKey createForkOriginPrefix(int generation) {
+    return appendNumber(RecordKey.of(partition, new byte[] {FORK_ORIGIN}), generation);
   }
 
   public RecordKey createVerdictRunKey(SessionKey session, long lastSequence) {

@@ -68,7 +68,7 @@ final class ArchiveTest {
 
     assertThat(restoreGroup(backup, 0, 1).forkCsn())
         .isEqualTo(expected.stream().mapToLong(Effect::version).max().orElseThrow());
-    assertThat(listAllRecords()).isEqualTo(expected);
+    assertThat(listReplayedRecords(1)).isEqualTo(expected);
     assertThat(readVerdicts()).usingRecursiveComparison().isEqualTo(expectedVerdicts);
   }
 
@@ -94,7 +94,7 @@ final class ArchiveTest {
     List<Effect> expected = listAllRecords();
     // The authorization, the receipt, and the step with which a leader starts to serve reports.
     assertThat(restoreGroup(backup, 0, 2).forkCsn()).isEqualTo(Histories.getStartCsn(1) + 3);
-    assertThat(listAllRecords()).isEqualTo(expected);
+    assertThat(listReplayedRecords(2)).isEqualTo(expected);
     assertThat(readStock()).isEqualTo(1050 - 50 / 7);
   }
 
@@ -396,6 +396,13 @@ final class ArchiveTest {
   private List<Effect> listAllRecords() {
     return Stream.of("global", "_sessions", "_set.hq", "_set.site-1", "_set.site-2")
         .flatMap(partition -> group.listRecords("hq-2", partition).stream())
+        .toList();
+  }
+
+  /** Also leaves out the fork vectors that the restore of {@code generation} has added. */
+  private List<Effect> listReplayedRecords(int generation) {
+    return listAllRecords().stream()
+        .filter(record -> record.version() != Histories.getStartCsn(generation))
         .toList();
   }
 

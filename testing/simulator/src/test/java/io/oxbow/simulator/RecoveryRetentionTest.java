@@ -1,17 +1,18 @@
 package io.oxbow.simulator;
 
 import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.NODE_B;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recovery needs outlives a site's disks, the verdicts and an earlier recovery. */
@@ -49,11 +51,7 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
       runbook.waitForCommonStock();
     }
     fleet.commitWrite(NODE_A, createReceipt("later", 1, 7));
-    for (String node : SimulatedCluster.getNodeNames(SITE)) {
-      fleet.wipeNode(node);
-      fleet.startNodes(List.of(node));
-      fleet.simulation.runFor(10_000);
-    }
+    replaceSiteDisks();
 
     recoverGroup(600);
 
@@ -66,7 +64,7 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
   @ValueSource(booleans = {false, true})
   void singleDiskWritesOutliveTheirDiskOnceAPeerHasReturned(boolean restartsNode) {
     startFleet(SETTINGS);
-    fleet.killNodes(List.of(RecoveryCluster.NODE_B, RecoveryCluster.NODE_C));
+    fleet.killNodes(List.of(NODE_B, RecoveryCluster.NODE_C));
     for (int sequence = 1; sequence <= 200; sequence++) {
       fleet.commitWrite(NODE_A, createReceipt("a", sequence, 1));
     }
@@ -93,7 +91,7 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     fleet.simulation.runFor(10_000);
     fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 0);
     fleet.simulation.runFor(10_000);
-    List<String> otherNodes = List.of(RecoveryCluster.NODE_B, RecoveryCluster.NODE_C);
+    List<String> otherNodes = List.of(NODE_B, RecoveryCluster.NODE_C);
     fleet.killNodes(otherNodes);
     network.healAll();
     assertThat(fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 20_000).isRejected())
@@ -185,10 +183,8 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
     recoverGroup(600);
     fleet.simulation.runFor(120_000);
-    for (String node : replacesDisks ? SimulatedCluster.getNodeNames(SITE) : List.<String>of()) {
-      fleet.wipeNode(node);
-      fleet.startNodes(List.of(node));
-      fleet.simulation.runFor(10_000);
+    if (replacesDisks) {
+      replaceSiteDisks();
     }
 
     recoverGroup(600);
@@ -210,20 +206,72 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     assertThat(runbook.waitForCommonStock()).isEqualTo(100);
   }
 
-  @Test
-  void expiredWriteThatAnAuthorizationKeptIsRecovered(@TempDir Path laterBackup) {
+  /** The given-up receipt lies between two others of its origin and session. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void expiredWriteThatAnAuthorizationKeptIsRecovered(
+      boolean wasRecovered, boolean replacesDisks, @TempDir Path laterBackup) {
     startFleetWithShortRetention();
     fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
+    if (wasRecovered) {
+      recoverGroup(600);
+    }
+    runbook.waitForCommonStock();
+    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    if (!wasRecovered) {
+      fleet.commitWrite(NODE_A, createReceipt("a", 2, 999));
+    }
+    fleet.commitWrite(NODE_B, createReceipt("b", 1, 999));
+    runbook.waitForCommonStock();
+    runbook.authorizeHistory(laterRunbook.restoreGroup());
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+    fleet.commitWrite(NODE_A, createReceipt("a", 2, 1));
+    fleet.simulation.runFor(120_000);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(111);
+    if (replacesDisks) {
+      replaceSiteDisks();
+    }
+
+    for (int count = 0; count < 2; count++) {
+      recoverGroup(600);
+
+      assertThat(runbook.waitForCommonStock()).isEqualTo(111);
+    }
+  }
+
+  @Test
+  void writeThatALaterAuthorizationGaveUpDoesNotReturn(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 999));
     runbook.waitForCommonStock();
     runbook.authorizeHistory(RestoreRunbook.takeBackup(fleet, laterBackup).restoreGroup());
-    fleet.simulation.runFor(120_000);
-    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(1099);
+    runbook.authorizeHistory(restoreGroup());
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
 
     recoverGroup(600);
 
-    long stock = runbook.waitForCommonStock();
-    ExpectedFailure.expectFailure(
-        "authorization-abandons-kept-writes", () -> assertThat(stock).isEqualTo(110));
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givenUpWriteOfASiteThatMissedTheAuthorizationDoesNotReturn(
+      boolean hasExpired, @TempDir Path laterBackup) {
+    startFleetWithShortRetention();
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 999));
+    fleet.simulation.runFor(hasExpired ? 120_000 : 0);
+    runbook.waitForCommonStock();
+    fleet.cutSite(SITE);
+    runbook.authorizeHistory(restoreGroup());
+    PendingRestore restore = RestoreRunbook.takeBackup(fleet, laterBackup).restoreGroup();
+    network.healAll();
+    recoverHistory(restore, 600);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
   }
 
   @Test
@@ -276,6 +324,14 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     recoverGroup(600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(10);
+  }
+
+  private void replaceSiteDisks() {
+    for (String node : SimulatedCluster.getNodeNames(SITE)) {
+      fleet.wipeNode(node);
+      fleet.startNodes(List.of(node));
+      fleet.simulation.runFor(10_000);
+    }
   }
 
   private void expireException() {

@@ -9,6 +9,9 @@ import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SessionMarks;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.SetReader;
+import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
@@ -17,6 +20,7 @@ import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.StoreOptions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -77,9 +81,17 @@ public final class CommitState implements AutoCloseable {
   /** Durably moves a backup's state to the start of the history that {@code restore} describes. */
   public static void applyRestore(CommittedStore store, RestoreRecord restore) {
     long startCsn = restore.getStartCsn();
+    List<Effect> effects = new ArrayList<>();
+    effects.add(new Effect(restore.createKey(), startCsn, restore.encode()));
+    try (StateView view = store.openView()) {
+      CommittedReads.loadCatalog(view).getSites().stream()
+          .map(SiteRecord::replicaSet)
+          .distinct()
+          .map(replicaSet -> new SetReader(view, new SetRecords(replicaSet)))
+          .forEach(reader -> effects.addAll(reader.createForkVectorRecords(restore)));
+    }
     store.apply(
-        List.of(new Effect(restore.createKey(), startCsn, restore.encode())),
-        Position.newBuilder().setHistoryId(restore.historyId()).setCsn(startCsn).build());
+        effects, Position.newBuilder().setHistoryId(restore.historyId()).setCsn(startCsn).build());
     store.flush();
   }
 

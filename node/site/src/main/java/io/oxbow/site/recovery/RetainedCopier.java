@@ -12,6 +12,7 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.site.log.AbandonedEntries;
 import io.oxbow.site.log.RetainedCopy;
 import io.oxbow.site.log.RetainedWrites;
 import io.oxbow.site.log.TentativeLog;
@@ -156,11 +157,9 @@ public final class RetainedCopier implements MessageLink.Handler {
     records.forEach(TentativeLog::decodeEntry);
     VersionVector discarded =
         Vectors.readVector(new ByteReader(chunk.getDiscardedVector().toByteArray()));
-    VersionVector abandoned =
-        Vectors.readVector(new ByteReader(chunk.getAbandonedVector().toByteArray()));
-    if (!parts.storage().getAbandonedEntries().getVector().dominates(abandoned)) {
-      parts.storage().getAbandonedEntries().addEntries(abandoned);
-    }
+    parts
+        .storage()
+        .addAbandonedEntries(AbandonedEntries.decode(chunk.getAbandonedEntries().toByteArray()));
     Position own = parts.replica().getCommitLog().getPosition();
     // An entry of the peer's live log may have committed at any node of the site.
     long csn =

@@ -12,6 +12,7 @@ import io.oxbow.replication.wire.RetainedChunk;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.site.log.AbandonedEntries;
 import io.oxbow.site.log.RetainedCopy;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.replica.RetainedScan;
@@ -75,13 +76,15 @@ final class RetainedSender implements MessageLink.Handler {
     cancelTimeout();
     timeout = mainLoop.schedule(REQUEST_TIMEOUT_MILLIS, link::close);
     VersionVector discarded = parts.storage().getDiscardedVector();
-    ByteString abandoned = encodeVector(parts.storage().getAbandonedEntries().getVector());
     parts
         .storeLoop()
         .execute(
             () -> {
+              AbandonedEntries abandoned = parts.storage().readAbandonedEntries();
               RetainedChunk chunk =
-                  readChunk(fromCsn, discarded).setAbandonedVector(abandoned).build();
+                  readChunk(fromCsn, discarded)
+                      .setAbandonedEntries(ByteString.copyFrom(abandoned.encode()))
+                      .build();
               mainLoop.execute(
                   () -> {
                     hasSentLastChunk = chunk.getLast();

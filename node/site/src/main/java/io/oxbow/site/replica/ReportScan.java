@@ -22,6 +22,7 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.ReportChunk;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
+import io.oxbow.site.log.AbandonedEntries;
 import io.oxbow.site.log.RetainedCopy;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.storage.Disk;
@@ -63,7 +64,11 @@ public final class ReportScan implements AutoCloseable {
   private final RetainedScan records;
   private final boolean hasDroppedWrites;
   private final VersionVector discardedVector;
-  private final VersionVector abandonedVector;
+  private final AbandonedEntries abandonedEntries;
+
+  /** Whether the node missed a restore that gave up all of its commits which it lacked. */
+  private final boolean hasMissedAbandonment;
+
   private final Scope scope;
   private final CommittedPrefix prefix;
   private final VersionVector committedVector;
@@ -93,7 +98,10 @@ public final class ReportScan implements AutoCloseable {
     reusedGenerations = scope.restores().listReusedGenerations(prefix.getCatalog().getRestores());
     records = new RetainedScan(disk, storage, this::isLost);
     hasDroppedWrites = isLost(storage.getRetainedWrites().getDroppedCsn());
-    abandonedVector = storage.getAbandonedEntries().getVector();
+    abandonedEntries = storage.readAbandonedEntries();
+    RestoreRecord missed = scope.restores().findFirstAfter(prefix.getCsn());
+    hasMissedAbandonment =
+        missed != null && missed.abandonsLostWrites() && reusedGenerations.isEmpty();
     discardedVector = scope.discardedVector().merge(RetainedCopy.read(disk).discardedVector());
   }
 
@@ -152,7 +160,7 @@ public final class ReportScan implements AutoCloseable {
     RestoreRecord fork = scope.restores().findFork(csn);
     return fork == null
         ? reusedGenerations.contains(Histories.getGeneration(csn))
-        : fork.isRecovered() || !fork.authorized();
+        : !fork.abandonsLostWrites();
   }
 
   /** Returns null if the restored history needs no report of {@code write}. */
@@ -188,7 +196,7 @@ public final class ReportScan implements AutoCloseable {
           .setReusesSequence(verdict.hasReason("sequence_reused"))
           .setUnlisted(!exceptions.hasEntry(verdict.csn()))
           .setChangeCause(exceptions.findChangeCause(verdict.csn()));
-    } else if (abandonedVector.covers(stamp)) {
+    } else if (abandonedEntries.containsEntry(stamp) || (isCommitted && hasMissedAbandonment)) {
       // An earlier restore was authorized without a recovery, which gave the write up.
       return null;
     } else if (isCommitted) {

@@ -1,6 +1,5 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Histories;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
@@ -24,6 +23,7 @@ import io.oxbow.storage.SegmentLog;
 import io.oxbow.storage.SegmentLogOptions;
 import io.oxbow.storage.StoreOptions;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -47,8 +47,8 @@ public final class SiteStorage implements AutoCloseable {
   private final SegmentLog tailSegments;
   private final SegmentLog commitSegments;
   private final RetainedWrites retainedWrites;
-  private final AbandonedEntries abandonedEntries;
   private final AtomicBoolean maintaining = new AtomicBoolean();
+  private volatile AbandonedEntries abandonedEntries;
   private volatile long freeBytes;
   private VersionVector discardedVector;
   private long maintenanceCount;
@@ -81,7 +81,7 @@ public final class SiteStorage implements AutoCloseable {
       throw e;
     }
     retainedWrites = new RetainedWrites(disk);
-    abandonedEntries = new AbandonedEntries(disk, discardedVector);
+    abandonedEntries = AbandonedEntries.load(disk, discardedVector);
     freeBytes = disk.getFreeBytes();
   }
 
@@ -89,8 +89,28 @@ public final class SiteStorage implements AutoCloseable {
     return retainedWrites;
   }
 
-  public AbandonedEntries getAbandonedEntries() {
-    return abandonedEntries;
+  /** Returns the entries that an admin gave up. Any thread may call it; it blocks on the disk. */
+  public AbandonedEntries readAbandonedEntries() {
+    AbandonedEntries stored = abandonedEntries;
+    if (stored.isFinal()) {
+      return stored;
+    }
+    try (CommittedPrefix prefix = CommittedPrefix.load(store.openView())) {
+      return stored.excludeKeptEntries(prefix.getSetReader(), prefix.getCatalog().getRestores());
+    }
+  }
+
+  /** Durably adds the entries that a peer knows to be given up. */
+  public void addAbandonedEntries(AbandonedEntries added) {
+    AbandonedEntries merged = abandonedEntries.mergeEntries(added);
+    if (!Arrays.equals(merged.encode(), abandonedEntries.encode())) {
+      storeAbandonedEntries(merged);
+    }
+  }
+
+  private void storeAbandonedEntries(AbandonedEntries entries) {
+    entries.write(disk);
+    abandonedEntries = entries;
   }
 
   public CommittedStore getStore() {
@@ -123,16 +143,16 @@ public final class SiteStorage implements AutoCloseable {
    * upload the committed entries that the tentative log has not truncated yet.
    */
   public void discardEntries(VersionVector committed) {
-    HistoryRelease release = HistoryRelease.read(disk);
-    boolean areReported =
-        release.followsReport()
-            && Histories.getGeneration(release.csn())
-                == Histories.getGeneration(store.getPosition().getCsn());
+    if (store.getPosition().getHistoryId() == 0) {
+      return;
+    }
     // The history's recovered writes are not in its committed vector.
-    abandonedEntries.addEntries(
-        areReported
-            ? VersionVector.EMPTY
-            : committed.merge(discardedVector).merge(RetainedCopy.read(disk).discardedVector()));
+    storeAbandonedEntries(
+        readAbandonedEntries()
+            .addLeftHistory(
+                store.getPosition(),
+                committed.merge(discardedVector).merge(RetainedCopy.read(disk).discardedVector()),
+                HistoryRelease.read(disk)));
     if (!discardedVector.dominates(committed)) {
       discardedVector = discardedVector.merge(committed);
       ByteWriter output = new ByteWriter(64);

@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param csn the exception's CSN on the list of the accepting site
  * @param id see {@link ExceptionIndex}; null for the call of a {@link LockedRetry}
+ * @param originalIdHash that of the rejected write, whose {@code write_id()} the retry has, so that
+ *     the writes which observed its prediction recognize its records; null before write version 4
  */
-public record ExceptionRetry(long csn, @Nullable String id, String note) {
+public record ExceptionRetry(
+    long csn, @Nullable String id, String note, @Nullable Long originalIdHash) {
   public static final String SESSION_PREFIX = "retry-";
 
   /** The code of a retry whose exception is resolved or absent. */
@@ -87,9 +90,10 @@ public record ExceptionRetry(long csn, @Nullable String id, String note) {
     writer.writeVarint(csn);
     writer.writeString(id == null ? "" : id);
     writer.writeString(note);
+    writer.writeLong(Objects.requireNonNull(originalIdHash));
   }
 
-  static ExceptionRetry readFrom(ByteReader reader) {
+  static ExceptionRetry readFrom(ByteReader reader, int writeFormatVersion) {
     long csn = reader.readVarint();
     String id = reader.readString();
     String note = reader.readString();
@@ -102,7 +106,7 @@ public record ExceptionRetry(long csn, @Nullable String id, String note) {
           "retry has CSN %d, an id of length %d and a note of %d bytes"
               .formatted(csn, id.length(), noteBytes));
     }
-    return new ExceptionRetry(csn, id, note);
+    return new ExceptionRetry(csn, id, note, writeFormatVersion < 4 ? null : reader.readLong());
   }
 
   /** Runs {@code call}, the procedure of {@code write}, unless the exception forbids a retry. */

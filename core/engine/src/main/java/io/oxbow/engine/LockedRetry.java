@@ -27,7 +27,7 @@ public final class LockedRetry {
       return null;
     }
     long csn = ExceptionRetry.parseSessionCsn(write.getSessionKey().getSession());
-    return csn == 0 ? null : new ExceptionRetry(csn, null, "");
+    return csn == 0 ? null : new ExceptionRetry(csn, null, "", null);
   }
 
   /** Returns whether {@code write} is the one that adds its note to the call's resolution. */

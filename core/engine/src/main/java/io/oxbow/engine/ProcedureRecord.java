@@ -1,9 +1,11 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.compiler.ProcedureCompiler;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
+import java.util.List;
 
 /**
  * One immutable version of a stored procedure in the {@link Catalog}.
@@ -14,6 +16,11 @@ import io.oxbow.engine.value.Values;
 public record ProcedureRecord(String name, int version, byte[] definition, Procedure procedure) {
   static RecordKey createKey(String name, int version) {
     return RecordKey.of(Catalog.SYSTEM_PARTITION, Catalog.PROCEDURE_PREFIX + name + "/" + version);
+  }
+
+  /** Returns the names of the values that a call observes, in their stored order. */
+  public List<String> listObservedNames() {
+    return ProcedureCompiler.listObservedNames(ValueNode.decode("definition", definition));
   }
 
   Role getRequiredRole() {

@@ -41,7 +41,7 @@ public final class Write {
   /** The most writes of other sessions that a write requires, and the most that it skips. */
   public static final int MAX_REFERENCE_COUNT = 1024;
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   // Flags of the content.
   private static final int REJECT_ON_PREDICTED_CONFLICT = 1;
@@ -134,7 +134,7 @@ public final class Write {
       var _ = WriteLink.readFrom(reader, sequence);
     }
     if (hasField(HAS_RETRY)) {
-      var _ = ExceptionRetry.readFrom(reader);
+      var _ = ExceptionRetry.readFrom(reader, formatVersion);
     }
     firstSiteStart = reader.getPosition();
     if (hasField(HAS_FIRST_SITE)) {
@@ -329,7 +329,7 @@ public final class Write {
     return predictionStart;
   }
 
-  /** Returns 1, 2 or 3 for a write that release 0.1.0, 0.2.0 or this one accepted. */
+  /** Returns 1, 2, 3 or 4 for a write that release 0.1.0, 0.2.0, 0.3.0 or this one accepted. */
   public int getFormatVersion() {
     return buffer[start];
   }
@@ -361,7 +361,7 @@ public final class Write {
     if (hasField(HAS_LINK)) {
       var _ = WriteLink.readFrom(reader, sequence);
     }
-    return ExceptionRetry.readFrom(reader);
+    return ExceptionRetry.readFrom(reader, getFormatVersion());
   }
 
   /** Returns the array that holds the encoding, at {@link #getOffset}. */
@@ -474,7 +474,8 @@ public final class Write {
     return reader.readBytes();
   }
 
-  long computeIdHash() {
+  /** Hashes the principal, the session and the sequence. */
+  public long computeIdHash() {
     return ByteHashing.computeHash(
         ByteHashing.computeHash(buffer, principalStart, sessionEnd), sequence);
   }

@@ -141,7 +141,10 @@ final class WriteContext implements WriteAccess {
 
   @Override
   public long computeId() {
-    return Math.max(1, getWrite().computeIdHash() >>> (Long.SIZE - ID_BITS));
+    ExceptionRetry retry = getWrite().getRetry();
+    Long originalIdHash = retry == null ? null : retry.originalIdHash();
+    long idHash = originalIdHash == null ? getWrite().computeIdHash() : originalIdHash;
+    return Math.max(1, idHash >>> (Long.SIZE - ID_BITS));
   }
 
   @Override

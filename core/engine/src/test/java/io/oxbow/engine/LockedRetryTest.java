@@ -76,7 +76,7 @@ final class LockedRetryTest {
   private Write createRetry(String site) throws WriteRefusedException {
     WriteRequest request =
         WriteRequest.createCall(createSession(2), 1, "move", Map.of())
-            .withRetry(new ExceptionRetry(CSN, "id", ""));
+            .withRetry(new ExceptionRetry(CSN, "id", "", 1L));
     return store.accept(request, SUPERVISOR, site);
   }
 

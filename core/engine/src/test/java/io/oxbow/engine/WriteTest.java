@@ -49,7 +49,7 @@ class WriteTest {
             + "0300d00fd209";
     Write stored = Write.wrap(HexFormat.of().parseHex("01" + fields + "0000"));
 
-    assertThat(HexFormat.of().formatHex(write.getEncoded())).isEqualTo("03" + fields + "000000");
+    assertThat(HexFormat.of().formatHex(write.getEncoded())).isEqualTo("04" + fields + "000000");
     assertThat(write.getContentHash())
         .isEqualTo(stored.getContentHash())
         .isEqualTo(-8039421063212993466L);
@@ -57,6 +57,19 @@ class WriteTest {
     assertThat(stored.getAcceptedCsn()).isZero();
     assertThat(stored.getLink()).isNull();
     assertThat(stored.getObserved()).isNull();
+  }
+
+  @Test
+  void onlyARetryOfVersion4HasTheIdOfItsOriginal() {
+    ExceptionRetry retry = new ExceptionRetry(5, "i", "", -7L);
+    Write current = Write.create(request.withRetry(retry), SCANNER, "a", 1);
+    String hex = HexFormat.of().formatHex(current.getEncoded());
+    // The id's hash precedes the two bytes of the prediction.
+    String version3Hex = "03" + hex.substring(2, hex.length() - 2 * (Long.BYTES + 2)) + "0000";
+
+    assertThat(current.getRetry()).isEqualTo(retry);
+    assertThat(Write.wrap(HexFormat.of().parseHex(version3Hex)).getRetry())
+        .isEqualTo(new ExceptionRetry(5, "i", "", null));
   }
 
   @Test

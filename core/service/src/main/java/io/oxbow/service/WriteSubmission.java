@@ -82,6 +82,11 @@ public record WriteSubmission(
         request, minCopies, writesFollowReads, newAttempt, readTokens, firstAcceptance);
   }
 
+  public WriteSubmission withFirstAcceptance(FirstAcceptance acceptance) {
+    return new WriteSubmission(
+        request, minCopies, writesFollowReads, attempt, readTokens, acceptance);
+  }
+
   /** Returns {@code write}, the validated request, with the observations of an earlier copy. */
   public Write addFirstAcceptance(Write write, Catalog catalog, Caller caller) {
     return firstAcceptance == null ? write : firstAcceptance.applyTo(write, catalog, caller);

@@ -234,7 +234,10 @@ final class ExceptionApiTest extends FleetTestBase {
     assertThat(service.submissions).hasSize(1);
     WriteRequest retry = service.submissions.getFirst().request();
     assertThat(retry.procedure()).isEqualTo("claim_pallet");
-    assertThat(retry.retry()).isEqualTo(new ExceptionRetry(1, getId(1), ""));
+    assertThat(retry.retry())
+        .isEqualTo(
+            new ExceptionRetry(
+                1, getId(1), "", service.exceptions.getFirst().write().computeIdHash()));
 
     addException(
         WriteRequest.createCall(retry.session(), 5, "claim_pallet", Map.of()).withVersion(1),
@@ -254,6 +257,19 @@ final class ExceptionApiTest extends FleetTestBase {
 
     service.registerProcedure(Map.of("name", "reserve", "refuse_retry", List.of("other")));
     assertThat(supervisor.post("/v1/exceptions/5/retry", "{}").getStatus()).isEqualTo(201);
+  }
+
+  @Test
+  void retryNeedsAnObservationForEachOfTheLatestVersions() throws Exception {
+    service.registerProcedure(Map.of("name", "reserve", "observe", Map.of("owner", "1")));
+    addShortage(5, "stock/A");
+
+    service.registerProcedure(Map.of("name", "reserve", "observe", Map.of("amount", "1")));
+    supervisor.post("/v1/exceptions/5/retry", "{}").assertProblem(ErrorCode.FAILED_PRECONDITION);
+
+    service.registerProcedure(Map.of("name", "reserve", "observe", Map.of("owner", "2")));
+    assertThat(supervisor.post("/v1/exceptions/5/retry", "{}").getStatus()).isEqualTo(201);
+    assertThat(service.submissions.getFirst().firstAcceptance().procedureVersion()).isEqualTo(3);
   }
 
   private String getId(int csn) {

@@ -342,7 +342,9 @@ final class ExceptionIdentityTest {
     return WriteRequest.createCall(
             createRetrySession(entry), 1, record.write().getProcedure(), record.write().getArgs())
         .withRejectOnPredictedConflict(true)
-        .withRetry(new ExceptionRetry(entry.getCsn(), record.computeId(), note));
+        .withRetry(
+            new ExceptionRetry(
+                entry.getCsn(), record.computeId(), note, record.write().computeIdHash()));
   }
 
   private String createRetrySession(ListedException entry) {

@@ -138,6 +138,45 @@ class CommandLineTest {
         "the exception is cleared", () -> runForJson(list, directory).path("exceptions").isEmpty());
   }
 
+  /** The first pick lost its reservation. The second follows a reservation that was rejected. */
+  @Test
+  void retryActsOnlyOnTheHoldingThatItsWriteSaw() {
+    String write = "write %s partition=region-01 --dir %s ";
+    String commit = write + "--wait 60s ";
+    String submit = write + "--site site-001 ";
+    String retry = "exceptions retry %s --site site-001 --dir %s";
+    runForJson(commit + "sku=RED quantity=2", "receive_stock", directory);
+    runForJson(commit + "sku=RED quantity=1 reservation_id=reused", "reserve_stock", directory);
+    runForJson("write noop --site site-001 --wait 60s --dir %s", directory);
+    runForJson("fault cut site-001 --dir %s", directory);
+    runForJson(submit + "reservation_id=reused", "pick_stock", directory);
+    runForJson(submit + "sku=RED quantity=1 reservation_id=chained", "reserve_stock", directory);
+    runForJson(submit + "reservation_id=chained", "pick_stock", directory);
+    runForJson(commit + "reservation_id=reused", "pick_stock", directory);
+    runForJson(commit + "sku=RED quantity=1 reservation_id=winner", "reserve_stock", directory);
+    runForJson("fault heal site-001 --dir %s", directory);
+    String list = "exceptions list --site site-001 --dir %s";
+    waitUntil("all are listed", () -> runForJson(list, directory).path("exceptions").size() == 3);
+    JsonNode entries = runForJson(list, directory).path("exceptions");
+    runForJson(commit + "sku=RED quantity=2", "receive_stock", directory);
+    runForJson(commit + "sku=RED quantity=1 reservation_id=reused", "reserve_stock", directory);
+    runForJson("write noop --site site-001 --wait 60s --dir %s", directory);
+
+    Commands.Result stale = runCommand(retry, entries.at("/0/csn"), directory);
+    runForJson(retry, entries.at("/1/csn"), directory);
+    runForJson("write noop --site site-001 --wait 60s --dir %s", directory);
+    runForJson(retry, entries.at("/2/csn"), directory);
+    runForJson("exceptions resolve --all --site site-001 --dir %s", directory);
+    runForJson("write noop --site site-001 --wait 60s --dir %s", directory);
+
+    assertThat(stale.output() + stale.errors()).contains("is not the holding that site-001 saw");
+    assertThat(
+            runForJson("scan region-01 --prefix reservation/ --view latest --dir %s", directory)
+                .findValuesAsText("key"))
+        .contains("reservation/reused")
+        .doesNotContain("reservation/chained");
+  }
+
   @Test
   void usageErrorIsReportedAsJson() {
     Commands.Result result = runCommand("fault nope site-001-a --dir %s --json", directory);

@@ -267,6 +267,15 @@ public final class ProcedureCompiler {
     return scope;
   }
 
+  /**
+   * Returns the variables of {@code observe}, in the order in which a write stores their values.
+   */
+  public static List<String> listObservedNames(ValueNode definition) {
+    return listBindings(definition.getField("observe")).stream()
+        .flatMap(bindings -> bindings.getFields().keySet().stream())
+        .toList();
+  }
+
   private static List<ValueNode> listBindings(ValueNode let) {
     return let.value() instanceof Map ? List.of(let) : let.getElements();
   }

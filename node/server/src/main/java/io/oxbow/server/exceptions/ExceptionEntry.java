@@ -5,6 +5,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.ExceptionIndex;
 import io.oxbow.engine.ExceptionRetry;
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.ProcedureRecord;
 import io.oxbow.engine.Role;
@@ -15,6 +16,8 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ListedException;
 import io.oxbow.replication.Verdict;
+import io.oxbow.service.WriteSubmission;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,13 +80,24 @@ public record ExceptionEntry(
     return ExceptionIndex.computeId(write, verdict.outcome());
   }
 
-  /** Returns the write that retries this exception. A predicted conflict is binding. */
-  public WriteRequest createRetry(String note) {
+  /**
+   * Returns the write that retries this exception. It has the original's observations, since the
+   * arguments refer to that state. A predicted conflict is binding.
+   */
+  public WriteSubmission createRetry(String note) {
     long csn = listed.getCsn();
     String session = ExceptionRetry.SESSION_PREFIX + csn + "-" + UUID.randomUUID();
-    return WriteRequest.createCall(session, 1, write.getProcedure(), write.getArgs())
-        .withRejectOnPredictedConflict(true)
-        .withRetry(new ExceptionRetry(csn, computeId(), note));
+    ProcedureRecord latest = findLatestProcedure();
+    int version = latest == null ? WriteRequest.LATEST_VERSION : latest.version();
+    WriteRequest request =
+        WriteRequest.createCall(session, 1, write.getProcedure(), write.getArgs())
+            .withVersion(version)
+            .withRejectOnPredictedConflict(true)
+            .withRetry(new ExceptionRetry(csn, computeId(), note, write.computeIdHash()));
+    return new WriteSubmission(request)
+        .withFirstAcceptance(
+            new FirstAcceptance(
+                write.getSite(), version, /* wasDeferred= */ false, write.getObserved()));
   }
 
   /** Returns why the write cannot be sent again at {@code nodeSite}, or null if it can. */
@@ -102,15 +116,30 @@ public record ExceptionEntry(
     if (retriedCsn != 0) {
       return "its write is itself a retry, of exception " + retriedCsn;
     }
-    ProcedureRecord latest =
-        catalog.getProcedure(write.getProcedure(), WriteRequest.LATEST_VERSION);
-    if (latest != null && latest.procedure().refusesRetry(getCode())) {
+    ProcedureRecord latest = findLatestProcedure();
+    if (latest != null
+        && (latest.procedure().refusesRetry(getCode()) || !hasObservationsFor(latest))) {
       return "its arguments refer to an earlier state; check the present one, and send a new write";
     }
     // Elsewhere the write would have other rights, and its holdings would go to another site.
     return write.getSite().equals(nodeSite)
         ? null
         : "only a node of " + write.getSite() + ", which accepted its write, can do that";
+  }
+
+  private @Nullable ProcedureRecord findLatestProcedure() {
+    return catalog.getProcedure(write.getProcedure(), WriteRequest.LATEST_VERSION);
+  }
+
+  /** Returns whether the variables that {@code latest} observes begin those of the write. */
+  private boolean hasObservationsFor(ProcedureRecord latest) {
+    if (latest.version() == write.getProcedureVersion()) {
+      return true;
+    }
+    ProcedureRecord original =
+        catalog.getProcedure(write.getProcedure(), write.getProcedureVersion());
+    List<String> names = original == null ? List.of() : original.listObservedNames();
+    return Collections.indexOfSubList(names, latest.listObservedNames()) == 0;
   }
 
   /** Returns the reason of the rejection, else the first cause, else an empty map. */

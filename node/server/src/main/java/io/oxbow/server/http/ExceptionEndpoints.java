@@ -110,13 +110,14 @@ final class ExceptionEndpoints {
         entry ->
             submitWrite(
                 exchange,
-                WriteRequest.createCall(
-                    WriteParser.createOneWriteSession(),
-                    1,
-                    ExceptionProcedures.RESOLVE,
-                    entry == null
-                        ? Map.of("csns", List.of(csn))
-                        : Map.of("csns", List.of(csn), "ids", List.of(entry.computeId())))));
+                new WriteSubmission(
+                    WriteRequest.createCall(
+                        WriteParser.createOneWriteSession(),
+                        1,
+                        ExceptionProcedures.RESOLVE,
+                        entry == null
+                            ? Map.of("csns", List.of(csn))
+                            : Map.of("csns", List.of(csn), "ids", List.of(entry.computeId()))))));
   }
 
   void retryException(Exchange exchange) {
@@ -214,11 +215,11 @@ final class ExceptionEndpoints {
     }
   }
 
-  private static List<WriteRequest> createBatchWrites(
+  private static List<WriteSubmission> createBatchWrites(
       ExceptionSelection selection, boolean isResolving, ExceptionRequests.Body body) {
     String session = WriteParser.createOneWriteSession();
     String procedure = isResolving ? ExceptionProcedures.RESOLVE : ExceptionProcedures.REOPEN;
-    List<WriteRequest> writes = new ArrayList<>();
+    List<WriteSubmission> writes = new ArrayList<>();
     for (ExceptionSelection.Batch batch : selection.getBatches()) {
       Map<String, Object> arguments = batch.createArguments();
       if (isResolving) {
@@ -227,7 +228,9 @@ final class ExceptionEndpoints {
       if (body.restore()) {
         arguments.put("restore", true);
       }
-      writes.add(WriteRequest.createCall(session, writes.size() + 1L, procedure, arguments));
+      writes.add(
+          new WriteSubmission(
+              WriteRequest.createCall(session, writes.size() + 1L, procedure, arguments)));
     }
     return writes;
   }
@@ -248,7 +251,7 @@ final class ExceptionEndpoints {
         json -> body.writeTo(new ExceptionJson(json, api.self().site(), Map.of()), isTentative));
   }
 
-  private void submitWrite(Exchange exchange, WriteRequest write) {
+  private void submitWrite(Exchange exchange, WriteSubmission write) {
     submitWrites(
         exchange,
         List.of(write),
@@ -257,15 +260,13 @@ final class ExceptionEndpoints {
 
   /** Answers with the first refusal, if there is one. */
   private void submitWrites(
-      Exchange exchange, List<WriteRequest> writes, Consumer<List<WriteStatus>> onAccepted) {
+      Exchange exchange, List<WriteSubmission> writes, Consumer<List<WriteStatus>> onAccepted) {
     if (writes.isEmpty()) {
       onAccepted.accept(List.of());
       return;
     }
     List<WriteSubmission> submissions =
-        writes.stream()
-            .map(write -> new WriteSubmission(write).withAttempt(WriteSubmission.Attempt.FIRST))
-            .toList();
+        writes.stream().map(write -> write.withAttempt(WriteSubmission.Attempt.FIRST)).toList();
     long waitMillis = exchange.getQuery().getWaitMillis();
     exchange.<List<WriteResult>>callService(
         responder ->

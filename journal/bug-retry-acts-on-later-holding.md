@@ -1,0 +1,12 @@
+# The retry of a rejected pick consumed a later reservation
+
+- **Found by** an independent tester (a model) of the freight rules.
+- **Symptom.** A cut site picked SO-1, which headquarters had released, and got `unknown_reservation`. The id was then used for other goods, and Retry consumed those, unlisted.
+  Every rejection of a procedure that changes a holding allowed this, except `holding_changed`. A retried stock change also crossed a later count unlisted.
+- **Cause.** A retry observed the present state, while its arguments refer to the state that the original saw. The [earlier fix](bug-retried-count-erases-changes.md) refused only some rejection codes.
+- **Fix.** A retry has its original's observations. That alone would end the retry of a chain, whose pick observed the id of a reservation that never committed. So a retry also has its original's `write_id()`.
+  Observations are stored by position, so there is no retry if the latest version observes other names.
+- **Rejected.** Refusing every retry of these procedures ends the chains too. Letting each procedure observe `write_id()` needs no new format, but adds 7 bytes to every reservation, and leaves custom procedures unprotected.
+- **Cost.** Write format 4, with 8 more bytes in a retry, and so link protocol 4. A freight write of release 0.1.0 has no retry if its procedure now observes.
+- **Why the checks missed it.** No test reused an id between a rejection and its retry.
+- **Tests.** `CommandLineTest.retryActsOnlyOnTheHoldingThatItsWriteSaw`, `ExceptionApiTest.retryNeedsAnObservationForEachOfTheLatestVersions` and `WriteTest.onlyARetryOfVersion4HasTheIdOfItsOriginal`.

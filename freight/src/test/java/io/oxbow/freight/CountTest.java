@@ -154,6 +154,33 @@ class CountTest {
   }
 
   @Test
+  void deletionAtACutSiteKeepsTheUnitsThatItsNodeHadNotSeen() throws Exception {
+    headquarters.assertApplied("receive_stock", "'sku':'B','quantity':3");
+    FreightStore admin = store.cutSite("site").connectCaller("site", Role.ADMIN);
+    admin.assertApplied("put_records", "'records':{'stock/A':null,'stock/B':null,'stock/C':null}");
+    headquarters.assertApplied("receive_stock", "'sku':'A','quantity':100");
+    headquarters.assertApplied("receive_stock", "'sku':'C','quantity':7");
+
+    assertThat(store.commitWrites(admin))
+        .containsExactly("APPLIED concurrent_count@site concurrent_count@site");
+    store.assertRecord("site", "stock/A", "{'available':100}");
+    assertThat(store.getRecord("site", "stock/B")).isNull();
+    store.assertRecord("site", "stock/C", "{'available':7}");
+  }
+
+  @Test
+  void deletionThatCrossesACountIsRejectedAndADeferredOneIsListed() throws Exception {
+    FreightStore admin = cut.connectCaller("site", Role.ADMIN);
+    admin.assertApplied("put_records", "'records':{'stock/A':null}");
+    admin.deferCall("put_records", "'records':{'stock/A':null}");
+    headquarters.assertApplied("count_stock", "'sku':'A','counted':10");
+
+    assertThat(store.commitWrites(admin))
+        .containsExactly("count_superseded", "APPLIED count_unobserved@site");
+    assertThat(store.getRecord("site", "stock/A")).isNull();
+  }
+
+  @Test
   void importBeyondTheLimitOfObservationsCommits() throws Exception {
     FreightStore admin = cut.connectCaller("site", Role.ADMIN);
     Map<String, Object> records = new TreeMap<>();

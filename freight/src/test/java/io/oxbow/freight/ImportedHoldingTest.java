@@ -2,6 +2,7 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,74 @@ class ImportedHoldingTest {
     headquarters.assertApplied("cancel_booking", "'booking_id':'b'");
 
     assertThat(store.commitWrites(cut)).containsExactly("holding_changed");
+  }
+
+  @Test
+  void cancelledEntryDoesNotReturnInPlaceOfOneThatWasBookedMeanwhile() throws Exception {
+    String laterSlot = SLOT.replace("T0", "T1");
+    cut.assertApplied(
+        "put_records",
+        "'records':{'dock/D/2027-03-01':{'bookings':[{'booking_id':'b',%s},{'booking_id':'n',%s}]}}"
+            .formatted(SLOT, laterSlot));
+    headquarters.assertApplied("cancel_booking", "'booking_id':'b'");
+    headquarters.assertApplied("book_dock", "'booking_id':'n','dock':'D'," + laterSlot);
+
+    assertThat(store.commitWrites(cut)).containsExactly("holding_changed");
+  }
+
+  @Test
+  void deferredImportThatAddsAnEntryIsListed() throws Exception {
+    cut.deferCall(
+        "put_records",
+        "'records':{'dock/D/2027-03-01':{'bookings':[{'booking_id':'b',%s}]}}".formatted(SLOT));
+    headquarters.assertApplied("cancel_booking", "'booking_id':'b'");
+
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED holding_unobserved@site");
+  }
+
+  @Test
+  void importThatEndsAnEndedClaimDoesNotRevertItsMove() throws Exception {
+    String claim = "'pallet_id':'P','holder':'h'";
+    headquarters.assertApplied("claim_pallet", claim);
+    cut = store.cutSite("site").connectCaller("site", Role.ADMIN);
+    cut.assertApplied("put_records", "'records':{'pallet/P':{'location':'bay','holder':null}}");
+    headquarters.assertApplied("move_pallet", claim + ",'from':'bay','to':'yard'");
+    headquarters.assertApplied("release_pallet", claim);
+
+    assertThat(store.commitWrites(cut)).containsExactly("holding_changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseTellsApartTheClaimsOfOneImport(boolean isReleasedMeanwhile) throws Exception {
+    String claim = "'location':'bay','holder':'h','holder_principal':'ana'";
+    String release = "'pallet_id':'Q','holder':'h','alternatives':['R']";
+    headquarters.assertApplied(
+        "put_records",
+        "'records':{'pallet/Q':{%1$s},'pallet/R':{%1$s,'claim_candidates':['Q','R']}}"
+            .formatted(claim));
+    cut = store.cutSite("site");
+    cut.assertResult("release_pallet", release, Outcome.MERGED, "{'pallet_id':'R'}");
+    if (isReleasedMeanwhile) {
+      headquarters.assertApplied("release_pallet", "'pallet_id':'R','holder':'h'");
+    }
+
+    assertThat(store.commitWrites(cut))
+        .containsExactly(isReleasedMeanwhile ? "ambiguous_release" : "MERGED");
+    assertThat(store.getRecord("site", "pallet/Q")).containsEntry("holder", "h");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reservation/r", "pallet/P", "booking/b"})
+  void numericHolderSiteIsRejectedAndAStoredOneCanBeDeleted(String key) throws Exception {
+    String fields = "'holder':'h','holder_site':17";
+    headquarters.assertVerdict(
+        "put_records",
+        "'records':{'%s':{%s}},'keep_other_fields':true".formatted(key, fields),
+        "evaluation_error");
+
+    store.putRecord("site", key, "{" + fields + "}");
+    headquarters.assertApplied("put_records", "'records':{'%s':null}".formatted(key));
   }
 
   @Test

@@ -381,7 +381,8 @@ final class CommandPass {
       if (csn >= maxCsn
           || records.getBudget().isExhausted()
           || steps.isExhausted(recovered.source().replicaSet())
-          || (rules != null && RecoveredExecutor.awaitsIndex(recorder.getCatalog()))) {
+          || (rules != null && RecoveredExecutor.awaitsIndex(recorder.getCatalog()))
+          || (writer != null && writer.getPositions().followsMovedWrite(recovered.report()))) {
         break;
       }
       visitedCount++;
@@ -399,6 +400,10 @@ final class CommandPass {
           // Its new position may be among this step's remaining writes.
           break;
         }
+      } else if (writer != null
+          && !record.isDecided(pending.sequence)
+          && writer.getPositions().tryMoveWrite(recovered, record, csn + 1)) {
+        csn++;
       } else if (recovered.report().getListedCsn() != 0 && !isHeld) {
         csn++;
         if (writer != null) {

@@ -203,6 +203,7 @@ sealed interface DecodedSection {
         .clearUndone()
         .clearPostponed()
         .clearArchived()
+        .clearPredecessorSortKey()
         .clearKeeperSet();
   }
 

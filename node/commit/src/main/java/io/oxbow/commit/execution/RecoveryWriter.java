@@ -50,6 +50,7 @@ final class RecoveryWriter {
   private final VerdictWriter verdicts;
   private final RecoveryStep step;
   private final RecoveryRecords keys;
+  private final StagedPositions positions;
   private final RecoveryTotals.Builder totals;
   private final CsnRanges.Builder ranges = CsnRanges.newBuilder();
 
@@ -58,8 +59,13 @@ final class RecoveryWriter {
     this.verdicts = verdicts;
     this.step = step;
     keys = new RecoveryRecords(step.getGeneration());
+    positions = new StagedPositions(records, step);
     totals =
         RecoveryRecords.decodeValue(RecoveryTotals.parser(), read(keys.getTotalsKey())).toBuilder();
+  }
+
+  StagedPositions getPositions() {
+    return positions;
   }
 
   /**
@@ -99,7 +105,8 @@ final class RecoveryWriter {
       return false;
     }
     writeOrderCsn(session, step.hasRules() ? sequence : 0, newestCsn, csn);
-    ReportedWrite.Builder moved = report.toBuilder().setOrderCsn(newestCsn).setPostponed(true);
+    ReportedWrite.Builder moved =
+        report.toBuilder().setOrderCsn(newestCsn).setPostponed(true).clearPredecessorSortKey();
     if (step.hasRules() && !report.getPostponed()) {
       boolean ranAtPosition =
           !report.getVerdict().isEmpty()
@@ -108,9 +115,8 @@ final class RecoveryWriter {
               && read(keys.createPositionKey(session, sequence, newestCsn)) != null;
       moved.setReportedOrderCsn(ranAtPosition ? 0 : Math.max(1, report.getOrderCsn()));
     }
-    ReportedWrite postponed = moved.build();
-    write(keys.createStagedKey(report), csn, null);
-    write(keys.createStagedKey(postponed), csn, postponed.toByteArray());
+    positions.unstageWrite(report, csn);
+    positions.stageWrite(moved.build(), csn);
     return true;
   }
 
@@ -180,7 +186,7 @@ final class RecoveryWriter {
     }
     List<ReportedWrite> stagedWrites = chunk.getWritesList();
     for (ReportedWrite write : stagedWrites) {
-      write(keys.createStagedKey(write), csn, write.toByteArray());
+      positions.stageWrite(write, csn);
       if (hasOrderRecord(write)) {
         Write decoded = Write.wrap(write.getWrite().toByteArray());
         writeOrderCsn(decoded.getSessionKey(), decoded.getSequence(), write.getOrderCsn(), csn);
@@ -378,7 +384,7 @@ final class RecoveryWriter {
 
   private void unstageWrite(RecoveredWrite recovered, long csn) {
     ReportedWrite report = recovered.report();
-    write(keys.createStagedKey(report), csn, null);
+    positions.unstageWrite(report, csn);
     if (hasOrderRecord(report) || (report.getPostponed() && step.hasRules())) {
       PendingWrite pending = recovered.pending();
       int generation = Histories.getGeneration(report.getOrderCsn());

@@ -309,7 +309,8 @@ final class RecoveryCoordinator {
 
   private void submitStep(
       RecoveryStep.Builder step, int rawBytes, Consumer<CommandResult.Status> onFinished) {
-    byte[] payload = step.setGeneration(keys.generation()).build().toByteArray();
+    byte[] payload =
+        step.setGeneration(keys.generation()).setRecordsPositions(true).build().toByteArray();
     admission.submitRecoveryStep(term, payload, rawBytes, onFinished);
   }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code 'l' session 0x00 sequence}: a {@code ListedWrite}.
  *   <li>{@code 'n' node}: a {@code NodeReport}.
  *   <li>{@code 'p' session 0x00 sequence csn}: a marker, if a retired site's copy ran at that CSN.
+ *   <li>{@code 's' session 0x00 sequence}: the {@code StagedPosition} of a staged write.
  *   <li>{@code 't'}: the {@code RecoveryTotals}.
  *   <li>{@code 'u'}: a marker, if the restore undoes writes.
  *   <li>{@code 'w' order stamp replicaSet}: a staged {@code ReportedWrite}. The store thus sorts
@@ -157,13 +159,37 @@ public record RecoveryRecords(int generation) {
     return createKey(
         'w',
         key -> {
-          key.writeLong(getSortCsn(write));
-          key.writeLong(computeRank(write));
-          key.writeLong(write.getTimestamp());
-          key.writeLong(write.getOriginId());
-          key.writeLong(write.getEntryIndex());
+          if (!write.getPredecessorSortKey().isEmpty()) {
+            // No replica set's name starts with 0xff, and a predecessor has a lower sequence.
+            key.writeRaw(write.getPredecessorSortKey().toByteArray());
+            key.writeByte(0xff);
+            key.writeLong(Write.wrap(write.getWrite().toByteArray()).getSequence());
+          }
+          writeSortKey(key, write);
           key.writeRaw(write.getReplicaSetBytes().toByteArray());
         });
+  }
+
+  public RecordKey createStagedPositionKey(SessionKey session, long sequence) {
+    return createKey('s', key -> writeWriteId(key, session, sequence));
+  }
+
+  /** Returns the {@code predecessor_sort_key} that stages a successor behind {@code write}. */
+  public static ByteString createSortKey(ReportedWrite write) {
+    if (!write.getPredecessorSortKey().isEmpty()) {
+      return write.getPredecessorSortKey();
+    }
+    ByteWriter key = new ByteWriter(5 * Long.BYTES);
+    writeSortKey(key, write);
+    return ByteString.copyFrom(key.toByteArray());
+  }
+
+  private static void writeSortKey(ByteWriter key, ReportedWrite write) {
+    key.writeLong(getSortCsn(write));
+    key.writeLong(computeRank(write));
+    key.writeLong(write.getTimestamp());
+    key.writeLong(write.getOriginId());
+    key.writeLong(write.getEntryIndex());
   }
 
   /** Moves the writes of {@link #UNASSIGNED} here. It blocks, and may be repeated after a crash. */

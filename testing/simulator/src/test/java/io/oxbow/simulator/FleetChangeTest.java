@@ -152,6 +152,29 @@ final class FleetChangeTest {
     }
   }
 
+  @Test
+  void predictionOfAPeerSitesRetryDoesNotHideASitesTentativeWrites() {
+    startSite(SITE, SITE, NODES);
+    startSite(PEER, SITE, PEER_NODES);
+    simulation.getNetwork().isolate(PEER_NODES);
+    cutUplink(NODES);
+    // Only the second reservation's prediction changes once the receipt precedes it.
+    logReceipt(NODES.getLast());
+    logReservation(PEER_NODES.getFirst(), 1000);
+    WriteRequest retried = logReservation(PEER_NODES.getFirst(), 1);
+    NODES.forEach(node -> PEER_NODES.forEach(other -> simulation.getNetwork().heal(node, other)));
+    simulation.runFor(5_000);
+
+    createScanner().logWrite(NODE, retried);
+    for (int index = 0; index < 10; index++) {
+      logReceipt(NODE);
+    }
+
+    NodeStatus status = cluster.findService(NODE).getStatus();
+    assertThat(status.tentativeCount()).isEqualTo(14);
+    assertThat(status.details().get("site_tentative_count")).isEqualTo(11L);
+  }
+
   /** Of two peers only the earlier name connects, so both orders are tested. */
   @ParameterizedTest
   @ValueSource(strings = {SITE, PEER})
@@ -270,6 +293,18 @@ final class FleetChangeTest {
         1,
         "receive_stock",
         Map.of("partition", "north", "sku", "A", "quantity", 1));
+  }
+
+  private WriteRequest logReservation(String node, int quantity) {
+    String id = "session-" + writeCount++;
+    WriteRequest reservation =
+        WriteRequest.createCall(
+            id,
+            1,
+            "reserve_stock",
+            Map.of("partition", "north", "sku", "A", "quantity", quantity, "reservation_id", id));
+    createScanner().logWrite(node, reservation);
+    return reservation;
   }
 
   private WriteRequest logReceipt(String node) {

@@ -34,6 +34,7 @@ public final class TentativeLog {
   private static final int TIMESTAMP = 0;
   private static final int POSITION = 1;
   private static final int WRITES_BEFORE = 2;
+  private static final int SITE_WRITES_BEFORE = 3;
 
   /** The weight of one sync in the moving mean of their latency. */
   private static final double SYNC_LATENCY_WEIGHT = 1.0 / 16;
@@ -42,6 +43,7 @@ public final class TentativeLog {
   private static final double MAX_SYNC_SAMPLE_MILLIS = 30;
 
   private final SegmentLog log;
+  private final String siteName;
   private final PageCache pages;
   private final Clock clock;
   private final GroupCommit groupCommit;
@@ -59,15 +61,17 @@ public final class TentativeLog {
   private @Nullable Entry lastReadEntry;
   private List<Write> lastReadWrites = List.of();
 
-  /** One origin's entries: a row of timestamp, log position and earlier writes for each. */
+  /**
+   * One origin's entries: a row of timestamp, log position, earlier writes and earlier writes of
+   * this site for each. An origin also logs copies of a peer site's writes, with new predictions.
+   */
   private static final class Origin {
     final LongTable entries;
-    final String site;
     long totalWriteCount;
+    long totalSiteWriteCount;
 
-    Origin(PageCache pages, String site) {
-      this.site = site;
-      entries = new LongTable(pages, 3);
+    Origin(PageCache pages) {
+      entries = new LongTable(pages, 4);
     }
 
     long countWritesFrom(int row) {
@@ -81,6 +85,7 @@ public final class TentativeLog {
   /** Indexes the entries of {@code log} that {@code committed} does not cover. */
   public TentativeLog(
       SegmentLog log,
+      String siteName,
       PageCache pages,
       VersionVector committed,
       Clock clock,
@@ -88,6 +93,7 @@ public final class TentativeLog {
       EventLoop mainLoop,
       Runnable onDurable) {
     this.log = log;
+    this.siteName = siteName;
     this.pages = pages;
     this.clock = clock;
     this.onDurable = onDurable;
@@ -218,11 +224,10 @@ public final class TentativeLog {
     oldestAcceptTimeMillis = oldest == null ? 0 : oldest.decodeFirstWrite().getAcceptTimeMillis();
   }
 
-  /** Counts the writes that the nodes of {@code site} accepted. */
-  public long countWritesOfSite(String site) {
+  /** Counts the writes that the nodes of this node's site accepted. */
+  public long countSiteWrites() {
     return origins.values().stream()
-        .filter(origin -> origin.site.equals(site))
-        .mapToLong(origin -> origin.countWritesFrom(0))
+        .mapToLong(origin -> origin.totalSiteWriteCount - origin.entries.get(0, SITE_WRITES_BEFORE))
         .sum();
   }
 
@@ -293,10 +298,12 @@ public final class TentativeLog {
     if (receivedVector.covers(entry.originId(), entry.timestamp())) {
       Invariants.check(false, "%s is already in %s", entry.getStamp(0), receivedVector);
     }
-    Origin origin =
-        origins.computeIfAbsent(
-            entry.originId(), _ -> new Origin(pages, entry.decodeFirstWrite().getSite()));
-    origin.entries.appendRow(entry.timestamp(), position, origin.totalWriteCount);
+    Origin origin = origins.computeIfAbsent(entry.originId(), _ -> new Origin(pages));
+    origin.entries.appendRow(
+        entry.timestamp(), position, origin.totalWriteCount, origin.totalSiteWriteCount);
+    for (Write write : entry.decodeWrites()) {
+      origin.totalSiteWriteCount += write.getSite().equals(siteName) ? 1 : 0;
+    }
     origin.totalWriteCount += entry.writeCount();
     writeCount += entry.writeCount();
     receivedVector = receivedVector.advance(entry.originId(), entry.timestamp());

@@ -120,6 +120,7 @@ final class Components implements AutoCloseable {
     TentativeLog tail =
         new TentativeLog(
             storage.getTailSegments(),
+            identity.siteName(),
             logIndexPages,
             prefix.getSetReader().readCommittedVector().merge(storage.getDiscardedVector()),
             clock,
@@ -231,8 +232,7 @@ final class Components implements AutoCloseable {
     details.put("log_start_csn", replica.getCommitLog().getStartCsn());
     details.put("log_bytes", replica.getCommitLog().getSizeBytes());
     details.put("log_covered_hours", replica.getCommitLog().getCoveredMillis() / 3.6e6);
-    details.put(
-        "site_tentative_count", replica.getTail().countWritesOfSite(membership.getSiteName()));
+    details.put("site_tentative_count", replica.getTail().countSiteWrites());
     details.put("tentative_bytes", replica.getTail().getSizeBytes());
     details.put("scratch_bytes", getScratchBytes());
     details.put("oldest_accept_time_millis", replica.getTail().getOldestAcceptTimeMillis());

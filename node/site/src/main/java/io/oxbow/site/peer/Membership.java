@@ -76,10 +76,6 @@ public final class Membership {
             .formatted(identity.nodeName(), identity.siteName());
   }
 
-  public String getSiteName() {
-    return identity.siteName();
-  }
-
   private boolean isRevoked() {
     SiteIdentity.Credential credential = identity.credential().get();
     return (credential.isReportedRevoked() && peers.stream().noneMatch(PeerState::hasUplink))

@@ -58,6 +58,22 @@ final class ReportedPredictionTest extends SessionTestBase {
   }
 
   @Test
+  void repeatedRetriesLogTheirPredictionOnce() {
+    blockUploads();
+    assertThat(scanner.logWrite(NODE_A, reservation).outcome()).isEqualTo(Outcome.CONFLICT);
+    receiveStock();
+
+    for (int attempt = 0; attempt < 10; attempt++) {
+      assertThat(scanner.logWrite(NODE_A, reservation).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    assertThat(cluster.findService(NODE_A).getStatus().tentativeCount()).isEqualTo(2);
+    reserveStock();
+    unblockUploads();
+    assertRejectedAndListed(reservation, Outcome.APPLIED);
+  }
+
+  @Test
   void withheldConflictIsListedLikeAnyRejectionOfADeferredWrite() {
     isolateNodes(SITE_NODES);
 

@@ -8,16 +8,20 @@ import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
 import io.oxbow.replay.WriteRunner;
+import io.oxbow.replication.Sha256;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.SessionState;
 import io.oxbow.site.replica.WriteAcceptor;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,8 @@ public final class AcceptanceQueue {
 
   private static final long MIN_COSTLY_STEPS = WriteRunner.SLICE_COST_STEPS / 10;
 
+  private static final int MAX_PREDICTION_COPY_COUNT = 16_384;
+
   private final WriteAcceptor acceptor;
   private final PublishedView published;
   private final RecentAppends recentAppends;
@@ -53,6 +59,8 @@ public final class AcceptanceQueue {
 
   /** The names of the procedures whose last call was costly; null stands for inline writes. */
   private final Set<@Nullable String> costlyProcedures = new HashSet<>();
+
+  private final SequencedSet<ByteBuffer> predictionCopyDigests = new LinkedHashSet<>();
 
   private int entryBytes;
   private int yieldedTurnCount;
@@ -109,8 +117,20 @@ public final class AcceptanceQueue {
     if (!isLogged) {
       Execution prediction =
           new Execution(reply.outcome(), reply.detail(), new RecordKey[0], new byte[0][]);
-      var _ = appendWrite(session, logged.withPrediction(prediction), prediction, false);
+      Write copy = logged.withPrediction(prediction);
+      if (addPredictionCopy(copy)) {
+        var _ = appendWrite(session, copy, prediction, false);
+      }
     }
+  }
+
+  /** Returns false if this node has recently logged the same bytes, for an earlier retry. */
+  private boolean addPredictionCopy(Write copy) {
+    if (predictionCopyDigests.size() > MAX_PREDICTION_COPY_COUNT) {
+      predictionCopyDigests.removeFirst();
+    }
+    return predictionCopyDigests.add(
+        ByteBuffer.wrap(Sha256.createDigest().digest(copy.getEncoded())));
   }
 
   boolean isCostly(@Nullable String procedure) {

@@ -4,16 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.runtime.Channel;
+import io.oxbow.service.ReadView;
+import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.ValidationScope;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a site node does with the scope and the tokens that the client libraries send. */
 final class ResentWriteTest extends SessionTestBase {
@@ -62,6 +72,25 @@ final class ResentWriteTest extends SessionTestBase {
     assertThat(resendFollowingReads(readToken)).isInstanceOf(WriteStatus.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void tokenOfAnotherSiteIsServedWhileTheFeedLagsSteadily(boolean isWrite) {
+    isolateNodes(OTHER_SITE_NODES);
+    new ScriptedScanner(cluster).logWrite(OTHER_SITE_NODE, createReceipt("other", 1, 1));
+    readStock(OTHER_SITE_NODE);
+    SessionToken readToken = scanner.token;
+    healNetwork();
+    delayFrames(3000);
+
+    boolean isServed = false;
+    for (int attempt = 1; attempt <= 5 && !isServed; attempt++) {
+      new ScriptedScanner(cluster).logWrite(findLeader(), createReceipt("load", attempt, 1));
+      isServed = isWrite ? resendFollowingReads(readToken) instanceof WriteStatus : tryRead();
+    }
+
+    assertThat(isServed).isTrue();
+  }
+
   @Test
   void siteAcceptsNoWriteForAnotherSitesScope() {
     String scope =
@@ -90,6 +119,39 @@ final class ResentWriteTest extends SessionTestBase {
     assertThat(scanner.token.readVector().isEmpty()).isFalse();
     assertThat(cluster.findService(NODE_B).compactToken(merged).marks()).hasSize(100);
     assertThat(readStock(NODE_A)).isEqualTo(100L);
+  }
+
+  private void delayFrames(long delayMillis) {
+    Simulation simulation = cluster.getSimulation();
+    simulation
+        .getNetwork()
+        .interceptMessages(
+            Channel.FEED,
+            (message, send) -> {
+              if (isFrame(message)) {
+                simulation.schedule(delayMillis, () -> send.accept(message));
+              } else {
+                send.accept(message);
+              }
+            });
+  }
+
+  private static boolean isFrame(byte[] message) {
+    try {
+      return Envelope.parseFrom(message).hasFrame();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean tryRead() {
+    RecordKey key = RecordKey.of(PARTITION, "stock/A");
+    SimulatedCluster.Answer<RecordResult> answer =
+        scanner.sendRequest(
+            NODE_B,
+            (service, responder) ->
+                service.getRecord(scanner.getContext(), key, ReadView.TENTATIVE, responder));
+    return answer.refusal() == null;
   }
 
   private WriteResult resendFollowingReads(SessionToken readToken) {

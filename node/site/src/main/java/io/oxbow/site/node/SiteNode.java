@@ -53,6 +53,7 @@ import io.oxbow.site.request.RecordReads;
 import io.oxbow.site.request.RequestSupport;
 import io.oxbow.site.request.SessionGuarantees;
 import io.oxbow.site.request.SessionReads;
+import io.oxbow.site.request.TokenResolutions;
 import io.oxbow.site.request.WatchReads;
 import io.oxbow.site.request.WriteAcceptance;
 import io.oxbow.site.request.WriteLookup;
@@ -112,7 +113,8 @@ public final class SiteNode implements NodeService {
             parts.queries,
             new QueryClient(parts.queries),
             parts.peerReads,
-            parts.longPolls);
+            parts.longPolls,
+            new TokenResolutions());
     acceptanceQueue = new AcceptanceQueue(replica, support, this::handleEntry);
     exceptionReads = new ExceptionReads(support);
     deviceBlockReads = new DeviceBlockReads(view, identity.siteName());

@@ -38,7 +38,8 @@ public record RequestSupport(
     QueryLink queries,
     ReadService commitGroup,
     PeerReads peerReads,
-    LongPolls longPolls) {
+    LongPolls longPolls,
+    TokenResolutions tokenResolutions) {
 
   /** With an uplink, what the token names is bound to arrive, so a longer wait pays. */
   private static final int CONNECTED_WAIT_FACTOR = 8;
@@ -54,23 +55,30 @@ public record RequestSupport(
    */
   void scheduleTokenResolution(
       RequestContext context, BooleanSupplier isWaiting, LongConsumer onResolved) {
-    if (!queries.isAvailable()) {
+    long historyId = published.getPrefix().getPosition().getHistoryId();
+    Long knownCsn = tokenResolutions.findCoveringCsn(historyId, context.token());
+    if (knownCsn == null && !queries.isAvailable()) {
       return;
     }
-    Responder<Long> responder =
-        Responders.create(
-            (csn, _) -> {
-              onResolved.accept(csn);
-              waiters.onEntriesPublished();
-            },
-            _ -> {});
+    LongConsumer onAnswer =
+        csn -> {
+          tokenResolutions.addCoveringCsn(historyId, context.token(), csn);
+          onResolved.accept(csn);
+          waiters.onEntriesPublished();
+        };
     environment
         .getMainLoop()
         .schedule(
             settings.siteSessionWaitMillis() / 2,
             () -> {
-              if (isWaiting.getAsBoolean()) {
-                commitGroup.resolveToken(context, responder);
+              if (!isWaiting.getAsBoolean()) {
+                return;
+              }
+              if (knownCsn != null) {
+                onAnswer.accept(knownCsn);
+              } else {
+                commitGroup.resolveToken(
+                    context, Responders.create((csn, _) -> onAnswer.accept(csn), _ -> {}));
               }
             });
   }

@@ -67,7 +67,7 @@ public record FirstAcceptance(
   }
 
   /**
-   * Returns {@code copy}, a write that has just been validated, with these facts. The site counts
+   * Returns {@code copy}, a write that has just been created, with these facts. The site counts
    * only if {@code caller} could have sent the write there, and the values only for their version.
    */
   public Write applyTo(Write copy, Catalog catalog, Caller caller) {

@@ -10,6 +10,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,23 @@ public final class WriteValidator {
   public Write validate(
       Catalog catalog, WriteRequest request, Caller caller, String site, long acceptTimeMillis)
       throws WriteRefusedException {
+    return validate(catalog, request, caller, site, acceptTimeMillis, null);
+  }
+
+  /** Also applies {@code firstAcceptance}, on which a precondition may depend. */
+  public Write validate(
+      Catalog catalog,
+      WriteRequest request,
+      Caller caller,
+      String site,
+      long acceptTimeMillis,
+      @Nullable FirstAcceptance firstAcceptance)
+      throws WriteRefusedException {
+    Function<WriteRequest, Write> createWrite =
+        resolved -> {
+          Write write = Write.create(resolved, caller, site, acceptTimeMillis);
+          return firstAcceptance == null ? write : firstAcceptance.applyTo(write, catalog, caller);
+        };
     checkCaller(catalog, caller, site);
     checkSession(request);
     checkEncoding(request);
@@ -80,7 +98,7 @@ public final class WriteValidator {
     String name = request.procedure();
     if (name == null) {
       checkRole(caller, Role.ADMIN);
-      return Write.create(compile(clamped).withVersion(0), caller, site, acceptTimeMillis);
+      return createWrite.apply(compile(clamped).withVersion(0));
     }
     if (name.equals(Seal.MARKER_PROCEDURE) || name.equals(ScheduledCalls.RUN_PROCEDURE)) {
       throw createForbidden("procedure '" + name + "' is reserved for nodes");
@@ -88,7 +106,7 @@ public final class WriteValidator {
     BuiltInProcedure builtIn = BuiltInProcedure.find(name);
     if (builtIn != null && request.version() == WriteRequest.LATEST_VERSION) {
       checkRole(caller, builtIn.getRequiredRole());
-      Write write = Write.create(compile(clamped), caller, site, acceptTimeMillis);
+      Write write = createWrite.apply(compile(clamped));
       checkArguments(catalog, write, builtIn.getSignature(), builtIn, false);
       NestedCall call = builtIn.findNestedCall(catalog, write, _ -> null);
       if (call != null) {
@@ -108,8 +126,7 @@ public final class WriteValidator {
       throw createRefusal(e);
     }
     checkRole(caller, record.getRequiredRole());
-    Write write =
-        Write.create(clamped.withVersion(record.version()), caller, site, acceptTimeMillis);
+    Write write = createWrite.apply(clamped.withVersion(record.version()));
     checkArguments(catalog, write, record.procedure(), null, false);
     return write;
   }

@@ -1,7 +1,6 @@
 package io.oxbow.service;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
+import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Write;
@@ -87,9 +86,22 @@ public record WriteSubmission(
         request, minCopies, writesFollowReads, attempt, readTokens, acceptance);
   }
 
-  /** Returns {@code write}, the validated request, with the observations of an earlier copy. */
-  public Write addFirstAcceptance(Write write, Catalog catalog, Caller caller) {
-    return firstAcceptance == null ? write : firstAcceptance.applyTo(write, catalog, caller);
+  /** Returns whether a node has acknowledged a copy. An exception's retry is a new write. */
+  public boolean wasAcknowledged() {
+    return firstAcceptance != null && request.retry() == null;
+  }
+
+  /**
+   * Returns the answer to a write whose content a node refuses with {@code refusal}, and for which
+   * it has found no verdict. A client that names a {@link ValidationScope} tracks its own copies.
+   */
+  public Refusal qualifyRefusal(RequestContext context, Refusal refusal) {
+    return wasAcknowledged() && context.validationScope() == null
+        ? new Refusal(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "the acknowledged copy of this write may still commit, and this node accepts no other: "
+                + refusal.message())
+        : refusal;
   }
 
   /** Returns {@code write}, the validated request, with any conflict that already binds it. */

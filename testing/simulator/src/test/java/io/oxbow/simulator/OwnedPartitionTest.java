@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +91,25 @@ class OwnedPartitionTest extends FreightFleetTestBase {
     setOwnedPartitions(List.of(SITE));
     cutSite();
     assertThat(reserveStock(SHARED, "red").hasSiteScope()).isFalse();
+    assertThat(reserveStock(OWN, "red").hasSiteScope()).isTrue();
+  }
+
+  @Test
+  void writeThatFollowsReadsHasSiteScope() {
+    setOwnedPartitions(List.of(SITE));
+    cutSite();
+    WriteRequest receipt =
+        WriteRequest.createCall(
+            "follower", 1, "receive_stock", encodeArguments(OWN + "'sku':'red','quantity':1"));
+    List<WriteSubmission> submissions = List.of(new WriteSubmission(receipt, 1, true));
+
+    List<WriteResult> results =
+        fleet.sendRequest(
+            NODE_A,
+            (service, responder) ->
+                service.submitWrites(NodePair.CONTEXT, submissions, 0, responder));
+
+    assertThat(((WriteStatus) results.getFirst()).hasSiteScope()).isTrue();
     assertThat(reserveStock(OWN, "red").hasSiteScope()).isTrue();
   }
 

@@ -8,12 +8,14 @@ import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
@@ -32,6 +34,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ResentObservationTest {
   private static final String OTHER_NODE = OTHER_SITE + "-a";
   private static final String RESERVE = "'sku':'red','reservation_id':'r','quantity':3";
+  private static final String RESERVE_FOR_SITE = RESERVE + ",'for_site':'" + SITE + "'";
+  private static final String RESERVE_WITH_EXPIRY =
+      RESERVE + ",'expires_at':'2100-01-01T00:00:00Z'";
 
   private final RecoveryCluster fleet = new RecoveryCluster(1, SITE, OTHER_SITE);
   private int sessionCount;
@@ -115,6 +120,83 @@ class ResentObservationTest {
     assertThat(getCode(resendWrite(OTHER_NODE, pick, OTHER_SITE))).isEqualTo("not_holder");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {OTHER_NODE, "hq-1"})
+  void resendMayNameItsFirstSite(String node) {
+    WriteSubmission reservation = acknowledgeAtIsolatedNode("reserve_stock", RESERVE_FOR_SITE);
+
+    assertThat(resendWrite(node, reservation, Caller.ANY_SITE).outcome())
+        .isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
+  void reservationThatIsResentAtHeadquartersExpiresAfterItsFirstSitesPick() {
+    long nowMillis = SimulatedProcess.WALL_CLOCK_START_MILLIS + fleet.simulation.getNowMillis();
+    WriteSubmission reservation =
+        acknowledgeAtIsolatedNode(
+            "reserve_stock",
+            RESERVE + ",'expires_at':'" + Instant.ofEpochMilli(nowMillis + 5000) + "'");
+    WriteSubmission pick =
+        acknowledgeAtIsolatedNode("pick_stock", "'reservation_id':'r','quantity':1");
+
+    assertThat(resendWrite("hq-1", reservation, Caller.ANY_SITE).outcome())
+        .isEqualTo(Outcome.APPLIED);
+    fleet.simulation.runFor(20_000);
+    fleet.simulation.getNetwork().healAll();
+
+    assertThat(resendWrite(NODE_A, pick, SITE).outcome()).isEqualTo(Outcome.APPLIED);
+    fleet.simulation.runFor(20_000);
+    WriteSubmission reserveRest =
+        new WriteSubmission(
+            createCall("reserve_stock", "'sku':'red','reservation_id':'rest','quantity':9"));
+    assertThat(resendWrite(NODE_B, reserveRest, SITE).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({OTHER_NODE + "," + OTHER_SITE, "hq-1,hq"})
+  void acknowledgedWriteThatANodeCannotAcceptHasAnUnknownOutcome(String node, String audience) {
+    // The credential is not valid at the first site, so the copy cannot act for it.
+    String fields = node.equals(OTHER_NODE) ? RESERVE_FOR_SITE : RESERVE_WITH_EXPIRY;
+    WriteSubmission reservation = acknowledgeAtIsolatedNode("reserve_stock", fields);
+
+    assertThat(requestResult(node, reservation, audience, 0))
+        .isInstanceOfSatisfying(
+            Refusal.class,
+            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN));
+
+    fleet.simulation.getNetwork().healAll();
+    fleet.simulation.runFor(10_000);
+    assertThat(resendWrite(node, reservation, audience).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
+  void writeForAnotherSiteIsRefusedOnlyWhileNoCopyIsKnown() {
+    WriteSubmission reservation =
+        new WriteSubmission(createCall("reserve_stock", RESERVE_FOR_SITE));
+    assertThat(requestResult(OTHER_NODE, reservation, Caller.ANY_SITE, 0))
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.field()).isEqualTo("args.for_site"));
+    long csn = resendWrite(NODE_A, reservation, Caller.ANY_SITE).csn();
+    fleet.simulation.runFor(1000);
+
+    assertThat(resendWrite(OTHER_NODE, reservation, Caller.ANY_SITE).csn()).isEqualTo(csn);
+  }
+
+  @Test
+  void siteAsksTheCommitGroupBeforeItForbidsAResendWhoseReplyWasLost() {
+    WriteSubmission receipt =
+        new WriteSubmission(
+            WriteRequest.createCall(
+                "local",
+                1,
+                "receive_stock",
+                encodeArguments("'partition':'" + SITE + "','sku':'red','quantity':1")));
+    long csn = resendWrite(NODE_A, receipt, Caller.ANY_SITE).csn();
+    fleet.simulation.runFor(1000);
+
+    assertThat(resendWrite(OTHER_NODE, receipt, Caller.ANY_SITE).csn()).isEqualTo(csn);
+  }
+
   /** Resends a receipt that {@code SITE} has deferred. */
   private void commitDeferredReceipt(String node, String audience) {
     WriteRequest request = createCall("receive_stock", "'sku':'red','quantity':4");
@@ -145,6 +227,13 @@ class ResentObservationTest {
 
   private WriteStatus submitWrite(
       String node, WriteSubmission submission, String audience, long waitMillis) {
+    WriteResult result = requestResult(node, submission, audience, waitMillis);
+    assertThat(result).isInstanceOf(WriteStatus.class);
+    return (WriteStatus) result;
+  }
+
+  private WriteResult requestResult(
+      String node, WriteSubmission submission, String audience, long waitMillis) {
     RequestContext context =
         new RequestContext(
             new Caller("ana", "ana-token", Role.SCANNER, audience), SessionToken.EMPTY);
@@ -153,7 +242,7 @@ class ResentObservationTest {
             node,
             (service, responder) ->
                 service.submitWrites(context, List.of(submission), waitMillis, responder));
-    return (WriteStatus) results.getFirst();
+    return results.getFirst();
   }
 
   private void commitCall(String node, String procedure, String fields) {

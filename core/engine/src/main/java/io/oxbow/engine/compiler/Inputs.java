@@ -14,9 +14,9 @@ enum Inputs {
   RECORD;
 
   private static final Set<String> STATE_FUNCTIONS =
-      Set.of("read", "scan", "lookup", "accept_time", "is_observed", "first_site");
+      Set.of("read", "scan", "lookup", "accept_time", "is_observed");
   private static final Set<String> CALLER_FUNCTIONS =
-      Set.of("principal", "site", "role", "write_id");
+      Set.of("principal", "site", "first_site", "role", "write_id");
 
   /** Throws an error at {@code source} unless the expression may call {@code function}. */
   void checkCall(ValueNode source, String function) {

@@ -150,7 +150,11 @@ public final class CommitWrites {
           lookUpFirstCopies(context, submissions, responder);
           return;
         }
-        result = answerInvalidWrite(request, firstCopies.apply(request.getId()), e);
+        result =
+            answerInvalidWrite(
+                request,
+                firstCopies.apply(request.getId()),
+                submission.qualifyRefusal(context, Refusal.fromException(e)));
       }
       localResults.add(result);
       if (result == null) {
@@ -202,12 +206,12 @@ public final class CommitWrites {
   }
 
   private static WriteResult answerInvalidWrite(
-      WriteRequest request, @Nullable WriteResult firstCopy, WriteRefusedException cause) {
+      WriteRequest request, @Nullable WriteResult firstCopy, Refusal refusal) {
     if (firstCopy instanceof WriteStatus verdict
         && verdict.contentHash() != Write.computeContentHash(request)) {
       return Refusal.createSequenceReused(request.sequence());
     }
-    return firstCopy == null ? Refusal.fromException(cause) : firstCopy;
+    return firstCopy == null ? refusal : firstCopy;
   }
 
   /** Returns a refusal if the batch has no room for the write, which a later request may have. */
@@ -221,15 +225,15 @@ public final class CommitWrites {
     }
     // A later CSN than the catalog's would close the version that this catalog resolves.
     AppliedState applied = state.getApplied();
-    Write validated =
+    Write write =
         validator.validate(
             applied.catalog(),
             removeDecidedPredecessor(context, submission.request()).withCsns(applied.csn(), 0),
             context.caller(),
             Catalog.HEADQUARTERS,
-            clock.getWallClockMillis());
-    CredentialSelector.checkName(validated, context.isKnownName());
-    Write write = submission.addFirstAcceptance(validated, applied.catalog(), context.caller());
+            clock.getWallClockMillis(),
+            submission.firstAcceptance());
+    CredentialSelector.checkName(write, context.isKnownName());
     if (payload.getLength() + Integer.BYTES + write.getLength() > Admission.MAX_SECTION_BYTES) {
       return new Refusal(
           payload.getLength() == 0 ? ErrorCode.TOO_LARGE : ErrorCode.OVERLOADED,

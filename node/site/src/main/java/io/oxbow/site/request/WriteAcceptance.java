@@ -1,7 +1,6 @@
 package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Catalog;
 import io.oxbow.engine.CredentialSelector;
 import io.oxbow.engine.DeferredObservations;
 import io.oxbow.engine.Execution;
@@ -46,7 +45,9 @@ public final class WriteAcceptance {
     /** Writes or commits that the client knows of, and this node's view lacks. */
     VIEW,
     /** The commit group's answer about a write that looks decided. */
-    REMOTE_VERDICT
+    REMOTE_VERDICT,
+    /** Its answer about a write whose content this node refuses, and another may have accepted. */
+    EARLIER_COPY
   }
 
   private final RequestSupport support;
@@ -60,6 +61,10 @@ public final class WriteAcceptance {
   private final SessionOrder order;
   private final FollowedReads reads;
   private final RemoteVerdicts remoteVerdicts;
+
+  /** Apart from {@link #remoteVerdicts}, since a write may look decided only after this look-up. */
+  private final RemoteVerdicts earlierCopies;
+
   private boolean entryFull;
 
   /** What the next write waits for. */
@@ -92,6 +97,7 @@ public final class WriteAcceptance {
     order = new SessionOrder(published, context);
     reads = new FollowedReads(support, context);
     remoteVerdicts = new RemoteVerdicts(support, context);
+    earlierCopies = new RemoteVerdicts(support, context);
   }
 
   /**
@@ -163,6 +169,8 @@ public final class WriteAcceptance {
       reply.send();
     } else if (nextWait == Wait.REMOTE_VERDICT) {
       fetchRemoteVerdicts();
+    } else if (nextWait == Wait.EARLIER_COPY) {
+      fetchEarlierCopies();
     } else if (nextWait != Wait.NONE) {
       awaitUnblocking(submissions.get(reply.getResultCount()));
     } else {
@@ -218,6 +226,38 @@ public final class WriteAcceptance {
     remoteVerdicts.fetchResults(ids, 0, () -> queue.addRequest(this));
   }
 
+  /** Looks up all remaining writes, so that a batch of invalid ones takes one round trip. */
+  private void fetchEarlierCopies() {
+    Set<WriteId> ids = new LinkedHashSet<>();
+    submissions.subList(reply.getResultCount(), submissions.size()).stream()
+        .filter(this::mayHaveEarlierCopy)
+        .forEach(submission -> ids.add(submission.request().getId()));
+    earlierCopies.fetchResults(ids, 0, () -> queue.addRequest(this));
+  }
+
+  /** Returns whether the client may need to hear of a copy that another site has accepted. */
+  private boolean mayHaveEarlierCopy(WriteSubmission submission) {
+    WriteRequest request = submission.request();
+    return SessionKey.isValidSession(request.session())
+        && request.sequence() > 0
+        && (submission.wasAcknowledged()
+            || (context.validationScope() == null
+                && !context.caller().sites().equals(List.of(support.identity().siteName()))));
+  }
+
+  /** Refuses a write for its content, unless a copy of it has a verdict. */
+  private void refuseContent(SessionState session, WriteSubmission submission, Refusal refusal) {
+    WriteResult earlier = earlierCopies.findResult(submission.request().getId());
+    if (earlier == null && mayHaveEarlierCopy(submission) && support.queries().isAvailable()) {
+      nextWait = Wait.EARLIER_COPY;
+    } else if (earlier instanceof WriteStatus
+        || (earlier instanceof Refusal absence && absence.code() == ErrorCode.EXPIRED)) {
+      reply.addRetry(session.getKey(), submission, earlier);
+    } else {
+      reply.addResult(session.getKey(), submission, submission.qualifyRefusal(context, refusal));
+    }
+  }
+
   private SessionState getSession(WriteSubmission submission) {
     return order.getSession(submission.request().session());
   }
@@ -261,7 +301,7 @@ public final class WriteAcceptance {
     try {
       executeWrite(session, submission);
     } catch (WriteRefusedException e) {
-      reply.addResult(session.getKey(), submission, Refusal.fromException(e));
+      refuseContent(session, submission, Refusal.fromException(e));
     }
   }
 
@@ -323,9 +363,7 @@ public final class WriteAcceptance {
   private void executeWrite(SessionState session, WriteSubmission submission)
       throws WriteRefusedException {
     WriteRequest request = submission.request();
-    Write write =
-        submission.bindReportedConflict(
-            validateWrite(submission, order.getAwaitedCsn(session, request)));
+    Write write = createWrite(session, submission);
     boolean isBound = write.getBindingReason() != null;
     // Below a later sequence, the view might show the write twice or out of order.
     boolean isOvertaken = SessionOrder.isOvertaken(session, request);
@@ -340,7 +378,7 @@ public final class WriteAcceptance {
     byte[] reason = execution.getReason();
     if (reason != null && execution.isForbidden()) {
       String message = String.valueOf(Values.toJavaMap(reason).get("message"));
-      reply.addResult(session.getKey(), submission, new Refusal(ErrorCode.FORBIDDEN, message));
+      refuseContent(session, submission, new Refusal(ErrorCode.FORBIDDEN, message));
       return;
     }
     // A conflict may bind only if the view includes everything that the client has done and seen.
@@ -383,6 +421,21 @@ public final class WriteAcceptance {
             FirstAcceptance.fromWrite(predicted)));
   }
 
+  /** A peer may get the write before the commits that it follows, so it names this view's CSN. */
+  private Write createWrite(SessionState session, WriteSubmission submission)
+      throws WriteRefusedException {
+    long awaitedCsn = order.getAwaitedCsn(session, submission.request());
+    Write write = submission.bindReportedConflict(validateWrite(submission, awaitedCsn));
+    // No view runs a write that awaits no CSN and is deferred at first.
+    if (!submission.writesFollowReads()
+        || awaitedCsn >= published.getCsn()
+        || SessionOrder.isOvertaken(session, submission.request())
+        || (awaitedCsn == 0 && acceptor.predictWrite(write).getOutcome() == Outcome.DEFERRED)) {
+      return write;
+    }
+    return submission.bindReportedConflict(validateWrite(submission, published.getCsn()));
+  }
+
   private Execution deferExecution(Write write, Execution execution) {
     return DeferredObservations.deferExecution(
         published.getPrefix().getCatalog(), write, execution);
@@ -390,15 +443,15 @@ public final class WriteAcceptance {
 
   private Write validateWrite(WriteSubmission submission, long awaitedCsn)
       throws WriteRefusedException {
-    Catalog catalog = published.getPrefix().getCatalog();
     Write write =
         validator.validate(
-            catalog,
+            published.getPrefix().getCatalog(),
             submission.request().withCsns(published.getCsn(), awaitedCsn),
             context.caller(),
             support.identity().siteName(),
-            support.environment().getClock().getWallClockMillis());
+            support.environment().getClock().getWallClockMillis(),
+            submission.firstAcceptance());
     CredentialSelector.checkName(write, context.isKnownName());
-    return submission.addFirstAcceptance(write, catalog, context.caller());
+    return write;
   }
 }

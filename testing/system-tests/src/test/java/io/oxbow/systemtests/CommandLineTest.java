@@ -12,7 +12,6 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.fleet.ProcessGroup;
-import io.oxbow.testkit.ExpectedFailure;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -309,15 +308,31 @@ class CommandLineTest {
     String rows = "sku,quantity\nupgraded,5\n%s=\"007\",1\n";
     runForJson(
         load, Files.writeString(files.resolve("earlier.csv"), rows.formatted("'")), directory);
-    runForJson(load, Files.writeString(files.resolve("later.csv"), rows.formatted("")), directory);
-    int available =
-        runForJson("get global stock/upgraded --view latest --dir %s", directory)
-            .at("/value/available")
-            .asInt();
+    Path later = Files.writeString(files.resolve("later.csv"), rows.formatted(""));
+    String read = "get global stock/upgraded --view latest --dir %s";
 
-    assertThat(available).isPositive();
-    ExpectedFailure.expectFailure(
-        "import-restarts-after-upgrade", () -> assertThat(available).isEqualTo(5));
+    assertThat(runForError(load, later, directory)).contains("release 0.2.0 has sent 2 calls");
+    assertThat(runForJson(read, directory).at("/value/available").asInt()).isEqualTo(5);
+    runForJson(load + " --run again", later, directory);
+    assertThat(runForJson(read, directory).at("/value/available").asInt()).isEqualTo(10);
+  }
+
+  /** A file's calls go to its site's second node first. */
+  @Test
+  void importLeavesAnIsolatedNode() throws Exception {
+    Path input = Files.writeString(files.resolve("isolated.csv"), "sku,quantity\nisolated,5");
+    runForJson("fault cut site-001-b --dir %s", directory);
+    try {
+      runForJson(
+          "import %s --procedure receive_stock --partition global --site site-001 --dir %s",
+          input, directory);
+    } finally {
+      runForJson("fault heal site-001-b --dir %s", directory);
+    }
+    runForJson("write noop --node site-001-b --wait 60s --dir %s", directory);
+
+    JsonNode stock = runForJson("get global stock/isolated --view latest --dir %s", directory);
+    assertThat(stock.at("/value/available").asInt()).isEqualTo(5);
   }
 
   /** The last of 17 chunks is the fourth of its session, and a marker rejects it twice. */

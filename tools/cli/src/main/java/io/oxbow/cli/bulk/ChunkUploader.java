@@ -14,6 +14,7 @@ import io.oxbow.api.WriteReference;
 import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.TextTable;
+import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.fleet.Polling;
 import java.time.Duration;
@@ -55,7 +56,7 @@ final class ChunkUploader {
   private static final Duration VERDICT_WAIT = Duration.ofSeconds(30);
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
 
-  private final OxbowClient client;
+  private final ClientOptions options;
   private final ImportPlan plan;
   private final Checkpoint checkpoint;
   private final Listener listener;
@@ -63,13 +64,18 @@ final class ChunkUploader {
   /** Those of each undecided write's first acknowledgement. Used by the batch in flight. */
   private final Map<Long, String> observationsBySequence = new HashMap<>();
 
+  /** Replaced by the batch in flight. */
+  private OxbowClient client;
+
   private List<PendingChunk> batch = new ArrayList<>();
   private int batchBytes;
   private long sequence;
   private CompletableFuture<?> inFlight = CompletableFuture.completedFuture(null);
 
-  ChunkUploader(OxbowClient client, ImportPlan plan, Checkpoint checkpoint, Listener listener) {
-    this.client = client;
+  /** The uploader owns {@code options}, whose nodes it rotates. */
+  ChunkUploader(ClientOptions options, ImportPlan plan, Checkpoint checkpoint, Listener listener) {
+    this.options = options;
+    client = new OxbowClient(options);
     this.plan = plan;
     this.checkpoint = checkpoint;
     this.listener = listener;
@@ -140,6 +146,10 @@ final class ChunkUploader {
         throw createStopError(remaining.getFirst(), "refused: " + problem.detail());
       }
       if (reply == null || !reply.hasVerdict()) {
+        if (reply != null && remaining.size() == bodies.size()) {
+          // An isolated node acknowledges writes, so the client itself would never leave it.
+          client = new OxbowClient(options.rotateNodes());
+        }
         return false;
       }
       observationsBySequence.remove(reply.sequence());

@@ -86,7 +86,7 @@ final class Chunker {
     buffers.clear();
   }
 
-  private static void appendEntry(ByteArrayOutputStream entries, String key, byte[] value) {
+  static void appendEntry(ByteArrayOutputStream entries, String key, byte[] value) {
     if (entries.size() > 0) {
       entries.write(',');
     }

@@ -9,9 +9,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -66,27 +68,35 @@ final class CsvRowConverter {
     isUndeclared = new boolean[count];
     isAddress = new boolean[count];
     fieldNames = new String[count];
-    versionIndex = names.indexOf(ExportedVersion.FIELD_NAME);
+    versionIndex = names.lastIndexOf(ExportedVersion.FIELD_NAME);
     valueIndex = names.indexOf(ImportLayout.EXPORTED_VALUE);
-    boolean isExported = header.isExported() && !layout.hasCalls();
+    boolean isExported = header.isExported() && layout.readsExports();
+    Set<String> exportedNames = new HashSet<>();
     for (String field : layout.listAddressFields()) {
       indexesByField.put(field, names.indexOf(CsvHeader.normalizeName(field)));
     }
     for (int index = 0; index < count; index++) {
       String name = names.get(index);
-      if (!name.isEmpty() && names.indexOf(name) != index) {
-        throw new InputException(header.lineNumber(), "column " + name + " appears twice");
-      }
       isAddress[index] = indexesByField.containsValue(index);
       boolean isField =
           !name.isEmpty()
               && index != versionIndex
-              && !(isExported && ImportLayout.EXPORTED_ADDRESS.contains(name));
+              && !(isExported
+                  && ImportLayout.EXPORTED_ADDRESS.contains(name)
+                  && names.indexOf(name) == index);
+      fieldNames[index] =
+          isExported ? SpreadsheetText.unprotectText(header.cells().get(index)) : name;
+      // An exported field can have the name of another column, apart from its case.
+      boolean isRepeated =
+          isExported
+              ? isField && !exportedNames.add(fieldNames[index])
+              : !name.isEmpty() && names.indexOf(name) != index;
+      if (isRepeated) {
+        throw new InputException(header.lineNumber(), "column " + name + " appears twice");
+      }
       if (isExported && isField) {
         exportedIndexes.add(index);
       }
-      fieldNames[index] =
-          isExported ? SpreadsheetText.unprotectText(header.cells().get(index)) : name;
       boolean stored = layout.key() != null && isField && !isAddress[index];
       types[index] = declaredTypes.getOrDefault(name, stored ? ColumnType.TEXT : ColumnType.SKIP);
       isUndeclared[index] = stored && !declaredTypes.containsKey(name);
@@ -107,8 +117,10 @@ final class CsvRowConverter {
         ExportedVersion.parseText(lineNumber, SpreadsheetText.trimCell(row.getCell(versionIndex)));
     boolean isWholeRecord = hasWholeRecord(lineNumber, version);
     ObjectNode exportedFields =
-        version == null || isWholeRecord ? null : findExportedFields(row, version);
-    boolean isExported = version != null && !layout.hasCalls();
+        version == null || isWholeRecord || layout.isLegacy()
+            ? null
+            : findExportedFields(row, version);
+    boolean isExported = version != null && layout.readsExports();
     readCells(row, isExported, /* areFieldsChecked= */ exportedFields == null && !isWholeRecord);
     String partition = layout.partition().expandFields(lineNumber, this::getCell);
     String key = layout.getKeyTemplate().expandFields(lineNumber, this::getCell);
@@ -181,7 +193,10 @@ final class CsvRowConverter {
       if (layout.key() == null || (isExported && isText)) {
         cell = row.getCell(index);
       }
-      cells[index] = SpreadsheetText.unprotectText(cell);
+      cells[index] =
+          layout.isLegacy()
+              ? SpreadsheetText.unprotectLegacyText(cell)
+              : SpreadsheetText.unprotectText(cell);
       boolean isExportedText = isExported && isText && cell.startsWith("'");
       if (!cell.isEmpty() && !isExportedText && (areFieldsChecked || isAddress[index])) {
         boolean mayBeTotal = !isExported && (isAddress[index] || isFirstValue);

@@ -60,7 +60,8 @@ final class CsvSource implements RecordSource {
   }
 
   private void readDataRows(CsvHeader header, Consumer<CsvRows.Row> sink) throws IOException {
-    try (CsvRows rows = new CsvRows(file, header.delimiter(), header.isExported())) {
+    try (CsvRows rows =
+        new CsvRows(file, header.delimiter(), header.isExported() && !layout.isLegacy())) {
       for (CsvRows.Row row = rows.readRow(); row != null; row = rows.readRow()) {
         if (row.lineNumber() > header.lineNumber() && !isBlank(row) && !header.isRepeatedBy(row)) {
           checkIsNoHeader(header, row);

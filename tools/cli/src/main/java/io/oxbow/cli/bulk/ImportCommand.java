@@ -6,7 +6,6 @@ import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
-import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -128,13 +127,13 @@ public final class ImportCommand implements Callable<Integer> {
     if (layout.hasCalls()) {
       throw new CommandException("--key " + key + " names no field, as stock/{sku} does");
     }
-    RecordSource source = createSource(layout);
     if (dryRun) {
+      RecordSource source = createSource(layout);
       return printRows(source, InputCheck.checkRecords(source, (_, _) -> {}));
     }
     OxbowClient client = connection.createClient();
     return importRows(
-        source,
+        layout,
         new RecordImportPlan(
             new CallValidator(client),
             client.getStatus().clusterId(),
@@ -144,10 +143,11 @@ public final class ImportCommand implements Callable<Integer> {
 
   private int importCalls(String name) throws IOException, NoSuchAlgorithmException {
     CallImportPlan plan = new CallImportPlan(new CallValidator(connection.createClient()), name);
-    RecordSource source = createSource(plan.createLayout(new KeyTemplate(partition), types));
+    ImportLayout layout = plan.createLayout(new KeyTemplate(partition), types);
+    RecordSource source = createSource(layout);
     return dryRun
         ? printRows(source, plan.createChunks(source, _ -> {}))
-        : importRows(source, plan);
+        : importRows(layout, plan);
   }
 
   private FileFormat getFormat() {
@@ -180,9 +180,10 @@ public final class ImportCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private int importRows(RecordSource source, ImportPlan plan)
+  private int importRows(ImportLayout layout, ImportPlan plan)
       throws IOException, NoSuchAlgorithmException {
     ProgressMeter meter = new ProgressMeter(output);
+    RecordSource source = createSource(layout);
     RecordSource meteredSource =
         consumer ->
             source.readRecords(
@@ -195,8 +196,17 @@ public final class ImportCommand implements Callable<Integer> {
     try (ChunkSpool spool = new ChunkSpool()) {
       ImportReport report =
           new ImportReport(output, meter, plan.createChunks(meteredSource, spool::addChunk));
-      ClientOptions options = connection.createOptions().setFailoverTimeout(Duration.ofSeconds(10));
-      ImportUpload.uploadChunks(options, plan, spool, runName, report);
+      String importId = spool.finishWriting(ImportUpload.createSalt(plan, runName));
+      OxbowClient client = connection.createClient();
+      if (ImportUpload.countSentWrites(client, importId) == 0) {
+        EarlierImports.checkNoneBegun(client, createSource(layout.toLegacy()), plan, runName);
+      }
+      ImportUpload.uploadChunks(
+          () -> connection.createOptions().setFailoverTimeout(Duration.ofSeconds(10)),
+          plan,
+          spool,
+          importId,
+          report);
       report.printSummary();
       return report.hasRejections() ? ExitCode.SOFTWARE : ExitCode.OK;
     }

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Sends an import's chunks in sessions that are named after their content, so that it resumes. */
 final class ImportUpload {
@@ -19,21 +21,35 @@ final class ImportUpload {
 
   private ImportUpload() {}
 
-  /** Returns once every chunk has its verdict. Changed chunks are a new import. */
+  /** Returns what an import's id covers besides its chunks. */
+  static String createSalt(ImportPlan plan, String runName) {
+    return plan.getProcedure() + " " + runName;
+  }
+
+  /** Returns how many writes the first run of the import {@code importId} sent. */
+  static long countSentWrites(OxbowClient client, String importId) {
+    return IntStream.range(0, RECORD_SESSION_COUNT)
+        .mapToObj(index -> formatSession(importId + "-" + index, 1))
+        .mapToLong(session -> client.getSessionState(session).nextSequence() - 1)
+        .sum();
+  }
+
+  /** Returns once every chunk has its verdict. */
   static void uploadChunks(
-      ClientOptions options,
+      Supplier<ClientOptions> optionsFactory,
       ImportPlan plan,
       ChunkSpool spool,
-      String runName,
+      String importId,
       ChunkUploader.Listener listener)
       throws IOException {
     int sessionCount = plan.isCallPerRow() ? 1 : RECORD_SESSION_COUNT;
-    String importId = spool.finishWriting(plan.getProcedure() + " " + runName);
     Deque<ChunkUploader> uploaders = new ArrayDeque<>();
     for (int index = 0; index < sessionCount; index++) {
-      OxbowClient client = new OxbowClient(options.rotateNodes());
-      Checkpoint checkpoint = findCheckpoint(client, plan, importId + "-" + index);
-      uploaders.add(new ChunkUploader(client, plan, checkpoint, listener));
+      ClientOptions options = optionsFactory.get();
+      IntStream.rangeClosed(0, index).forEach(_ -> options.rotateNodes());
+      Checkpoint checkpoint =
+          findCheckpoint(new OxbowClient(options), plan, importId + "-" + index);
+      uploaders.add(new ChunkUploader(options, plan, checkpoint, listener));
     }
     for (boolean isDependent : new boolean[] {false, true}) {
       spool.readChunks(
@@ -51,13 +67,17 @@ final class ImportUpload {
   private static Checkpoint findCheckpoint(OxbowClient client, ImportPlan plan, String importId) {
     long committedCount = 0;
     for (int attempt = 1; ; attempt++) {
-      String session = "import-" + importId + "-" + attempt;
+      String session = formatSession(importId, attempt);
       long sequence = client.getSessionState(session).verdictSequence();
       if (sequence == 0 || !isRejected(client, session, sequence) || plan.isCallPerRow()) {
         return new Checkpoint(session, sequence, committedCount);
       }
       committedCount = Math.max(committedCount, countCommittedChunks(client, session, sequence));
     }
+  }
+
+  private static String formatSession(String importId, int attempt) {
+    return "import-" + importId + "-" + attempt;
   }
 
   /** A binary search, since the chunks that committed are a prefix of their session. */

@@ -71,12 +71,13 @@ final class JsonLinesSource implements RecordSource {
     ExportedVersion version =
         ExportedVersion.parseText(lineNumber, getText(lineNumber, row, ExportedVersion.FIELD_NAME));
     row.remove(ExportedVersion.FIELD_NAME);
-    if (version != null && !layout.hasCalls()) {
+    if (version != null && layout.readsExports()) {
       row.remove(ImportLayout.EXPORTED_ADDRESS);
     }
     boolean isWholeRecord =
         layout.key() == null
             || (version != null
+                && !layout.isLegacy()
                 && row.size() == 1
                 && row.path(ImportLayout.EXPORTED_VALUE).isObject());
     JsonNode value =

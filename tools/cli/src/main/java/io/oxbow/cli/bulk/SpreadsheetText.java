@@ -56,4 +56,14 @@ final class SpreadsheetText {
     }
     return cell.startsWith("'") && isInterpreted(cell.substring(1)) ? cell.substring(1) : cell;
   }
+
+  /** Release 0.2.0 kept formulas, and an apostrophe that is alone or precedes a bracket. */
+  static String unprotectLegacyText(String cell) {
+    return cell.startsWith("=")
+            || cell.equals("'")
+            || cell.startsWith("'{")
+            || cell.startsWith("'[")
+        ? cell
+        : unprotectText(cell);
+  }
 }

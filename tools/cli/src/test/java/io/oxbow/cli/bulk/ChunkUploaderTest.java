@@ -8,7 +8,6 @@ import com.sun.net.httpserver.HttpServer;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.Reason;
 import io.oxbow.client.ClientOptions;
-import io.oxbow.client.OxbowClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,7 +29,7 @@ class ChunkUploaderTest implements ChunkUploader.Listener {
     try {
       ChunkUploader uploader =
           new ChunkUploader(
-              new OxbowClient(new ClientOptions(List.of(url), "token")),
+              new ClientOptions(List.of(url), "token"),
               new RecordImportPlan(null, "cluster", false, false),
               new ChunkUploader.Checkpoint("import", 0, 0),
               this);

@@ -132,6 +132,22 @@ class ExportRoundTripTest {
   }
 
   @Test
+  void fieldsMayHaveTheNamesOfOtherColumns() throws IOException {
+    String record =
+        "{\"key\":\"a\",\"partition\":\"b\",\"exported_version\":\"c\",\"v\":\"d\",\"V\":\"old\"}";
+    Path file = exportFields(record, List.of("key", "partition", "exported_version", "v", "V"));
+    assertThat(readRows(file, "{key}", Map.of()))
+        .singleElement()
+        .matches(ImportRecord::isAsExported);
+
+    Files.writeString(file, Files.readString(file).replace("old", "new"));
+    ImportRecord row = readRows(file, "{key}", Map.of()).getFirst();
+
+    assertThat(row.partition() + "/" + row.key()).isEqualTo("p/stock/A ");
+    assertThat(new String(row.value(), UTF_8)).isEqualTo(record.replace("old", "new"));
+  }
+
+  @Test
   void largestStorableRecordIsImported() throws IOException {
     Path file = exportFields("{\"note\":\"" + "x".repeat(500 << 10) + "\"}", List.of());
     assertThat(readRows(file, null, Map.of())).hasSize(1);

@@ -17,6 +17,8 @@ const TAB_SETTINGS = [...DEVICE_SETTINGS, "token"];
 
 const connectForm = getElement("connect") as HTMLFormElement;
 const scanForm = getElement("scan") as HTMLFormElement;
+/** Counts reads and writes, since a later one outdates the answer to a read. */
+let actionCount = 0;
 
 // The second click of a double click would repeat an action, or dismiss the next notice.
 document.addEventListener(
@@ -90,7 +92,11 @@ async function showStock(client: OxbowClient, freight: Freight): Promise<void> {
   const sku = getValue("sku");
   // The next scan replaces the selected text.
   getInput("sku").select();
+  const actionNumber = ++actionCount;
   const stock = await client.getRecord<Stock>(freight.partition, `stock/${sku}`);
+  if (actionNumber !== actionCount) {
+    return;
+  }
   getElement("stock").textContent =
     `${sku}: ${stock?.value.available ?? 0} available${stock?.tentative ? " (tentative)" : ""}`;
 }
@@ -111,6 +117,7 @@ async function submitScan(
   skuInput.value = "";
   skuInput.focus();
   // The write makes the shown stock out of date.
+  actionCount++;
   getElement("stock").textContent = "";
   try {
     trackWrite(list, await session.submitWrite(call));

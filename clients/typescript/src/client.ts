@@ -303,7 +303,7 @@ export class OxbowClient {
     { csns, ...options }: ExceptionChangeOptions,
     note = "",
   ): Promise<ExceptionChangeReply> {
-    return this.#postExceptionAction(["resolve"], { csns, note }, options);
+    return this.#changeExceptions("resolve", { csns, note }, options);
   }
 
   /** Undoes `resolveExceptions`. An exception that a retry resolved stays so. */
@@ -311,17 +311,13 @@ export class OxbowClient {
     csns,
     ...options
   }: ExceptionChangeOptions): Promise<ExceptionChangeReply> {
-    return this.#postExceptionAction(["reopen"], { csns }, options);
+    return this.#changeExceptions("reopen", { csns }, options);
   }
 
   /** Sends a rejected write again as the caller's. If it succeeds, its exception is resolved. */
   async retryException(csn: number, note = "", waitMillis = 0): Promise<WriteReply> {
-    return this.#postExceptionAction(
-      [csn, "retry"],
-      { note },
-      { waitMillis },
-      { isNotIdempotent: true },
-    );
+    const request = createExceptionAction([csn, "retry"], { note }, { waitMillis });
+    return this.#fetchReply(request.target, { ...request, isNotIdempotent: true });
   }
 
   /** Returns the `sub` claim of the bearer token, or of the last one that had any. */
@@ -374,17 +370,20 @@ export class OxbowClient {
     return this.#fetchReply(request.target, request);
   }
 
-  #postExceptionAction<Reply>(
-    segments: (string | number)[],
+  #changeExceptions(
+    action: string,
     body: object,
-    { waitMillis = 0, ...filter }: Omit<ExceptionChangeOptions, "csns">,
-    options?: Partial<NodeRequest>,
-  ): Promise<Reply> {
-    const target = formatTarget(["exceptions", ...segments], { ...filter, wait_ms: waitMillis });
-    return this.#fetchReply(target, {
-      ...options,
-      body: JSON.stringify(body),
-      serviceTimeMillis: EXCEPTION_SCAN_MILLIS + waitMillis,
+    options: Omit<ExceptionChangeOptions, "csns">,
+  ): Promise<ExceptionChangeReply> {
+    return this.#readPermits.runTask(async () => {
+      const exchange = new Exchange(this.#pool, createExceptionAction([action], body, options));
+      const reply = await exchange.fetchReply<ExceptionChangeReply>();
+      if (reply.count === 0 && exchange.listUnanswered().length > 0) {
+        throw new UnavailableError(
+          `one attempt got no answer and may have changed the exceptions; another found none to ${action}`,
+        );
+      }
+      return reply;
     });
   }
 
@@ -399,6 +398,18 @@ export class OxbowClient {
       hasErrorCode(error, "not_found") ? undefined : Promise.reject(error),
     );
   }
+}
+
+function createExceptionAction(
+  segments: (string | number)[],
+  body: object,
+  { waitMillis = 0, ...filter }: Omit<ExceptionChangeOptions, "csns">,
+): NodeRequest {
+  return {
+    target: formatTarget(["exceptions", ...segments], { ...filter, wait_ms: waitMillis }),
+    body: JSON.stringify(body),
+    serviceTimeMillis: EXCEPTION_SCAN_MILLIS + waitMillis,
+  };
 }
 
 /** After `history_forked` the client has dropped its read guarantees, and the node sends a reset. */

@@ -43,6 +43,7 @@ await waitForText(secondTab, "#write-3", "rejected: conflict");
 assert.equal(await secondTab.locator("b").count(), 0);
 await checkOneWritePerScan(secondTab);
 await checkNoticesStay(secondTab);
+await checkLateReadIsDropped(secondTab);
 await secondTab.getByRole("button", { name: "Disconnect" }).click();
 await secondTab.getByLabel("Token").waitFor();
 assert.equal(await secondTab.getByLabel("Token").inputValue(), "");
@@ -63,6 +64,17 @@ async function checkOneWritePerScan(target: Page): Promise<void> {
   assert.equal(await target.locator("#stock").textContent(), "", "a write clears the stock line");
   await target.setViewportSize({ width: 320, height: 700 });
   assert.equal(await target.evaluate(() => document.documentElement.scrollWidth), 320);
+}
+
+async function checkLateReadIsDropped(target: Page): Promise<void> {
+  await target.getByLabel("Quantity").fill("1");
+  await target.evaluate(() => {
+    document.querySelector<HTMLInputElement>("[name=sku]")!.value = "late";
+    document.querySelector<HTMLElement>("[value=read]")!.click();
+    document.querySelector<HTMLElement>("[value=receive]")!.click();
+  });
+  await waitForText(target, "[id^=write-].committed", "1 × late committed");
+  assert.equal(await target.locator("#stock").textContent(), "", "a write outdates an open read");
 }
 
 async function checkNoticesStay(target: Page): Promise<void> {

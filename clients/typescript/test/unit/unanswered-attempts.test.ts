@@ -73,6 +73,17 @@ test("a call with an effect is not refused after an unanswered attempt", async (
   await assert.rejects(client.resolveExceptions({ csns: [1] }), { name: "RefusedError" });
 });
 
+test("a repetition that changes no exception has an unknown outcome", async (context) => {
+  const site = new MockSite(context);
+  site.answerBatch = () => {
+    site.answerBatch = () => Response.json({ count: 0, changed: [] });
+    return dropReply();
+  };
+  const client = site.createClient();
+  await assert.rejects(client.reopenExceptions({ csns: [1] }), { name: "UnavailableError" });
+  assert.equal((await client.reopenExceptions({ csns: [1] })).count, 0);
+});
+
 test("the retry of an exception is not repeated after a lost reply", async (context) => {
   const site = new MockSite(context);
   site.answerBatch = dropReply;

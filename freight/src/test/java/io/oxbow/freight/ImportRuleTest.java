@@ -99,6 +99,12 @@ class ImportRuleTest {
   }
 
   @Test
+  void exportedBookingMayBeAtADockThatIsNoLongerListed() throws Exception {
+    assertImport("'config/docks':{'docks':['E']}," + DAY, "APPLIED");
+    assertImport("'booking/b':{'dock':'D','holding_id':1," + INTERVAL + "}", "APPLIED");
+  }
+
+  @Test
   void dayRecordKeepsItsOtherFields() throws Exception {
     assertImport("'dock/D/2027-03-01':{'note':'cold'}", "APPLIED");
     store.assertApplied("book_dock", "'booking_id':'b','dock':'D'," + INTERVAL);

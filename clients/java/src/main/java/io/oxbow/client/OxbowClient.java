@@ -23,6 +23,7 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.client.core.Json;
 import io.oxbow.client.core.NodePool;
 import io.oxbow.client.core.Request;
+import io.oxbow.client.core.Result;
 import io.oxbow.client.http.HttpCall;
 import io.oxbow.client.http.HttpCodec;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Spliterator;
 import java.util.Spliterators;
@@ -412,12 +414,20 @@ public final class OxbowClient {
 
   private ExceptionChangeReply changeExceptions(
       String action, ExceptionFilter filter, Map<String, ?> body, Duration verdictWait) {
-    return fetchReply(
+    HttpCall<ExceptionChangeReply> call =
         filter
             .addTo(HttpCall.create(ExceptionChangeReply.class, "POST", "/v1/exceptions/%s", action))
             .withBody(Json.encodeValue(body))
             .withServiceTime(EXCEPTION_SCAN_TIME)
-            .withWait(verdictWait));
+            .withWait(verdictWait);
+    Result<ExceptionChangeReply> result = new PendingReply<>(pool, lock, call).awaitSuccess();
+    ExceptionChangeReply reply = Objects.requireNonNull(result.value());
+    if (reply.count() == 0 && !result.unanswered().isEmpty()) {
+      throw new UnavailableException(
+          "one attempt got no answer and may have changed the exceptions; another found none to "
+              + action);
+    }
+    return reply;
   }
 
   private static String formatView(View view) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
+import io.oxbow.api.ExceptionChangeReply;
 import io.oxbow.api.WriteReply;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,6 +15,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,6 +55,20 @@ class RepeatedRequestTest {
     assertThat(sendWrite().outcome()).isEqualTo(WriteReply.Outcome.DEFERRED);
   }
 
+  @Test
+  void repetitionThatChangesNoExceptionHasAnUnknownOutcome() throws IOException {
+    startNode(
+        200,
+        """
+        {"count":0,"tentative":false,"has_more":false,"changed":[]}
+        """);
+    Supplier<ExceptionChangeReply> resolve =
+        () -> client.resolveExceptions(ExceptionFilter.NONE, List.of(1L), "", Duration.ZERO);
+
+    assertThat(resolve.get().count()).isZero();
+    assertThatThrownBy(resolve::get).isInstanceOf(UnavailableException.class);
+  }
+
   private WriteReply sendWrite() throws IOException {
     String body =
         """
@@ -66,7 +82,7 @@ class RepeatedRequestTest {
     AtomicInteger requestCount = new AtomicInteger();
     node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     node.createContext(
-        "/v1/writes",
+        "/v1",
         exchange -> {
           exchange.getRequestBody().readAllBytes();
           if (requestCount.incrementAndGet() != 2) {

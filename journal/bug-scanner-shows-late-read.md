@@ -1,0 +1,9 @@
+# The scanner page showed stock that its own write had outdated
+
+- **Found by** an independent tester (a model) of the fix in [bug-dashboard-wrong-facts.md](bug-dashboard-wrong-facts.md).
+- **Symptom.** The page said "2 available" after both were reserved, if the read was answered after the click on Reserve.
+- **Cause.** The write cleared the line, and the open read set it again.
+- **Fix.** The page drops the answer of a read that another read or a write has followed.
+- **Cost.** None.
+- **Why the checks missed it.** The browser check waited for each read.
+- **Test.** `checkLateReadIsDropped` in `check-example.ts`.

@@ -1,9 +1,9 @@
-# A roaming session's new write overtakes its write at a late site
-
-This bug is open.
+# A roaming session's new write overtook its write at a late site
 
 - **Found by** a review (by a model) of the recovery's code.
-- **Symptom.** A session committed a write at a site that misses the recovery's wait. Its next write is at another replica set, and had not reached the lost group. That one runs first, and may be rejected. The earlier one is listed as `late_write`.
-- **Cause.** The [hold](bug-late-site-reorders-roaming-session.md) covers reported writes. A tail is uploaded after the release, and the group does not check an upload's predecessors.
-- **Why it is open.** No fix lets the other sites go on. A site must accept the write, at any time after its report, and cannot tell whether the predecessor is late or was lost with headquarters. Its tail commits in order. So the write either runs first, or stops all of its site's verdicts until the late site returns. The second is what a `--wait-seconds` longer than the outage does. Stopping only the affected site's upload was not tried.
-- **Test.** `RecoveryOrderTest.newWriteAtAnotherSiteDoesNotOvertakeALateSite`, which is expected to fail. The restore seeds excuse the order of this one write of a roaming session that has a `late_write`.
+- **Symptom.** A session committed a write at a site that missed the recovery's wait. Its next write was at another replica set, and had not reached the lost group. That one ran first, and could be rejected.
+- **Cause.** The [hold](bug-late-site-reorders-roaming-session.md) covered reported writes. A tail is uploaded after the release, and the group did not check an upload's predecessors.
+- **Fix.** While reports are outstanding, the leader reads each block before it proposes it, and delays an upload in which a write's predecessor has not run (`admission.PredecessorGate`). Other sites go on. A check in the state machine would have needed a command version, and would have logged the block at each attempt. Delaying only the session is impossible, since a tail commits in order. Headquarters refuses such a write with `not_ready`, if [it can tell](bug-headquarters-write-overtakes-late-site.md) that the session roams.
+- **Cost.** The site gets no verdicts from that block on, until every node has reported or is replaced, or the admin passes `--wait-seconds 0`. That also happens if the predecessor was lost with headquarters. The leader decodes every block meanwhile; the throughput in that state was not measured.
+- **Why the checks missed it.** The restore seeds excused this order.
+- **Test.** `RecoveryOrderTest.newWriteAtAnotherSiteDoesNotOvertakeALateSite`, `heldUploadContinuesOnceTheLateSiteIsGivenUp` and `newWriteAtHeadquartersWaitsForALateSite`.

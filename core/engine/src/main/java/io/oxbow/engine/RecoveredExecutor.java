@@ -3,6 +3,7 @@ package io.oxbow.engine;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +42,27 @@ public final class RecoveredExecutor {
   /** Precedes the name of a repeated change. The record's version is the change's position. */
   private static final String POSITION_PREFIX = "position/";
 
+  /**
+   * What is known of a write's order with its revocation and its version's closing. The CSN of a
+   * write that a late round ran follows them, although the write may have preceded them.
+   */
+  public enum CutoffOrder {
+    /** Only the CSN decides, as in release 0.3.0. */
+    BY_CSN,
+    /** The write has committed, so they do not reject it. */
+    NOT_REJECTED,
+    PRECEDES
+  }
+
   private record Grant(Catalog catalog, String site, Set<String> partitions) {}
+
+  private record Removal(Catalog catalog, List<RecordKey> keys) {}
 
   private final Map<String, Long> changeCsnsByKey;
   private final NavigableSet<Long> changeCsns;
   private final Map<Long, Catalog> catalogsByNextChangeCsn = new HashMap<>();
   private final Map<Grant, Catalog> catalogsByGrant = new HashMap<>();
+  private final Map<Removal, Catalog> catalogsByRemoval = new HashMap<>();
   private final Map<Catalog, Catalog> ownerlessCatalogs = new HashMap<>();
   private Catalog currentCatalog = Catalog.EMPTY;
 
@@ -148,6 +165,17 @@ public final class RecoveredExecutor {
         write.getAcceptTimeMillis());
   }
 
+  public static boolean isRegistration(Write write) {
+    return write.getProcedure().equals(BuiltInProcedure.REGISTER_PROCEDURE);
+  }
+
+  /** Returns the name of the site that {@code change} retired, or null for another change. */
+  public static @Nullable String findRetiredSite(String change) {
+    return change.startsWith(Catalog.RETIRED_SITE_PREFIX)
+        ? change.substring(Catalog.RETIRED_SITE_PREFIX.length())
+        : null;
+  }
+
   /**
    * Returns the catalog record that keeps the version number of an undone registration from being
    * used again, since writes name versions by number. Returns null for any other write.
@@ -156,7 +184,7 @@ public final class RecoveredExecutor {
    */
   public static @Nullable Execution reserveUndoneVersion(
       Catalog catalog, Write write, byte @Nullable [] result) {
-    if (result == null || !write.getProcedure().equals(BuiltInProcedure.REGISTER_PROCEDURE)) {
+    if (result == null || !isRegistration(write)) {
       return null;
     }
     ValueNode fields = ValueNode.decode("result", result);
@@ -183,11 +211,18 @@ public final class RecoveredExecutor {
       long csn,
       byte @Nullable [] result,
       @Nullable List<String> partitions,
+      CutoffOrder cutoffOrder,
       RecordReader reader) {
     Catalog former = getCatalogAt(catalog, csn);
     if (write.getProcedureVersion() != 0 && former.getProcedure(write) == null) {
       // The position of a write whose verdict has expired is inexact.
       former = catalog;
+    }
+    if (mustHideCutoff(cutoffOrder, former, write, Execution.FORBIDDEN, reader)) {
+      former = removeRecords(former, listRevocationKeys(former, write));
+    }
+    if (mustHideCutoff(cutoffOrder, former, write, Catalog.VERSION_CLOSED, reader)) {
+      former = removeRecords(former, listLaterVersionKeys(former, write));
     }
     if (isScheduledRun(write)
         && result != null
@@ -219,11 +254,63 @@ public final class RecoveredExecutor {
                 Map.of("accepted_csn", write.getAcceptedCsn())));
   }
 
+  /** {@code code} is that of the rejection which the cutoff causes. */
+  private static boolean mustHideCutoff(
+      CutoffOrder order, Catalog catalog, Write write, String code, RecordReader reader) {
+    if (order != CutoffOrder.NOT_REJECTED) {
+      return order == CutoffOrder.PRECEDES;
+    }
+    CutoffRule rule =
+        CutoffRule.findRule(catalog, write, catalog.getAcceptingOrRetiredSite(write), reader);
+    Execution rejection = rule == null ? null : rule.findRejection();
+    return rejection != null
+        && code.equals(Values.toJavaMap(Objects.requireNonNull(rejection.getDetail())).get("code"));
+  }
+
+  private static List<RecordKey> listRevocationKeys(Catalog catalog, Write write) {
+    List<RecordKey> keys = new ArrayList<>();
+    if (catalog.findCredentialRevocation(write) != null) {
+      keys.add(Catalog.createKey(Catalog.REVOKED_CREDENTIAL_PREFIX + write.getCredentialId()));
+    }
+    if (catalog.findPrincipalRevocation(write) != null) {
+      keys.add(
+          Catalog.createKey(
+              Catalog.REVOKED_PRINCIPAL_PREFIX + write.getSessionKey().getPrincipal()));
+    }
+    return keys;
+  }
+
+  /** Returns the versions without which that of {@code write} is the latest, if it is closed. */
+  private static List<RecordKey> listLaterVersionKeys(Catalog catalog, Write write) {
+    if (!catalog.getVersionState(write).listsLateWrites()) {
+      return List.of();
+    }
+    String name = write.getProcedure();
+    int latestVersion =
+        Objects.requireNonNull(catalog.getProcedure(name, WriteRequest.LATEST_VERSION)).version();
+    return IntStream.rangeClosed(write.getProcedureVersion() + 1, latestVersion)
+        .mapToObj(version -> ProcedureRecord.createKey(name, version))
+        .toList();
+  }
+
+  private Catalog removeRecords(Catalog catalog, List<RecordKey> keys) {
+    return keys.isEmpty()
+        ? catalog
+        : catalogsByRemoval.computeIfAbsent(
+            new Removal(catalog, keys),
+            _ -> {
+              Catalog.Builder builder = catalog.toBuilder();
+              keys.forEach(key -> builder.applyRecord(key, 0, null));
+              return builder.build();
+            });
+  }
+
   private Catalog getCatalogAt(Catalog catalog, long csn) {
     if (!catalog.equals(currentCatalog)) {
       currentCatalog = catalog;
       catalogsByNextChangeCsn.clear();
       catalogsByGrant.clear();
+      catalogsByRemoval.clear();
       ownerlessCatalogs.clear();
     }
     Long nextChangeCsn = changeCsns.higher(csn);

@@ -52,13 +52,25 @@ public final class CatalogChanges {
                 CatalogChange.newBuilder()
                     .setKey(IndexRecord.KEY_PREFIX + index.id())
                     .setCsn(index.id())
-                    .setByRecovery(isRegisteredByRecovery(state, index))
+                    .setByRecovery(
+                        hasRegistrationMark(state, index) || isRegisteredByRecovery(state, index))
                     .setIndexRecord(ByteString.copyFrom(index.encoded()))
                     .build())
         .toList();
   }
 
-  /** A recovery marks its drop, and its authorization rewrites the restore's record. */
+  /** Returns the change whose position a recovery marks when it registers {@code index}. */
+  public static String getRegistrationChange(IndexRecord index) {
+    return "registered_index/" + index.name();
+  }
+
+  /** Returns whether a recovery registered {@code index}, and marked that. */
+  public static boolean hasRegistrationMark(StateView state, IndexRecord index) {
+    Effect mark = state.get(RecoveredExecutor.createPositionKey(getRegistrationChange(index)));
+    return mark != null && mark.version() == index.id();
+  }
+
+  /** Release 0.3.0 marked only the drop, and its authorization rewrites the restore's record. */
   private static boolean isRegisteredByRecovery(StateView state, IndexRecord index) {
     Effect drop =
         state.get(RecoveredExecutor.createPositionKey(IndexRecord.KEY_PREFIX + index.name()));

@@ -14,6 +14,7 @@ import io.oxbow.engine.Write;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.wire.CatalogChange;
+import io.oxbow.replication.wire.RecoveryNote;
 import io.oxbow.replication.wire.ReportChunk;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
@@ -52,9 +53,7 @@ public final class ReportCodec {
       writes
           .getSessionEndsList()
           .forEach(end -> SessionKey.wrap(end.getSessionKey().toByteArray()));
-      writes
-          .getPositionsList()
-          .forEach(position -> SessionKey.wrap(position.getSessionKey().toByteArray()));
+      writes.getPositionsList().forEach(ReportCodec::checkPosition);
       if (!writes.getFormerCsnsList().stream()
           .allMatch(former -> SessionKey.isValidName(former.getExceptionId()))) {
         throw new MalformedDataException("report chunk has an invalid exception_id");
@@ -68,6 +67,11 @@ public final class ReportCodec {
   /** Returns whether the report is of a duplicate, whose first write any site may report. */
   public static boolean followsAnotherCopy(ReportedWrite report) {
     return report.getListedCsn() != 0 || report.getReusesSequence();
+  }
+
+  /** Returns whether the write's node could only estimate {@code order_csn}. */
+  public static boolean hasExpiredVerdict(ReportedWrite report) {
+    return report.getRunVersion() == Long.MAX_VALUE;
   }
 
   /** Returns no bytes for null. */
@@ -84,6 +88,18 @@ public final class ReportCodec {
     return encoded.isEmpty()
         ? null
         : VerdictRun.decode(sequence, encoded.toByteArray()).findVerdict(sequence);
+  }
+
+  private static void checkPosition(RecoveryNote position) {
+    var _ = SessionKey.wrap(position.getSessionKey().toByteArray());
+    if (!position.getRejection().isEmpty()) {
+      Verdict rejection = decodeVerdict(position.getSequence(), position.getRejection());
+      byte[] reason = rejection == null ? null : rejection.detail();
+      if (rejection == null || rejection.outcome() != Outcome.CONFLICT || reason == null) {
+        throw new MalformedDataException("a reported position has an invalid rejection");
+      }
+      Values.validate(reason);
+    }
   }
 
   private static void checkIndexRecord(CatalogChange change) {

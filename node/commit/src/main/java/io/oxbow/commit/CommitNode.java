@@ -172,14 +172,16 @@ public final class CommitNode implements NodeService {
     ViewReads viewReads =
         new ViewReads(environment, readers, settings.requests(), state, log, readiness);
     reads = new CommitReads(viewReads);
-    writes = new CommitWrites(environment.getClock(), state, reads, forwarder, readiness);
+    writes =
+        new CommitWrites(
+            environment.getClock(), state, reads, forwarder, readiness, admission::hasAllReports);
     changes = new ChangeReads(environment, readers, viewReads, feed);
     logReads = new LogReads(environment, viewReads, state);
     archiver = Archiver.start(environment, nodeName, state, log, admission::isLeader);
     adminCommands = new AdminCommands(environment, disk, pipeline, reads, log);
     new VerdictExpiry(environment, settings.retention(), state, readers, admission).start();
     new IndexBuilder(environment, state, readers, admission).start();
-    recoveryReads = new RecoveryReads(environment.getMainLoop(), state, readers, reads);
+    recoveryReads = new RecoveryReads(environment.getMainLoop(), state, readers, reads, admission);
     RecoveryServer recovery =
         RecoveryServer.startServer(environment, settings.link(), state, readers, admission);
     feed.start(settings.link());

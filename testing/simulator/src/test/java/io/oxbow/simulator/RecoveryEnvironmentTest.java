@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.PendingRestore;
+import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.commit.archive.UndoneCsns;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.freight.FreightPack;
@@ -24,6 +26,7 @@ import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -382,27 +385,7 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
   /** Each call finds the pallet only under the definition of its time. */
   @Test
   void redefinitionOfAnIndexIsRepeatedAtItsPosition(@TempDir Path laterBackup) {
-    startFleetWithArchive(archive);
-    Map<String, Object> put =
-        Map.of("partition", "partition", "key", "'note/' + text", "value", Map.of("text", "text"));
-    Map<String, Object> definition =
-        Map.of(
-            "name",
-            "inspect",
-            "parameters",
-            Map.of("partition", "partition", "text", "name"),
-            "check",
-            "size(lookup(partition, 'by_text', [text], 1)) > 0",
-            "update",
-            List.of(Map.of("put", put)));
-    registerIndex("value.location");
-    commitCall("hq-1", "register_procedure", Map.of("definition", definition));
-    commitCall(
-        "hq-1",
-        "create_pallet",
-        Map.of("partition", "global", "pallet_id", "p1", "location", "bay", "sku", "bolt"));
-    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
-    waitForConvergence();
+    startFleetWithIndexReader(laterBackup);
     WriteRequest first =
         commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bay"));
     commitCall("hq-1", "drop_index", Map.of("name", "by_text"));
@@ -419,6 +402,131 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     }
     recoverHistory(restoreWithUndo(archive, getVerdict(first).csn()), 600);
     assertThat(listWrites()).containsExactly("changed " + first.session() + " 1");
+  }
+
+  /** Only the late site has seen the redefinition. The admin may have made a newer one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateRoundRepeatsTheRedefinitionOfAnIndex(boolean isSuperseded, @TempDir Path laterBackup) {
+    startFleetWithIndexReader(laterBackup);
+    fleet.cutSite(OTHER_SITE);
+    fleet.cutSite(RestoreRunbook.THIRD_SITE);
+    commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bay"));
+    redefineIndex("value.sku");
+    commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bolt"));
+    MEMBERS.forEach(fleet::wipeNode);
+    network.healAll();
+    fleet.cutSite(SITE);
+    recoverGroup(5);
+    if (isSuperseded) {
+      redefineIndex("value.location");
+    }
+
+    network.healAll();
+
+    waitForConvergence();
+    assertThat(listWrites()).hasSize(isSuperseded ? 1 : 0);
+    assertThat(fleet.cluster.findService("hq-1").getCatalog().getIndex("by_text").fields())
+        .containsExactly(isSuperseded ? "value.location" : "value.sku");
+  }
+
+  /** The call and the receipt run in a late round, after the positions of the changes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesOfALateRoundStillPrecedeTheRepeatedChangesInTheNextRecovery(boolean undoes) {
+    startFleetWithArchive(archive);
+    Map<String, Object> revocation = Map.of("principal", "ana", "all_pending_writes", true);
+    registerNote(1);
+    WriteRequest mistake = createReceipt("mistake", 1, 7);
+    fleet.commitWrite(OTHER_NODE, mistake);
+    commitNote();
+    submitAsAna(createReceipt("a", 1, 50), 10_000);
+    Runnable changeCatalog =
+        () -> {
+          registerNote(2);
+          commitCall("hq-1", "revoke", revocation);
+        };
+    changeCatalog.run();
+    waitForConvergence();
+    fleet.cutSite(SITE);
+    PendingRestore restore = restoreGroup();
+    registerNote(1);
+    changeCatalog.run();
+    recoverHistory(restore, 3);
+    network.healAll();
+    assertThat(waitForConvergence()).isEqualTo(157);
+    assertThat(listExceptions(NODE_A)).isEmpty();
+
+    for (int count = 0; count < (undoes ? 1 : 2); count++) {
+      restore = undoes ? restoreWithUndo(archive, getVerdict(mistake).csn()) : restoreGroup();
+      if (!undoes) {
+        registerNote(1);
+        changeCatalog.run();
+      }
+      recoverHistory(restore, 600);
+
+      waitForConvergence();
+      assertThat(listExceptions(NODE_A)).extracting(RecoveredState::listCauseCodes).isEmpty();
+      assertThat(waitForConvergence()).isEqualTo(undoes ? 150 : 157);
+    }
+  }
+
+  /** The call is listed for its closed version, which says nothing about the revocation. */
+  @Test
+  void repeatedRevocationDoesNotRejectAListedWriteOfALateRound() {
+    startFleet(SETTINGS);
+    registerNote(1);
+    waitForConvergence();
+    fleet.cutSite(SITE);
+    WriteRequest call = WriteRequest.createCall("a", 1, "put_note", Map.of("partition", "global"));
+    submitAsAna(call, 0);
+    registerNote(2);
+    network.healAll();
+    waitForConvergence();
+    Map<String, Object> revocation = Map.of("principal", "ana", "all_pending_writes", true);
+    commitCall("hq-1", "revoke", revocation);
+    waitForConvergence();
+    fleet.cutSite(SITE);
+
+    for (int count = 0; count < 2; count++) {
+      PendingRestore restore = restoreGroup();
+      registerNote(1);
+      registerNote(2);
+      commitCall("hq-1", "revoke", revocation);
+      recoverHistory(restore, 3);
+      network.healAll();
+      waitForConvergence();
+
+      assertThat(listWrites()).isEmpty();
+      assertThat(listExceptions(NODE_A))
+          .extracting(RecoveredState::listCauseCodes)
+          .containsExactly(List.of("version_closed"));
+    }
+  }
+
+  /** Each further undo starts before the previous one's rejection of the registration. */
+  @Test
+  void undoneRegistrationKeepsItsVersionNumberThroughFurtherUndos() {
+    startFleetWithArchive(archive);
+    registerNote(1);
+    List<WriteRequest> mistakes = new ArrayList<>();
+    for (int count = 0; count < 3; count++) {
+      mistakes.add(commitCall("hq-1", "noop", Map.of()));
+    }
+    long firstCsn = getVerdict(mistakes.getFirst()).csn();
+    registerNote(2);
+    List<String> undoneCsns = List.of("" + firstCsn, "" + lastCsn);
+    registerNote(3);
+    WriteRequest call = commitNote();
+    waitForConvergence();
+    restoreFromArchive(ArchiveReplay.createUndo(archive, UndoneCsns.parse(undoneCsns)));
+
+    for (WriteRequest mistake : mistakes.subList(1, 3)) {
+      waitForConvergence();
+      recoverHistory(restoreWithUndo(archive, getVerdict(mistake).csn()), 600);
+
+      assertThat(getVerdict(call).isRejected()).isFalse();
+    }
   }
 
   @Test
@@ -521,6 +629,41 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
   private long waitForConvergence() {
     fleet.simulation.runFor(10_000);
     return runbook.waitForCommonStock();
+  }
+
+  /** Takes a backup in which the procedure {@code inspect} looks a pallet up by its location. */
+  private void startFleetWithIndexReader(Path laterBackup) {
+    startFleetWithArchive(archive);
+    Map<String, Object> put =
+        Map.of("partition", "partition", "key", "'note/' + text", "value", Map.of("text", "text"));
+    Map<String, Object> definition =
+        Map.of(
+            "name",
+            "inspect",
+            "parameters",
+            Map.of("partition", "partition", "text", "name"),
+            "check",
+            "size(lookup(partition, 'by_text', [text], 1)) > 0",
+            "update",
+            List.of(Map.of("put", put)));
+    registerIndex("value.location");
+    commitCall("hq-1", "register_procedure", Map.of("definition", definition));
+    commitCall(
+        "hq-1",
+        "create_pallet",
+        Map.of("partition", "global", "pallet_id", "p1", "location", "bay", "sku", "bolt"));
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    waitForConvergence();
+  }
+
+  private void redefineIndex(String field) {
+    commitCall("hq-1", "drop_index", Map.of("name", "by_text"));
+    fleet.simulation.runFor(10_000);
+    commitCall(
+        "hq-1",
+        "register_index",
+        Map.of("name", "by_text", "prefix", "pallet/", "fields", List.of(field)));
+    fleet.simulation.runFor(10_000);
   }
 
   private void registerIndex(String field) {

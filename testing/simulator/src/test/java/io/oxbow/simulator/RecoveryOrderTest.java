@@ -10,9 +10,14 @@ import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
 import static io.oxbow.simulator.RestoreRunbook.createRecovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.PendingRestore;
+import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ReadView;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.log.SingleDiskRange;
 import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
@@ -262,25 +267,71 @@ final class RecoveryOrderTest extends RecoveryTestBase {
     assertThat(runbook.waitForCommonStock()).isEqualTo(105);
   }
 
-  @Test
-  void newWriteAtAnotherSiteDoesNotOvertakeALateSite() {
-    startFleet(SETTINGS);
-    long lostCsn = fleet.commitWrite(NODE_A, RECEIPT).csn();
-    runbook.waitForCommonStock();
-    fleet.cutSite(SITE);
-    PendingRestore restore = restoreGroup();
-    fleet.simulation.runFor(10_000);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newWriteAtAnotherSiteDoesNotOvertakeALateSite(boolean changesLeader) {
+    PendingRestore restore = loseReceiptOfACutSite();
     fleet.submitWrite(OTHER_NODE, RESERVATION, 0);
     recoverHistory(restore, 3);
     fleet.simulation.runFor(10_000);
+    if (changesLeader) {
+      fleet.killNodes(MEMBERS);
+      fleet.startNodes(MEMBERS);
+    }
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      fleet.commitWrite(RestoreRunbook.THIRD_SITE + "-a", createReceipt("c", sequence, 1));
+    }
+    fleet.simulation.runFor(60_000);
+    assertThat(getStatus()).containsEntry("held_replica_sets", List.of(OTHER_SITE));
+
+    network.healAll();
+
+    assertRecoveredInOrder(33);
+  }
+
+  /** The backup shows that a site has served the session. */
+  @Test
+  void newWriteAtHeadquartersWaitsForALateSite() {
+    startFleet(SETTINGS);
+    WriteRequest receipt = createReceipt("s", 2, 50);
+    fleet.commitWrite(NODE_A, receipt);
+    fleet.cutSite(SITE);
+    recoverGroup(3);
+    WriteRequest reservation = createSuccessor(receipt, 120);
+
+    SessionTestBase.assertRefused(sendToHeadquarters(reservation).refusal(), ErrorCode.NOT_READY);
+    fleet.commitWrite("hq-1", createSuccessor(createReceipt("lost-at-hq", 1, 1), 1));
     network.healAll();
     runbook.waitForCommonStock();
-    long receiptCsn = getVerdict(RECEIPT).csn();
-    long reservationCsn = getVerdict(RESERVATION).csn();
-    assertThat(receiptCsn).isGreaterThan(lostCsn);
+
+    fleet.commitWrite("hq-1", reservation);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(29);
+  }
+
+  /** Every write of the session is at the late site. */
+  @Test
+  void newWriteAtHeadquartersDoesNotOvertakeASessionThatOnlyALateSiteKnows() {
+    recoverHistory(loseReceiptOfACutSite(), 3);
+
+    Refusal refusal = sendToHeadquarters(createSuccessor(RECEIPT, 120)).refusal();
 
     ExpectedFailure.expectFailure(
-        "new-write-overtakes-late-site", () -> assertThat(receiptCsn).isLessThan(reservationCsn));
+        "headquarters-write-overtakes-late-site", () -> assertThat(refusal).isNotNull());
+  }
+
+  @Test
+  void heldUploadContinuesOnceTheLateSiteIsGivenUp() {
+    PendingRestore restore = loseReceiptOfACutSite();
+    WriteRequest receipt = createReceipt("a", 2, 5);
+    fleet.submitWrite(OTHER_NODE, receipt, 0);
+    recoverHistory(restore, 3);
+    assertThat(fleet.submitWrite(OTHER_NODE, receipt, 20_000).isTentative()).isTrue();
+
+    fleet.commitWrite("hq-1", createRecovery(restore, 0));
+
+    fleet.commitWrite(OTHER_NODE, receipt);
+    fleet.simulation.runFor(3000);
+    assertThat(getStatus()).containsEntry("held_replica_sets", List.of());
   }
 
   /** The first write's site is late in the first recovery, or retired before two. */
@@ -363,6 +414,33 @@ final class RecoveryOrderTest extends RecoveryTestBase {
         "unreported-node-not-ready", () -> assertThat(fleet.cluster.isReady(NODE_C)).isTrue());
     fleet.killNodes(List.of(NODE_A, NODE_B));
     fleet.waitUntil(() -> fleet.cluster.isReady(NODE_C));
+  }
+
+  /** Returns the session's next write, from a client that has the verdict of {@code previous}. */
+  private static WriteRequest createSuccessor(WriteRequest previous, long reservedQuantity) {
+    return createReservation(previous.session(), previous.sequence() + 1, reservedQuantity)
+        .withLink(WriteLink.createAfter(previous.session(), previous.sequence()))
+        .withAcknowledgedSequence(previous.sequence());
+  }
+
+  private SimulatedCluster.Answer<List<WriteResult>> sendToHeadquarters(WriteRequest request) {
+    return new ScriptedScanner(fleet.cluster)
+        .sendRequest(
+            "hq-1",
+            (service, responder) ->
+                service.submitWrites(
+                    NodePair.CONTEXT, List.of(new WriteSubmission(request)), 0, responder));
+  }
+
+  /** The other sites have seen the receipt's verdict, and do not follow the restore yet. */
+  private PendingRestore loseReceiptOfACutSite() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    runbook.waitForCommonStock();
+    fleet.cutSite(SITE);
+    PendingRestore restore = restoreGroup();
+    fleet.simulation.runFor(10_000);
+    return restore;
   }
 
   /** Nodes b and c get only the receipt's effects and verdict. Node a then goes down. */

@@ -274,6 +274,22 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     assertThat(runbook.waitForCommonStock()).isEqualTo(100);
   }
 
+  /** The site's estimates of its writes' CSNs precede every archived one. */
+  @Test
+  void undoKeepsTheArchivedOrderOfExpiredWrites(@TempDir Path archive) {
+    startFleetWithArchive(archive, Map.of("retention", createShortRetention()));
+    long mistakeCsn = fleet.commitWrite(NODE_A, createReceipt("a", 1, 999)).csn();
+    fleet.commitWrite("hq-1", createReceipt("hq", 1, 2000));
+    runbook.waitForCommonStock();
+    fleet.commitWrite(NODE_A, createReservation("a", 2, 2050));
+    fleet.simulation.runFor(120_000);
+
+    recoverHistory(restoreWithUndo(archive, mistakeCsn), 600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(50);
+    assertThat(listWrites()).containsExactly("changed a 1");
+  }
+
   @Test
   void reportOutlivesFurtherRestores() {
     startFleet(SETTINGS);
@@ -343,20 +359,21 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
 
   /** Starts a fleet whose verdicts and resolved exceptions expire after five seconds. */
   private void startFleetWithShortRetention() {
-    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
-    RetentionSettings retention =
-        SettingsRecords.replaceComponents(
-            settings.retention(),
-            Map.of(
-                "verdictMillis",
-                5000L,
-                "acknowledgedVerdictMillis",
-                5000L,
-                "resolvedExceptionMillis",
-                5000L,
-                "sweepMillis",
-                100));
-    startFleetWithComponent("retention", retention);
+    startFleetWithComponent("retention", createShortRetention());
+  }
+
+  private static RetentionSettings createShortRetention() {
+    return SettingsRecords.replaceComponents(
+        RecoveryCluster.COMMIT_SETTINGS.retention(),
+        Map.of(
+            "verdictMillis",
+            5000L,
+            "acknowledgedVerdictMillis",
+            5000L,
+            "resolvedExceptionMillis",
+            5000L,
+            "sweepMillis",
+            100));
   }
 
   private void startFleetWithComponent(String name, Object component) {

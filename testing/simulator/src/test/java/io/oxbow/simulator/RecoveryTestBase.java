@@ -47,7 +47,13 @@ abstract class RecoveryTestBase {
   }
 
   void startFleetWithArchive(Path archive) {
-    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
+    startFleetWithArchive(archive, Map.of());
+  }
+
+  /** {@code components} replace those of the commit nodes' settings. */
+  void startFleetWithArchive(Path archive, Map<String, Object> components) {
+    CommitSettings settings =
+        SettingsRecords.replaceComponents(RecoveryCluster.COMMIT_SETTINGS, components);
     WriteLogSettings writeLog =
         SettingsRecords.replaceComponents(
             settings.writeLog(), Map.of("archiveDirectory", archive.toString()));

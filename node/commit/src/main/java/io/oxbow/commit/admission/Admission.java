@@ -105,6 +105,18 @@ public final class Admission {
     return reports;
   }
 
+  /** Tells the leader whether its recovery has replayed every report that it expects. */
+  public void setHasAllReports(boolean hasAllReports) {
+    if (leadership != null) {
+      leadership.setHasAllReports(hasAllReports);
+    }
+  }
+
+  /** Returns whether the leader has said that no recovery awaits a report. */
+  public boolean hasAllReports() {
+    return forwarder.getPacing().getHasAllReports();
+  }
+
   public long getBudgetBytes() {
     return leadership == null ? 0 : leadership.getProposer().getBudget().getBudgetBytes();
   }

@@ -5,6 +5,7 @@ import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.UploadPacing;
 import io.oxbow.runtime.Environment;
@@ -38,6 +39,7 @@ final class AdmissionTerm {
   private final Environment environment;
   private final long term;
   private final AdmissionSettings settings;
+  private final Admission.Components components;
   private final Proposer proposer;
   private final SiteReports reports;
   private final FollowerProgress followers;
@@ -46,6 +48,7 @@ final class AdmissionTerm {
   private final SubmissionQueue memberQueue = new SubmissionQueue(_ -> {});
   private boolean hasPendingExpiry;
   private final SubmissionQueue expiryQueue = new SubmissionQueue(_ -> hasPendingExpiry = false);
+  private boolean hasAllReports;
   private boolean hasEnded;
   private int backlogLinkCount;
   private long backlogWriteCount;
@@ -59,6 +62,7 @@ final class AdmissionTerm {
     this.environment = environment;
     this.term = term;
     this.settings = settings;
+    this.components = components;
     this.reports = reports;
     followers = new FollowerProgress(environment.getClock());
     proposer =
@@ -87,6 +91,24 @@ final class AdmissionTerm {
     return proposer;
   }
 
+  void setHasAllReports(boolean hasAllReports) {
+    this.hasAllReports = hasAllReports;
+  }
+
+  /** Returns the gate through which an upload's blocks enter {@code queue}. */
+  PredecessorGate createGate(SubmissionQueue queue) {
+    return new PredecessorGate(
+        environment.getMainLoop(),
+        components,
+        this::awaitsReports,
+        block -> proposer.submit(queue, block));
+  }
+
+  private boolean awaitsReports() {
+    RestoreRecord restore = components.state().getApplied().catalog().getRestores().findLatest();
+    return !hasAllReports && restore != null && !restore.abandonsLostWrites();
+  }
+
   int getBacklogLinkCount() {
     return backlogLinkCount;
   }
@@ -111,6 +133,7 @@ final class AdmissionTerm {
 
   UploadPacing createPacing() {
     return UploadPacing.newBuilder()
+        .setHasAllReports(!awaitsReports())
         .setBacklogWindowBytes(getBacklogWindowBytes())
         .setBlockIntervalMillis(getBlockIntervalMillis())
         .setBatchIntervalMillis(

@@ -49,6 +49,7 @@ final class MemberSession {
     private final long id;
     private final UploadStart start;
     private final SubmissionQueue queue = new SubmissionQueue(this::recordResult);
+    private final PredecessorGate gate = leadership.createGate(queue);
 
     /** The unsent writes that the site reported, at least 1; 0 while it is in the live lane. */
     private long backlogWriteCount;
@@ -98,6 +99,10 @@ final class MemberSession {
       scheduleReply();
     }
 
+    boolean isHeld() {
+      return gate.isHeld();
+    }
+
     boolean isOpen() {
       return uploadsById.containsKey(id);
     }
@@ -117,7 +122,7 @@ final class MemberSession {
       double weight = leadership.getBacklogWeight(backlogWriteCount);
       Submission submission =
           new Submission(section, block.getRawBytes(), backlogWriteCount == 0, weight);
-      leadership.getProposer().submit(queue, submission);
+      gate.addBlock(submission);
     }
 
     private void recordResult(Status status) {
@@ -132,6 +137,7 @@ final class MemberSession {
     private void withdrawBlocks() {
       uploadsById.remove(id);
       leadership.updateBacklog(backlogWriteCount, 0);
+      gate.close();
       leadership.getProposer().withdraw(queue);
     }
   }

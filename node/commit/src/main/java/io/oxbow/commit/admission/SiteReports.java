@@ -52,6 +52,7 @@ public final class SiteReports {
               .setReport(report)
               .setAgeMillis(ageMillis)
               .setConnected(isConnected)
+              .setHeld(upload.isHeld())
               .setInBacklogLane(upload.getBacklogWriteCount() > 0)
               .setBacklogCount(upload.getBacklogCount(report));
       if (isConnected && summary.getInBacklogLane()) {

@@ -5,15 +5,21 @@ import io.oxbow.commit.log.LoggedSection;
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.Write;
 import io.oxbow.replication.LoggedWrite;
 import io.oxbow.replication.ReportCodec;
+import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 
 /**
@@ -43,9 +49,16 @@ final class UndoStaging {
   void stageRecord(WriteLog.EncodedRecord record) {
     List<Effect> staged = new ArrayList<>();
     for (LoggedSection section : record.decodeSections()) {
+      if (section.listWrites().isEmpty()) {
+        continue;
+      }
+      Map<ByteString, ReportedWrite> formerReports = new HashMap<>();
+      section
+          .decodeReports()
+          .forEach(former -> formerReports.putIfAbsent(former.getWrite(), former));
       for (LoggedWrite logged : section.listWrites()) {
         if (logged.verdict().csn() > csn) {
-          ReportedWrite report = createReport(logged);
+          ReportedWrite report = createReport(logged, formerReports);
           staged.add(
               new Effect(
                   RecoveryRecords.UNASSIGNED.createStagedKey(report),
@@ -71,19 +84,35 @@ final class UndoStaging {
     store.flush();
   }
 
-  private ReportedWrite createReport(LoggedWrite logged) {
+  /**
+   * {@code formerReports} has the report by which an earlier recovery ran the write, if one did.
+   */
+  private ReportedWrite createReport(
+      LoggedWrite logged, Map<ByteString, ReportedWrite> formerReports) {
     Long range = undoneCsns.findRange(logged.verdict().csn());
     boolean isUndone = range != null && logged.verdict().outcome() != Outcome.CONFLICT;
     if (isUndone) {
       unmatchedRanges.remove(range);
     }
+    ByteString write = ByteString.copyFrom(logged.write().getEncoded());
+    ReportedWrite former = formerReports.getOrDefault(write, ReportedWrite.getDefaultInstance());
     return ReportedWrite.newBuilder()
-        .setWrite(ByteString.copyFrom(logged.write().getEncoded()))
+        .setWrite(write)
+        .setPrecedesCutoffs(former.getPrecedesCutoffs())
+        .setUndoneResult(findUndoneResult(logged.write(), former))
         .setVerdict(ReportCodec.encodeVerdict(logged.verdict()))
         .setOrderCsn(logged.verdict().csn())
         .setReplicaSet(logged.replicaSet())
         .setUndone(isUndone)
         .setArchived(true)
         .build();
+  }
+
+  private static ByteString findUndoneResult(Write write, ReportedWrite former) {
+    if (!former.getUndone() || !RecoveredExecutor.isRegistration(write)) {
+      return former.getUndoneResult();
+    }
+    Verdict committed = ReportCodec.decodeVerdict(write.getSequence(), former.getVerdict());
+    return ByteString.copyFrom(Objects.requireNonNull(Objects.requireNonNull(committed).detail()));
   }
 }

@@ -426,7 +426,7 @@ final class CommandPass {
         if (writer != null && verdict != null) {
           writer.addExecution(recorder.getCatalog(), recovered, verdict);
         }
-        if (rules != null && recovered.report().getUndone()) {
+        if (rules != null) {
           reserveUndoneVersion(recovered);
         }
       }
@@ -445,9 +445,7 @@ final class CommandPass {
   private void reserveUndoneVersion(DecodedSection.RecoveredWrite undone) {
     Execution reservation =
         RecoveredExecutor.reserveUndoneVersion(
-            recorder.getCatalog(),
-            undone.pending().write,
-            Objects.requireNonNull(undone.previousVerdict()).detail());
+            recorder.getCatalog(), undone.pending().write, undone.findUndoneResult());
     if (reservation != null) {
       records.write(
           records.getSlot(reservation.getEffectKey(0)), csn, reservation.getEffectValue(0));

@@ -94,6 +94,14 @@ sealed interface DecodedSection {
       return pending.execution;
     }
 
+    /** Returns the result of the commit that this undo or an earlier one took back, or null. */
+    byte @Nullable [] findUndoneResult() {
+      if (report.getUndone()) {
+        return Objects.requireNonNull(previousVerdict).detail();
+      }
+      return report.getUndoneResult().isEmpty() ? null : report.getUndoneResult().toByteArray();
+    }
+
     String getReportingSet() {
       return report.getKeeperSet().isEmpty() ? source.replicaSet() : report.getKeeperSet();
     }
@@ -187,7 +195,11 @@ sealed interface DecodedSection {
     ReportedWrites reported = ReportCodec.decompressWrites(chunk.getChunk());
     ReportedWrites.Builder staged = reported.toBuilder().clearWrites().clearScheduledRuns();
     for (ReportedWrite report : reported.getWritesList()) {
-      staged.addWrites(assignReplicaSet(report, chunk.getReplicaSet()));
+      ReportedWrite.Builder write = assignReplicaSet(report, chunk.getReplicaSet());
+      if (chunk.getFollowsArchive() && ReportCodec.hasExpiredVerdict(report)) {
+        write.clearOrderCsn();
+      }
+      staged.addWrites(write);
     }
     for (ReportedWrite report : reported.getScheduledRunsList()) {
       staged.addWrites(
@@ -204,7 +216,8 @@ sealed interface DecodedSection {
         .clearPostponed()
         .clearArchived()
         .clearPredecessorSortKey()
-        .clearKeeperSet();
+        .clearKeeperSet()
+        .clearUndoneResult();
   }
 
   private static List<PendingWrite> prepareWrites(

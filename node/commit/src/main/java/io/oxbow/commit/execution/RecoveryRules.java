@@ -8,6 +8,7 @@ import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.RecoveredExecutor.CutoffOrder;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
 import io.oxbow.replication.ReportCodec;
@@ -79,8 +80,16 @@ final class RecoveryRules {
                       orderCsn,
                       previous.detail(),
                       previous.partitions(),
+                      getCutoffOrder(recovered.report()),
                       reader));
         };
+  }
+
+  private static CutoffOrder getCutoffOrder(ReportedWrite report) {
+    if (!report.hasPrecedesCutoffs()) {
+      return CutoffOrder.BY_CSN;
+    }
+    return report.getPrecedesCutoffs() ? CutoffOrder.PRECEDES : CutoffOrder.NOT_REJECTED;
   }
 
   /**

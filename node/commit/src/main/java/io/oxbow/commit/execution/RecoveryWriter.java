@@ -28,6 +28,7 @@ import io.oxbow.replication.wire.NodeReport;
 import io.oxbow.replication.wire.RecoveryNote;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.replication.wire.RecoveryTotals;
+import io.oxbow.replication.wire.ReplayRules;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
 import io.oxbow.replication.wire.SessionEnd;
@@ -83,6 +84,7 @@ final class RecoveryWriter {
     SessionKey session = recovered.pending().session.key;
     long sequence = recovered.pending().sequence;
     long newestCsn = 0;
+    long ownCsn = 0;
     for (int generation =
             Histories.getGeneration(report.getOrderCsn()) + (report.getPostponed() ? 0 : 1);
         generation < step.getGeneration();
@@ -91,6 +93,7 @@ final class RecoveryWriter {
       for (long orderSequence : new long[] {0, sequence - 1, sequence}) {
         newestCsn = Math.max(newestCsn, readOrderCsn(session, orderSequence, generation));
       }
+      ownCsn = Math.max(ownCsn, readOrderCsn(session, sequence, generation));
       // If no node reports the preceding sequence, an earlier one may have such a copy.
       for (long earlier = sequence - 2;
           step.hasRules()
@@ -107,6 +110,7 @@ final class RecoveryWriter {
     writeOrderCsn(session, step.hasRules() ? sequence : 0, newestCsn, csn);
     ReportedWrite.Builder moved =
         report.toBuilder().setOrderCsn(newestCsn).setPostponed(true).clearPredecessorSortKey();
+    adoptRejection(recovered, ownCsn, moved);
     if (step.hasRules() && !report.getPostponed()) {
       boolean ranAtPosition =
           !report.getVerdict().isEmpty()
@@ -120,6 +124,25 @@ final class RecoveryWriter {
     return true;
   }
 
+  /** Gives {@code moved} the rejection at {@code positionCsn}, which its site never learned of. */
+  private void adoptRejection(
+      RecoveredWrite recovered, long positionCsn, ReportedWrite.Builder moved) {
+    PendingWrite pending = recovered.pending();
+    Verdict previous = recovered.previousVerdict();
+    byte[] position =
+        read(keys.createPositionKey(pending.session.key, pending.sequence, positionCsn));
+    if (position == null
+        || moved.getListedCsn() != 0
+        || (previous != null && previous.outcome() == Outcome.CONFLICT)) {
+      return;
+    }
+    ByteString encoded = ByteString.copyFrom(position).substring(1);
+    Verdict rejection = ReportCodec.decodeVerdict(pending.sequence, encoded);
+    if (rejection != null && rejection.contentHash() == pending.contentHash) {
+      moved.setListedVerdict(moved.getVerdict()).setVerdict(encoded);
+    }
+  }
+
   /** Records that the write has run, with the verdict {@code current}. */
   void addExecution(Catalog catalog, RecoveredWrite recovered, Verdict current) {
     totals.setExecutedCount(totals.getExecutedCount() + 1);
@@ -128,7 +151,7 @@ final class RecoveryWriter {
       listWrite(recovered, current, current.csn());
     }
     repeatListing(recovered, current, current.csn());
-    notePosition(catalog, recovered, current.csn());
+    notePosition(catalog, recovered, current);
     unstageWrite(recovered, current.csn());
   }
 
@@ -175,7 +198,7 @@ final class RecoveryWriter {
       write(
           keys.createPositionKey(session, position.getSequence(), position.getCsn()),
           csn,
-          new byte[] {1});
+          ByteString.copyFrom(new byte[] {1}).concat(position.getRejection()).toByteArray());
     }
     chunk.getCatalogChangesList().forEach(change -> stageCatalogChange(change, csn));
     chunk.getSessionEndsList().forEach(end -> stageSessionEnd(end, csn));
@@ -306,20 +329,35 @@ final class RecoveryWriter {
     return true;
   }
 
-  /** Gives an active replica set the position of a write that only retired nodes may hold. */
-  private void notePosition(Catalog catalog, RecoveredWrite recovered, long csn) {
+  /** Gives other replica sets the position of a write whose own nodes may never learn it. */
+  private void notePosition(Catalog catalog, RecoveredWrite recovered, Verdict current) {
     String keeperSet = recovered.report().getKeeperSet();
     boolean isRetired =
         keeperSet.isEmpty()
             ? catalog.getRetiredSite(recovered.pending().write.getSite()) != null
             : catalog.getReplicaSetMembers(keeperSet).isEmpty();
-    if (step.hasRules() && isRetired && !catalog.getSites().isEmpty()) {
-      RecoveryNotes notes = new RecoveryNotes(catalog.getSites().getFirst().replicaSet());
-      write(
-          notes.createPositionKey(csn),
-          csn,
-          createNote(recovered.pending(), csn).build().toByteArray());
+    ReplayRules rules = step.getRules();
+    List<String> noteSets = rules.getNoteReplicaSetsList();
+    if (noteSets.isEmpty()) {
+      if (step.hasRules() && isRetired && !catalog.getSites().isEmpty()) {
+        writePosition(
+            catalog.getSites().getFirst().replicaSet(),
+            createNote(recovered.pending(), current.csn()));
+      }
+    } else if (isRetired
+        || recovered.report().getUndone()
+        || rules.getAbsentReplicaSetsList().contains(recovered.getReportingSet())) {
+      RecoveryNote.Builder note = createNote(recovered.pending(), current.csn());
+      if (current.outcome() == Outcome.CONFLICT) {
+        note.setRejection(ReportCodec.encodeVerdict(current.withholdDetail()));
+      }
+      noteSets.forEach(replicaSet -> writePosition(replicaSet, note));
     }
+  }
+
+  private void writePosition(String replicaSet, RecoveryNote.Builder note) {
+    RecordKey key = new RecoveryNotes(replicaSet).createPositionKey(note.getCsn());
+    write(key, note.getCsn(), note.build().toByteArray());
   }
 
   private RecoveryNote.Builder createNote(PendingWrite pending, long verdictCsn) {

@@ -7,6 +7,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
+import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.StagedPosition;
@@ -118,7 +119,7 @@ final class StagedPositions {
   }
 
   private static boolean isEstimated(ReportedWrite report) {
-    return report.getRunVersion() == Long.MAX_VALUE || !report.getPredecessorSortKey().isEmpty();
+    return ReportCodec.hasExpiredVerdict(report) || !report.getPredecessorSortKey().isEmpty();
   }
 
   private RecordKey createPositionKey(ReportedWrite report) {

@@ -4,7 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.replication.LoggedWrite;
 import io.oxbow.replication.VerdictDeltas;
 import io.oxbow.replication.wire.RecoveryStep;
-import io.oxbow.replication.wire.ReportedWrites;
+import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.Arrays;
 import java.util.List;
@@ -102,12 +102,19 @@ public final class LoggedSection {
     if (section.kind() != Command.Kind.RECOVERY) {
       return _ -> section.replicaSet();
     }
-    ReportedWrites reports;
+    List<ReportedWrite> reports = decodeReports();
+    return index -> reports.get(index).getReplicaSet();
+  }
+
+  /** Returns the reports that the section replays, which is none unless it is a recovery's. */
+  public List<ReportedWrite> decodeReports() {
+    Command.Section section = command.sections().getFirst();
     try {
-      reports = RecoveryStep.parseFrom(section.payload()).getReplay();
+      return section.kind() == Command.Kind.RECOVERY
+          ? RecoveryStep.parseFrom(section.payload()).getReplay().getWritesList()
+          : List.of();
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedDataException("a logged recovery section holds no message", e);
     }
-    return index -> reports.getWrites(index).getReplicaSet();
   }
 }

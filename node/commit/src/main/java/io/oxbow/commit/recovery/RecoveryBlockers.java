@@ -10,6 +10,7 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.NodeReport;
+import io.oxbow.service.CommittedReads;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,17 +35,34 @@ final class RecoveryBlockers {
           "a site node follows another history of generation %d; restore again with --generation %d"
               .formatted(newestGeneration, newestGeneration + 1));
     }
-    // An undo registers the archived versions during its replay.
+    // An undo registers the archived versions and sites during its replay.
     if (restore.recoveryTimeoutSeconds() != 0 && view.get(keys.getUndoKey()) == null) {
       addMissingProcedures(view, keys, blockers);
+      addMissingSites(view, keys, blockers);
     }
     return blockers;
   }
 
+  /** The group refuses the reports of a site that it does not know. */
+  private static void addMissingSites(StateView view, RecoveryRecords keys, List<String> blockers) {
+    Catalog catalog = CommittedReads.loadCatalog(view);
+    keys.readCatalogChanges(view).stream()
+        .map(change -> RecoveredExecutor.findRetiredSite(change.getKey()))
+        .filter(
+            site ->
+                site != null
+                    && catalog.getSite(site) == null
+                    && catalog.getRetiredSite(site) == null)
+        .distinct()
+        .map(
+            "site %s was added and retired after the fork point; apply a topology that has it, and retire it again"
+                ::formatted)
+        .forEach(blockers::add);
+  }
+
   private static void addMissingProcedures(
       StateView view, RecoveryRecords keys, List<String> blockers) {
-    for (Effect record : view.scan(keys.getCatalogChangePrefix(), null, Integer.MAX_VALUE)) {
-      CatalogChange change = RecoveryRecords.decodeValue(CatalogChange.parser(), record.value());
+    for (CatalogChange change : keys.readCatalogChanges(view)) {
       if (!change.hasDefinitionHash()) {
         continue;
       }

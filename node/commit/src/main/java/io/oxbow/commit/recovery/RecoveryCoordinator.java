@@ -8,6 +8,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.NodeReport;
 import io.oxbow.replication.wire.RecoveryStep;
@@ -57,6 +58,9 @@ final class RecoveryCoordinator {
     REPLAYING
   }
 
+  private record StoredProgress(
+      RecoveryTotals totals, Map<String, Effect> nodeRecords, boolean isUndo) {}
+
   private final EventLoop loop;
   private final CommitState state;
   private final Executor readers;
@@ -79,6 +83,8 @@ final class RecoveryCoordinator {
   private List<SiteRecord> retiredSites = List.of();
 
   private Catalog retirementCatalog = Catalog.EMPTY;
+  private boolean hasIncompleteSets = true;
+  private boolean isUndo;
   private long roundMillis;
   private int stagingCount;
 
@@ -103,8 +109,13 @@ final class RecoveryCoordinator {
     return phase != Phase.COLLECTING || !unreplayedNodes.isEmpty();
   }
 
+  /** Returns whether every expected report has arrived, and none of its writes is still staged. */
+  boolean hasReplayedAllReports() {
+    return !hasIncompleteSets && !hasPendingReplay() && heldSets.isEmpty();
+  }
+
   void stageChunk(ReportLink link, ReportChunk chunk) {
-    StagedChunk staged = link.receiveChunk(chunk);
+    StagedChunk staged = link.receiveChunk(chunk).toBuilder().setFollowsArchive(isUndo).build();
     stagingCount++;
     submitStep(
         RecoveryStep.newBuilder().setStage(staged),
@@ -141,6 +152,7 @@ final class RecoveryCoordinator {
         restore.recoveryTimeoutSeconds() == 0
             ? Set.of()
             : roster.listIncompleteSets(listExpectedSites(catalog));
+    hasIncompleteSets = !incompleteSets.isEmpty();
     boolean isRoundOpen =
         !restore.authorized()
             || !unreplayedNodes.isEmpty()
@@ -192,7 +204,10 @@ final class RecoveryCoordinator {
             LOG.info("replaying the reports of {} site nodes", unreplayedNodes.size());
             boolean hasAllReports =
                 incompleteSets.isEmpty() && restore.recoveryTimeoutSeconds() != 0;
-            replayAfter(new ReplayPlanner(keys, incompleteSets, hasAllReports), List.of());
+            Catalog catalog = state.getApplied().catalog();
+            NotePlacement notes =
+                roster.createNotePlacement(catalog.getSites(), listExpectedSites(catalog));
+            replayAfter(new ReplayPlanner(keys, incompleteSets, hasAllReports, notes), List.of());
           } else {
             phase = Phase.COLLECTING;
           }
@@ -220,11 +235,16 @@ final class RecoveryCoordinator {
 
   private void loadReports() {
     readState(
-        view -> Map.entry(keys.readTotals(view), keys.readNodeRecords(view)),
+        view ->
+            new StoredProgress(
+                keys.readTotals(view),
+                keys.readNodeRecords(view),
+                view.get(keys.getUndoKey()) != null),
         loaded -> {
-          RecoveryTotals totals = loaded.getKey();
+          RecoveryTotals totals = loaded.totals();
+          isUndo = loaded.isUndo();
           loaded
-              .getValue()
+              .nodeRecords()
               .forEach(
                   (nodeName, record) -> {
                     roster.addReport(

@@ -2,6 +2,7 @@ package io.oxbow.commit.recovery;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.admission.Admission;
 import io.oxbow.commit.requests.CommitReads;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.RecoveryRecords;
@@ -12,6 +13,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
@@ -23,6 +25,7 @@ import io.oxbow.replication.wire.CsnRanges;
 import io.oxbow.replication.wire.ListedWrite;
 import io.oxbow.replication.wire.NodeReport;
 import io.oxbow.replication.wire.RecoveryTotals;
+import io.oxbow.replication.wire.SiteSummary;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.Refusal;
@@ -39,6 +42,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -56,8 +60,11 @@ public final class RecoveryReads {
   private final CommitState state;
   private final Executor readers;
   private final CommitReads reads;
+  private final Admission admission;
 
-  public RecoveryReads(EventLoop loop, CommitState state, Executor readers, CommitReads reads) {
+  public RecoveryReads(
+      EventLoop loop, CommitState state, Executor readers, CommitReads reads, Admission admission) {
+    this.admission = admission;
     this.reads = reads;
     this.loop = loop;
     this.state = state;
@@ -102,10 +109,12 @@ public final class RecoveryReads {
           new Refusal(ErrorCode.INVALID, "after must be the previous page's next", "after", 0));
     } else {
       RecoveryRecords keys = new RecoveryRecords(restore.generation());
+      Set<String> heldUploadSets = listHeldUploadSets(catalog);
       Function<StateView, Map<String, Object>> reader =
           view ->
               switch (command) {
-                case "recovery-status" -> describeStatus(view, keys, catalog, restore);
+                case "recovery-status" ->
+                    describeStatus(view, keys, catalog, restore, heldUploadSets);
                 case "recovery-missing-csns" -> listMissingCsns(view, keys, catalog.getRestores());
                 default -> listVerdicts(view, keys, HexFormat.of().parseHex(after));
               };
@@ -117,8 +126,26 @@ public final class RecoveryReads {
     }
   }
 
+  private Set<String> listHeldUploadSets(Catalog catalog) {
+    Set<String> heldSets = new TreeSet<>();
+    for (SiteRecord site : catalog.getSites()) {
+      SiteSummary summary = admission.getReports().findSummary(site.name());
+      if (summary != null
+          && summary.getHeld()
+          && summary.getConnected()
+          && !admission.hasAllReports()) {
+        heldSets.add(site.replicaSet());
+      }
+    }
+    return heldSets;
+  }
+
   private static Map<String, Object> describeStatus(
-      StateView view, RecoveryRecords keys, Catalog catalog, RestoreRecord restore) {
+      StateView view,
+      RecoveryRecords keys,
+      Catalog catalog,
+      RestoreRecord restore,
+      Set<String> heldUploadSets) {
     RecoveryTotals totals = keys.readTotals(view);
     Map<String, Effect> nodeRecords = keys.readNodeRecords(view);
     // A restore without a recovery still waits for the nodes that the last recovery missed.
@@ -153,7 +180,12 @@ public final class RecoveryReads {
     status.put(
         "incomplete_nodes",
         selectNodes(nodeRecords, record -> decodeReport(record).getIncomplete()));
-    status.put("held_replica_sets", List.copyOf(totals.getHeldReplicaSetsList()));
+    status.put(
+        "held_replica_sets",
+        Stream.concat(totals.getHeldReplicaSetsList().stream(), heldUploadSets.stream())
+            .distinct()
+            .sorted()
+            .toList());
     status.put("blockers", RecoveryBlockers.listBlockers(view, restore));
     return status;
   }

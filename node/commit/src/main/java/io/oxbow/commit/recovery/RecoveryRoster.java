@@ -93,6 +93,22 @@ final class RecoveryRoster {
     return incompleteSets;
   }
 
+  /** {@code expectedSites} has the {@code activeSites}, and the retired ones that may report. */
+  NotePlacement createNotePlacement(List<SiteRecord> activeSites, List<SiteRecord> expectedSites) {
+    Set<String> retiredSets = new TreeSet<>();
+    Set<String> unreportedSets = new TreeSet<>();
+    for (SiteRecord site : expectedSites) {
+      List<NodeReport> reports =
+          site.nodes().stream().map(reportsByNode::get).filter(Objects::nonNull).toList();
+      if (reports.isEmpty()) {
+        unreportedSets.add(site.replicaSet());
+      } else if (reports.stream().anyMatch(NodeReport::getRetired)) {
+        retiredSets.add(site.replicaSet());
+      }
+    }
+    return new NotePlacement(activeSites, retiredSets, unreportedSets);
+  }
+
   private boolean isComplete(List<SiteRecord> members) {
     List<String> nodes =
         members.stream()

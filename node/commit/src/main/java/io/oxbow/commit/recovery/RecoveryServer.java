@@ -105,6 +105,7 @@ public final class RecoveryServer implements MessageLink.Handler {
             new RecoveryCoordinator(loop, state, readers, admission, restore.generation());
       }
       coordinator.handleTick(restore, links.values());
+      admission.setHasAllReports(coordinator.hasReplayedAllReports());
     }
   }
 }

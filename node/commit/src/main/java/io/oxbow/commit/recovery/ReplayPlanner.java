@@ -27,7 +27,8 @@ import java.util.TreeSet;
  * @param incompleteSets the replica sets whose missing reports may fill the gaps in sessions
  * @param hasAllReports false also if the admin has given up on the missing ones
  */
-record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets, boolean hasAllReports) {
+record ReplayPlanner(
+    RecoveryRecords keys, Set<String> incompleteSets, boolean hasAllReports, NotePlacement notes) {
   private static final int STEP_BYTES = 1 << 20;
   private static final int MIN_STEP_WRITES = 4;
 
@@ -46,14 +47,13 @@ record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets, boolean h
     // A late round follows all changes anyway, and an undo runs the lost ones in order.
     boolean isFirstRound = keys.readTotals(view).getAuthorizedCsn() == 0;
     boolean repeatsChanges = isFirstRound && view.get(keys.getUndoKey()) == null;
-    long endCsn = Long.MAX_VALUE;
-    if (isFirstRound) {
-      RecoveryStep.Builder redefinition = IndexRedefinitions.planStep(view, keys, nextCsn);
-      if (redefinition != null) {
-        return redefinition;
-      }
-      endCsn = IndexRedefinitions.findNextCsn(view, keys, nextCsn);
+    notes.addRules(rules, /* runsArchivedWrites= */ isFirstRound && !repeatsChanges);
+    IndexRedefinitions indexes = new IndexRedefinitions(view, keys);
+    RecoveryStep.Builder redefinition = indexes.planStep(nextCsn);
+    if (redefinition != null) {
+      return redefinition;
     }
+    long endCsn = indexes.findNextCsn(nextCsn);
     for (CatalogChange change :
         CatalogChanges.readChanges(view, csn -> Histories.getGeneration(csn) > 0)) {
       long oldCsn = findOldCsn(view, change, Histories.getGeneration(nextCsn));
@@ -82,8 +82,12 @@ record ReplayPlanner(RecoveryRecords keys, Set<String> incompleteSets, boolean h
     ReportedWrites.Builder replay = ReportedWrites.newBuilder();
     for (ReportedWrite write : writes) {
       if (RecoveryRecords.getSortCsn(write) <= endCsn) {
-        // The set that had the write's exception may be missing.
-        replay.addWrites(write.toBuilder().setUnlisted(hasAllReports && write.getUnlisted()));
+        replay.addWrites(
+            write.toBuilder()
+                // This also makes the field present.
+                .setPrecedesCutoffs(write.getPrecedesCutoffs())
+                // The set that had the write's exception may be missing.
+                .setUnlisted(hasAllReports && write.getUnlisted()));
       }
     }
     return RecoveryStep.newBuilder().setReplay(replay).setRules(rules);

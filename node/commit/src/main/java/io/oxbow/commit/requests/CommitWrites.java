@@ -34,6 +34,7 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class CommitWrites {
   private final CommitReads reads;
   private final WriteForwarder forwarder;
   private final MemberReadiness readiness;
+  private final BooleanSupplier hasAllReports;
   private final WriteValidator validator = new WriteValidator();
   private final Set<ForwardedBatch> forwardedBatches =
       Collections.newSetFromMap(new IdentityHashMap<>());
@@ -59,12 +61,14 @@ public final class CommitWrites {
       CommitState state,
       CommitReads reads,
       WriteForwarder forwarder,
-      MemberReadiness readiness) {
+      MemberReadiness readiness,
+      BooleanSupplier hasAllReports) {
     this.clock = clock;
     this.state = state;
     this.reads = reads;
     this.forwarder = forwarder;
     this.readiness = readiness;
+    this.hasAllReports = hasAllReports;
   }
 
   public void submitWrites(
@@ -75,7 +79,8 @@ public final class CommitWrites {
       responder.refuse(ViewReads.createNotReady());
       return;
     }
-    Refusal awaitsRecovery = RestoreGate.findRefusal(state, submissions);
+    Refusal awaitsRecovery =
+        RestoreGate.findRefusal(state, context, submissions, hasAllReports.getAsBoolean());
     if (awaitsRecovery != null) {
       responder.refuse(awaitsRecovery);
       return;

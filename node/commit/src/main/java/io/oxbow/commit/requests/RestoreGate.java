@@ -3,9 +3,17 @@ package io.oxbow.commit.requests;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.RecoveryRecords;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.commit.state.StoredVerdicts;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
 import io.oxbow.service.WriteSubmission;
 import java.util.List;
 import java.util.Objects;
@@ -18,11 +26,32 @@ import org.jspecify.annotations.Nullable;
 final class RestoreGate {
   private RestoreGate() {}
 
-  /** Returns null if {@code submissions} may commit now. */
-  static @Nullable Refusal findRefusal(CommitState state, List<WriteSubmission> submissions) {
+  /**
+   * Returns null if {@code submissions} may commit now.
+   *
+   * @param hasAllReports whether the leader has said that no recovery awaits a report
+   */
+  static @Nullable Refusal findRefusal(
+      CommitState state,
+      RequestContext context,
+      List<WriteSubmission> submissions,
+      boolean hasAllReports) {
     RestoreRecord restore = state.getApplied().catalog().getRestores().findLatest();
-    if (restore == null || restore.authorized()) {
+    if (restore == null) {
       return null;
+    }
+    if (restore.authorized()) {
+      return restore.isRecovered()
+              && !hasAllReports
+              && state.readView(
+                  view ->
+                      submissions.stream()
+                          .anyMatch(
+                              submission -> mayOvertakeReport(view, context, submission.request())))
+          ? new Refusal(
+              ErrorCode.NOT_READY,
+              "a site node that has yet to report to the recovery may hold the write's predecessor; see `oxbow admin recovery-report`")
+          : null;
     }
     List<String> procedures =
         submissions.stream()
@@ -42,5 +71,27 @@ final class RestoreGate {
         : new Refusal(
             ErrorCode.NOT_READY,
             "until the restored history is authorized, only catalog changes other than drop_index may commit");
+  }
+
+  /**
+   * A session that no site is known to have served is taken for headquarters' own, whose lost
+   * writes no report brings back.
+   */
+  private static boolean mayOvertakeReport(
+      StateView view, RequestContext context, WriteRequest request) {
+    WriteId predecessor = request.getPredecessor();
+    if (predecessor == null
+        || !SessionKey.isValidSession(request.session())
+        || !SessionKey.isValidSession(predecessor.session())
+        || !context.showsPredecessorVerdict(request)) {
+      return false;
+    }
+    String principal = context.caller().principal();
+    SessionRecord record =
+        StoredVerdicts.readSession(view, SessionKey.of(principal, predecessor.session()));
+    return !record.isDecided(predecessor.sequence())
+        && !record.getReplicaSets().stream().allMatch(Catalog.HEADQUARTERS::equals)
+        && !StoredVerdicts.readSession(view, SessionKey.of(principal, request.session()))
+            .isDecided(request.sequence());
   }
 }

@@ -13,6 +13,7 @@ import io.oxbow.replication.state.EffectBatch;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.NodeReport;
 import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.replication.wire.ReportedWrite;
@@ -20,6 +21,7 @@ import io.oxbow.replication.wire.StagedChunk;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -38,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *       that key.
  *   <li>{@code 'l' session 0x00 sequence}: a {@code ListedWrite}.
  *   <li>{@code 'n' node}: a {@code NodeReport}.
- *   <li>{@code 'p' session 0x00 sequence csn}: a marker, if a retired site's copy ran at that CSN.
+ *   <li>{@code 'p' session 0x00 sequence csn}: the byte 1 and the {@code rejection} of a {@code
+ *       RecoveryNote}, if the write ran at that CSN.
  *   <li>{@code 's' session 0x00 sequence}: the {@code StagedPosition} of a staged write.
  *   <li>{@code 't'}: the {@code RecoveryTotals}.
  *   <li>{@code 'u'}: a marker, if the restore undoes writes.
@@ -77,6 +80,7 @@ public record RecoveryRecords(int generation) {
         .setIncomplete(lastChunk.getChunk().getIncomplete())
         .setHasTentativeWrites(lastChunk.getChunk().getHasTentativeWrites())
         .setDependsOnOtherSets(lastChunk.getChunk().getDependsOnOtherSets())
+        .setRetired(lastChunk.getChunk().getRetired())
         .build();
   }
 
@@ -221,6 +225,12 @@ public record RecoveryRecords(int generation) {
 
   public RecoveryTotals readTotals(StateView view) {
     return decodeValue(RecoveryTotals.parser(), view.readValue(getTotalsKey()));
+  }
+
+  public List<CatalogChange> readCatalogChanges(StateView view) {
+    return view.scan(getCatalogChangePrefix(), null, Integer.MAX_VALUE).stream()
+        .map(record -> decodeValue(CatalogChange.parser(), record.value()))
+        .toList();
   }
 
   /** Returns the record of each node that has reported, by the node's name. */

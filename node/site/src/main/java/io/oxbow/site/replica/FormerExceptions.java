@@ -68,6 +68,17 @@ final class FormerExceptions {
             .orElse(ByteString.EMPTY);
   }
 
+  /**
+   * Returns whether the write at {@code csn} ran after a revocation or a closing of its version.
+   */
+  boolean hasCutoffCause(long csn) {
+    ExceptionRecord listed = findEntry(csn);
+    return listed != null
+        && listed.causes().stream()
+            .map(cause -> Values.toJavaMap(cause).get("code"))
+            .anyMatch(code -> "credential_revoked".equals(code) || "version_closed".equals(code));
+  }
+
   boolean hasEntry(long csn) {
     return findEntry(csn) != null;
   }

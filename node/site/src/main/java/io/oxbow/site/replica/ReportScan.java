@@ -195,6 +195,7 @@ public final class ReportScan implements AutoCloseable {
           .setLaterCopy(isLaterCopy)
           .setReusesSequence(verdict.hasReason("sequence_reused"))
           .setUnlisted(!exceptions.hasEntry(verdict.csn()))
+          .setPrecedesCutoffs(!isLaterCopy && !exceptions.hasCutoffCause(verdict.csn()))
           .setChangeCause(exceptions.findChangeCause(verdict.csn()));
     } else if (abandonedEntries.containsEntry(stamp) || (isCommitted && hasMissedAbandonment)) {
       // An earlier restore was authorized without a recovery, which gave the write up.

@@ -148,7 +148,10 @@ final class RecoveryReporter implements MessageLink.Handler {
             mainLoop.execute(
                 () -> {
                   reportedBytes.add(chunk.getSerializedSize());
-                  sendMessage(link, RecoveryMessage.newBuilder().setChunk(chunk));
+                  sendMessage(
+                      link,
+                      RecoveryMessage.newBuilder()
+                          .setChunk(chunk.toBuilder().setRetired(membership.isRetired())));
                 }));
   }
 

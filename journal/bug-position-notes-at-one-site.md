@@ -1,0 +1,9 @@
+# One cut site made a second recovery reject a retired site's write
+
+- **Found by** a review (by a model) of the recovery's code, and reproduced in the simulator.
+- **Symptom.** A retired site's reservation ran before the receipt that it needed, if the catalog's first site missed either recovery.
+- **Cause.** Only that site kept the new positions of retired sites' writes.
+- **Fix.** Three replica sets keep them, and those that have reported are preferred. A copy at each of 300 sites would multiply the notes by that number.
+- **Cost.** Three times the notes. If all three sets are late, the writes run early as before, and a changed verdict is listed.
+- **Why the checks missed it.** The seeds that retire a site cut none.
+- **Test.** `RetiredSiteRecoveryTest.positionOfAWriteOutlivesACutSite`.

@@ -1,0 +1,135 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static io.oxbow.simulator.RestoreRunbook.THIRD_SITE;
+import static io.oxbow.simulator.RestoreRunbook.createRecovery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.PendingRestore;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import io.oxbow.service.ReadView;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site that follows no restored history reports the first one's verdicts to each recovery. */
+final class RetiredSiteRecoveryTest extends RecoveryTestBase {
+  private static final String THIRD_NODE = THIRD_SITE + "-a";
+
+  @TempDir private Path archive;
+
+  /** The site is retired before the undo, or cut throughout it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoneWriteDoesNotReturnAtLaterRestores(boolean isRetired) {
+    startFleetWithArchive(archive);
+    WriteRequest mistake = createReceipt("mistake", 1, 999);
+    long mistakeCsn = fleet.commitWrite(OTHER_NODE, mistake).csn();
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 50));
+    runbook.waitForCommonStock();
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 1, 120));
+    runbook.waitForCommonStock();
+    if (isRetired) {
+      retireSite(OTHER_SITE);
+    }
+    PendingRestore undo = restoreWithUndo(archive, mistakeCsn);
+    if (!isRetired) {
+      fleet.cutSite(OTHER_SITE);
+    }
+    recoverHistory(undo, 5);
+    assertThat(readFinalStock()).isEqualTo(30);
+
+    for (int count = 0; count < 2; count++) {
+      PendingRestore restore = restoreGroup();
+      network.healAll();
+      if (isRetired) {
+        retireSite(OTHER_SITE);
+      }
+      recoverHistory(restore, 600);
+
+      assertThat(readFinalStock()).isEqualTo(30);
+      assertThat(Values.toJavaMap(getVerdict(mistake).detail())).containsEntry("code", "undone");
+    }
+  }
+
+  /** The first site of the catalog misses one of the two recoveries. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void positionOfAWriteOutlivesACutSite(int cutRecoveryIndex) {
+    startFleet(SETTINGS);
+    fleet.commitWrite(THIRD_NODE, createReceipt("a", 1, 50));
+    runbook.waitForCommonStock();
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 1, 120));
+    retireSite(OTHER_SITE);
+
+    for (int index = 0; index < 2; index++) {
+      RestoreRunbook.MEMBERS.forEach(fleet::wipeNode);
+      network.healAll();
+      PendingRestore restore = restoreGroup();
+      if (index == cutRecoveryIndex) {
+        fleet.cutSite(SITE);
+      }
+      retireSite(OTHER_SITE);
+      recoverHistory(restore, 10);
+
+      assertThat(readFinalStock()).isEqualTo(30);
+    }
+  }
+
+  @Test
+  void positionOfAWriteIsKeptAlthoughTheRetirementIsNotRepeated() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 50));
+    runbook.waitForCommonStock();
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 1, 120));
+    retireSite(OTHER_SITE);
+
+    for (int count = 0; count < 2; count++) {
+      recoverGroup(600);
+
+      assertThat(readFinalStock()).isEqualTo(30);
+    }
+  }
+
+  @Test
+  void replayWaitsUntilASiteThatWasAddedAndRetiredAfterTheBackupIsRegistered() {
+    fleet = new RecoveryCluster(1, SETTINGS, SITE, OTHER_SITE);
+    fleet.startSite(SITE);
+    fleet.startSite(OTHER_SITE);
+    runbook = RestoreRunbook.takeBackup(fleet, backup);
+    Map<String, Object> site = fleet.cluster.describeSite(THIRD_SITE, false, List.of());
+    commitCall("hq-1", "put_site", site);
+    fleet.startSite(THIRD_SITE);
+    fleet.commitWrite(THIRD_NODE, createReceipt("c", 1, 30));
+    retireSite(THIRD_SITE);
+
+    fleet.commitWrite("hq-1", createRecovery(restoreGroup(), 600));
+    fleet.simulation.runFor(20_000);
+    assertThat(getStatus()).containsEntry("authorized", false);
+    assertThat(getStatus().get("blockers").toString()).contains(THIRD_SITE);
+    commitCall("hq-1", "put_site", site);
+    retireSite(THIRD_SITE);
+
+    assertThat(readFinalStock()).isEqualTo(30);
+    assertThat(getStatus()).containsEntry("missing_nodes", List.of());
+    assertThat(listWrites()).isEmpty();
+  }
+
+  private void retireSite(String site) {
+    commitCall("hq-1", "remove_site", Map.of("site", site));
+    fleet.simulation.runFor(10_000);
+  }
+
+  private long readFinalStock() {
+    fleet.simulation.runFor(20_000);
+    return fleet.readStock("hq-1", ReadView.LATEST);
+  }
+}

@@ -79,18 +79,28 @@ final class RetireSiteCommand implements Runnable {
       }
       waitForSeal(client, Objects.requireNonNull(verdict.csn()));
     }
-    ExceptionFilter filter = ExceptionFilter.NONE.withSite(siteName);
-    long openCount =
-        client.getExceptionGroups(filter, ExceptionFilter.State.OPEN, 0, 1).openCount();
     admin.commitCall("remove_site", Map.of("site", siteName));
+    printResult(client);
+  }
+
+  /** The count reads the site's whole list, which may outlast the timeout. */
+  private void printResult(OxbowClient client) {
+    String text =
+        "Retired %s. Now remove it and its nodes from the topology file, and apply that."
+            .formatted(siteName);
+    String hint = " See `oxbow exceptions groups --fleet=" + siteName + "`.";
+    ExceptionFilter filter = ExceptionFilter.NONE.withSite(siteName);
+    long openCount;
+    try {
+      openCount = client.getExceptionGroups(filter, ExceptionFilter.State.OPEN, 0, 1).openCount();
+    } catch (OxbowException e) {
+      output.printResult(
+          text + "\nIts open exceptions were not counted (" + e.getMessage() + ")." + hint,
+          Map.of("retired", siteName));
+      return;
+    }
     output.printResult(
-        "Retired "
-            + siteName
-            + ". Now remove it and its nodes from the topology file, and apply that."
-            + (openCount == 0
-                ? ""
-                : "\nOpen exceptions on its list: %d. See `oxbow exceptions groups --fleet=%s`."
-                    .formatted(openCount, siteName)),
+        openCount == 0 ? text : text + "\nOpen exceptions on its list: " + openCount + "." + hint,
         Map.of("retired", siteName, "open_exceptions", openCount));
   }
 

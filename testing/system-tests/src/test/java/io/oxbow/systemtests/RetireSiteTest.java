@@ -1,0 +1,83 @@
+package io.oxbow.systemtests;
+
+import static io.oxbow.systemtests.Commands.runForError;
+import static io.oxbow.systemtests.Commands.runForJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class RetireSiteTest {
+  private final HttpClient client = HttpClient.newHttpClient();
+
+  @TempDir private Path directory;
+
+  @Test
+  void siteIsRetiredAlthoughItsExceptionsAreNotCountedInTime() throws IOException {
+    Path cluster = directory.resolve("cluster");
+    runForJson(
+        "cluster start --dir %s --sites 1 --base-port 0 --jvm-option hq=%s --jvm-option sites=%s",
+        cluster, TestClusters.QUICK_START_OPTION, TestClusters.QUICK_START_OPTION);
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    try {
+      JsonNode status = runForJson("cluster status --dir %s", cluster);
+      URI member = URI.create(status.at("/nodes/0/url").asText());
+      proxy.createContext("/", exchange -> forwardRequest(exchange, member));
+      // As for a list that takes longer to read than the command's timeout.
+      proxy.createContext("/v1/exceptions", _ -> {});
+      proxy.start();
+      Path token =
+          Files.writeString(directory.resolve("token"), status.at("/admin_token").asText());
+
+      JsonNode result =
+          runForJson(
+              "admin retire-site site-001 --discard-tentative-writes --url %s --token-file %s",
+              "http://127.0.0.1:" + proxy.getAddress().getPort(), token);
+
+      assertThat(result.toString()).isEqualTo("{\"retired\":\"site-001\"}");
+      assertThat(runForError("admin retire-site site-001 --dir %s", cluster))
+          .contains("not registered");
+
+      runForJson(
+          "write put_site site=empty subscriptions=[] writable_partitions=[] --dir %s", cluster);
+      result = runForJson("admin retire-site empty --discard-tentative-writes --dir %s", cluster);
+      assertThat(result.path("open_exceptions").asText()).isEqualTo("0");
+    } finally {
+      proxy.stop(0);
+      runForJson("cluster stop --dir %s", cluster);
+    }
+  }
+
+  private void forwardRequest(HttpExchange exchange, URI member) throws IOException {
+    HttpRequest request =
+        HttpRequest.newBuilder(member.resolve(exchange.getRequestURI()))
+            .header("Authorization", exchange.getRequestHeaders().getFirst("Authorization"))
+            .header("Content-Type", "application/json")
+            .method(
+                exchange.getRequestMethod(),
+                HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()))
+            .version(HttpClient.Version.HTTP_1_1)
+            .build();
+    HttpResponse<byte[]> response =
+        client.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+    exchange.getResponseHeaders().putAll(response.headers().map());
+    exchange.sendResponseHeaders(response.statusCode(), response.body().length);
+    exchange.getResponseBody().write(response.body());
+    exchange.close();
+  }
+}
